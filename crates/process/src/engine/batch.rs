@@ -1,0 +1,135 @@
+//! Consecutive tokens on their way to another thread, a socket or the store.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Buffer;
+
+/// Shorter tokens are stored back to back; longer ones keep a buffer each, and are never copied.
+pub(crate) const PACK_BELOW: usize = 1024;
+
+/// Consecutive tokens of one length.
+#[derive(Clone, Copy, Debug)]
+pub enum Run<'a> {
+    /// Short tokens, back to back.
+    Packed {
+        /// Bytes in each.
+        len: usize,
+        /// How many.
+        count: usize,
+        /// `len * count` bytes.
+        bytes: &'a [u8],
+    },
+    /// One long token.
+    Whole(&'a Buffer),
+}
+
+impl<'a> Run<'a> {
+    /// The length of each token, and how many there are.
+    pub fn shape(&self) -> (usize, usize) {
+        match *self {
+            Run::Packed { len, count, .. } => (len, count),
+            Run::Whole(buffer) => (buffer.len(), 1),
+        }
+    }
+
+    /// The tokens' bytes, back to back.
+    pub fn bytes(&self) -> &'a [u8] {
+        match *self {
+            Run::Packed { bytes, .. } => bytes,
+            Run::Whole(buffer) => buffer,
+        }
+    }
+
+    /// The tokens in a range that isn't empty.
+    pub(crate) fn slice(self, tokens: std::ops::Range<usize>) -> Self {
+        match self {
+            Run::Packed { len, bytes, .. } => {
+                Run::Packed { len, count: tokens.len(), bytes: &bytes[tokens.start * len..tokens.end * len] }
+            }
+            Run::Whole(_) => self,
+        }
+    }
+}
+
+/// Consecutive tokens. Serializing a batch leaves out its long tokens, so that they need no copy: send
+/// [`Batch::long_tokens`] after it, and put them back with [`Batch::attach`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Batch {
+    /// Token length and count.
+    shapes: Vec<(u32, u32)>,
+    #[serde(with = "serde_bytes")]
+    packed: Vec<u8>,
+    #[serde(skip)]
+    whole: Vec<Buffer>,
+}
+
+impl Batch {
+    /// Adds tokens at the end.
+    pub fn push(&mut self, run: Run) {
+        let (len, count) = run.shape();
+        match self.shapes.last_mut() {
+            Some(last) if last.0 as usize == len => last.1 += count as u32,
+            _ => self.shapes.push((len as u32, count as u32)),
+        }
+        match run {
+            Run::Packed { bytes, .. } => self.packed.extend_from_slice(bytes),
+            Run::Whole(buffer) => self.whole.push(buffer.clone()),
+        }
+    }
+
+    /// Adds a copy of one token at the end.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        match bytes.len() {
+            len @ ..PACK_BELOW => self.push(Run::Packed { len, count: 1, bytes }),
+            _ => self.push(Run::Whole(&Buffer::from_bytes(bytes))),
+        }
+    }
+
+    /// How many tokens it holds.
+    pub fn len(&self) -> u64 {
+        self.shapes.iter().map(|&(_, count)| u64::from(count)).sum()
+    }
+
+    /// Whether it holds no tokens.
+    pub fn is_empty(&self) -> bool {
+        self.shapes.is_empty()
+    }
+
+    /// The bytes in all of its tokens.
+    pub fn payload_bytes(&self) -> u64 {
+        self.shapes.iter().map(|&(len, count)| u64::from(len) * u64::from(count)).sum()
+    }
+
+    /// The tokens, in order.
+    pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
+        let (mut packed, mut whole) = (&self.packed[..], &self.whole[..]);
+        self.shapes.iter().flat_map(move |&(len, count)| {
+            let (len, count) = (len as usize, count as usize);
+            let (short, long) = if len < PACK_BELOW { (len * count, 0) } else { (0, count) };
+            let bytes = packed.split_off(..short).expect("a batch holds its short tokens");
+            let buffers = whole.split_off(..long).expect("a batch holds its long tokens");
+            let packed_run = (len < PACK_BELOW).then_some(Run::Packed { len, count, bytes });
+            packed_run.into_iter().chain(buffers.iter().map(Run::Whole))
+        })
+    }
+
+    /// The tokens that serializing leaves out.
+    pub fn long_tokens(&self) -> &[Buffer] {
+        &self.whole
+    }
+
+    /// The lengths of the long tokens, which a deserialized batch lacks.
+    pub fn long_token_lengths(&self) -> impl Iterator<Item = usize> + '_ {
+        let long = self.shapes.iter().filter(|&&(len, _)| len as usize >= PACK_BELOW);
+        long.flat_map(|&(len, count)| std::iter::repeat_n(len as usize, count as usize))
+    }
+
+    /// Completes a deserialized batch. Returns whether it is now well-formed.
+    #[must_use]
+    pub fn attach(&mut self, long_tokens: Vec<Buffer>) -> bool {
+        self.whole = long_tokens;
+        let long_bytes: usize = self.whole.iter().map(|buffer| buffer.len()).sum();
+        self.long_token_lengths().eq(self.whole.iter().map(|buffer| buffer.len()))
+            && self.payload_bytes() == (long_bytes + self.packed.len()) as u64
+    }
+}

@@ -1,0 +1,12 @@
+//! What an executor needs to run processes. Kinds do not use this module.
+
+mod batch;
+mod ports;
+mod process;
+mod queue;
+
+pub use batch::{Batch, Run};
+pub use ports::{InputPort, OutputPort, Ports};
+pub(crate) use process::Instance;
+pub use process::{Blocked, Burst, Process, Quantum, guarded};
+pub use queue::{Ending, Queue, TokenSizes};

@@ -1,0 +1,110 @@
+//! How a process's ports map to an executor's queues, and which of them it has used.
+
+use super::Queue;
+
+/// One input of a process.
+#[derive(Clone, Debug)]
+pub struct InputPort {
+    /// Its index among the executor's queues.
+    pub queue: usize,
+    pub(crate) most_tokens: u64,
+    listed: bool,
+}
+
+impl InputPort {
+    /// An input from which one firing may read `most_tokens`.
+    pub fn new(queue: usize, most_tokens: u32) -> Self {
+        Self { queue, most_tokens: most_tokens.into(), listed: false }
+    }
+}
+
+/// One output of a process.
+#[derive(Clone, Debug)]
+pub struct OutputPort {
+    /// Its index among the executor's queues.
+    pub queue: usize,
+    most_tokens: u32,
+    largest: usize,
+    last_firing: u64,
+    tokens_in_firing: u32,
+    listed: bool,
+}
+
+impl OutputPort {
+    /// An output to which one firing may write `most_tokens` of up to `largest` bytes.
+    pub fn new(queue: usize, most_tokens: u32, largest: usize) -> Self {
+        Self { queue, most_tokens, largest, last_firing: 0, tokens_in_firing: 0, listed: false }
+    }
+}
+
+/// The ports of one process.
+#[derive(Clone, Debug, Default)]
+pub struct Ports {
+    /// By port number.
+    pub inputs: Vec<InputPort>,
+    /// By port number.
+    pub outputs: Vec<OutputPort>,
+    /// Inputs from which the read phase under way has taken tokens.
+    pub(crate) reading: Vec<usize>,
+    consumed: Vec<usize>,
+    written: Vec<usize>,
+    firings: u64,
+}
+
+impl Ports {
+    /// Ports that have not been used yet.
+    pub fn new(inputs: Vec<InputPort>, outputs: Vec<OutputPort>) -> Self {
+        Self { inputs, outputs, ..Self::default() }
+    }
+
+    /// Firings begun through these ports.
+    pub fn firings(&self) -> u64 {
+        self.firings
+    }
+
+    /// An input from which tokens have been consumed since it was last returned.
+    pub fn pop_consumed(&mut self) -> Option<usize> {
+        self.consumed.pop().inspect(|&port| self.inputs[port].listed = false)
+    }
+
+    /// An output that has been written to since it was last returned, latest first.
+    pub fn pop_written(&mut self) -> Option<usize> {
+        self.written.pop().inspect(|&port| self.outputs[port].listed = false)
+    }
+
+    /// Starts the fire phase: the tokens that were read leave their queues.
+    #[inline]
+    pub(crate) fn consume(&mut self, queues: &mut [Queue]) {
+        self.firings += 1;
+        while let Some(port) = self.reading.pop() {
+            let input = &mut self.inputs[port];
+            queues[input.queue].consume();
+            if !input.listed {
+                input.listed = true;
+                self.consumed.push(port);
+            }
+        }
+    }
+
+    /// Abandons the read phase: the tokens that were read will be read again.
+    pub(crate) fn rewind(&mut self, queues: &mut [Queue]) {
+        for port in self.reading.drain(..) {
+            queues[self.inputs[port].queue].rewind();
+        }
+    }
+
+    /// Holds a write to what was declared, and returns its queue.
+    #[inline]
+    pub(crate) fn note_write(&mut self, port: usize, len: usize) -> usize {
+        let output = &mut self.outputs[port];
+        let earlier = if output.last_firing == self.firings { output.tokens_in_firing } else { 0 };
+        assert!(earlier < output.most_tokens, "wrote more tokens to output {port} than declared");
+        assert!(len <= output.largest, "wrote {len} bytes to output {port}, but declared {}", output.largest);
+        (output.last_firing, output.tokens_in_firing) = (self.firings, earlier + 1);
+        if !output.listed {
+            output.listed = true;
+            self.written.push(port);
+        }
+        output.queue
+    }
+}

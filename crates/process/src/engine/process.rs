@@ -1,0 +1,161 @@
+//! A running process, with its kind erased.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use anyhow::anyhow;
+
+use super::{Ports, Queue};
+use crate::{Kind, Reads, Result, Writes};
+
+/// Why a process cannot fire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blocked {
+    /// It needs a token on this input.
+    Reading(usize),
+    /// It is paced, and next due this long after the job started.
+    Until(Duration),
+    /// It has ended.
+    Ended,
+    /// It needs a token that will never come.
+    Stuck,
+}
+
+/// How far a process may run before others get a turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Quantum {
+    /// The most firings.
+    pub firings: u32,
+    /// It stops after the firing that brings its writes to this many bytes.
+    pub bytes: u32,
+    /// Time since the job started, for paced sources. `Duration::MAX` turns pacing off.
+    pub elapsed: Duration,
+}
+
+/// What [`Process::run`] did.
+#[derive(Clone, Copy, Debug)]
+pub struct Burst {
+    /// Firings completed.
+    pub firings: u32,
+    /// `None` if it stopped at its quantum, or at a queue's [`Queue::pause_above`].
+    pub blocked: Option<Blocked>,
+}
+
+/// A process of any kind. Its methods run the kind's code, so call them through [`guarded`].
+pub trait Process: Send {
+    /// Calls [`Kind::open`].
+    fn open(&mut self) -> Result<()>;
+
+    /// Fires repeatedly.
+    fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst>;
+
+    /// Does one read phase. If that isn't blocked, its tokens are consumed and [`Process::fire`] is next.
+    fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked>;
+
+    /// Does the fire phase that follows [`Process::read`]. It touches only the outputs' queues.
+    fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()>;
+
+    /// Calls [`Kind::is_cheap_to_save`].
+    fn is_cheap_to_save(&self) -> bool;
+
+    /// Calls [`Kind::sync`].
+    fn sync(&mut self) -> Result<()>;
+
+    /// Serializes the state.
+    fn save(&self) -> Result<Vec<u8>>;
+
+    /// Replaces the state with a saved one.
+    fn restore(&mut self, saved: &[u8]) -> Result<()>;
+}
+
+/// Runs a kind's code, turning a panic into an error.
+pub fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().copied();
+        let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
+        Err(anyhow!("panicked: {}", text.unwrap_or("no message")))
+    })
+}
+
+pub(crate) struct Instance<K: Kind> {
+    kind: K,
+    state: K::State,
+    input: Option<K::Input>,
+}
+
+impl<K: Kind> Instance<K> {
+    pub(crate) fn new(kind: K) -> Self {
+        Self { kind, state: K::State::default(), input: None }
+    }
+
+    #[inline(always)]
+    fn read_phase(
+        &self,
+        queues: &mut [Queue],
+        ports: &mut Ports,
+        elapsed: Duration,
+    ) -> Result<K::Input, Blocked> {
+        let mut reads = Reads { queues, ports, halted: None };
+        let input = self.kind.read(&self.state, &mut reads);
+        // Reading comes before pacing, so that a source with nothing more to give ends without delay.
+        let not_due = || self.kind.due(&self.state).filter(|&due| due > elapsed).map(Blocked::Until);
+        match (input, reads.halted.or_else(not_due)) {
+            (Ok(input), None) => {
+                ports.consume(queues);
+                Ok(input)
+            }
+            (_, blocked) => {
+                ports.rewind(queues);
+                Err(blocked.expect("`read` returned a `Halt` from an earlier firing"))
+            }
+        }
+    }
+}
+
+impl<K: Kind> Process for Instance<K> {
+    fn open(&mut self) -> Result<()> {
+        self.kind.open()
+    }
+
+    fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
+        let (mut firings, mut allowance) = (0, i64::from(quantum.bytes));
+        while firings < quantum.firings && allowance > 0 {
+            let input = match self.read_phase(queues, ports, quantum.elapsed) {
+                Ok(input) => input,
+                Err(blocked) => return Ok(Burst { firings, blocked: Some(blocked) }),
+            };
+            let mut writes = Writes { queues, ports, allowance };
+            self.kind.fire(&mut self.state, input, &mut writes)?;
+            (firings, allowance) = (firings + 1, writes.allowance);
+        }
+        Ok(Burst { firings, blocked: None })
+    }
+
+    fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked> {
+        self.read_phase(queues, ports, elapsed).map(|input| self.input = Some(input)).err()
+    }
+
+    fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()> {
+        let input = self.input.take().expect("a read phase comes first");
+        self.kind.fire(&mut self.state, input, &mut Writes { queues, ports, allowance: 0 })
+    }
+
+    fn is_cheap_to_save(&self) -> bool {
+        self.kind.is_cheap_to_save(&self.state)
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.kind.sync(&self.state)
+    }
+
+    fn save(&self) -> Result<Vec<u8>> {
+        // Sized first: a vector that doubles would briefly take three times a large state.
+        let size = postcard::serialize_with_flavor(&self.state, postcard::ser_flavors::Size::default())?;
+        Ok(postcard::to_extend(&self.state, Vec::with_capacity(size))?)
+    }
+
+    fn restore(&mut self, saved: &[u8]) -> Result<()> {
+        self.state = postcard::from_bytes(saved)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,59 @@
+//! The trait that a stage implements.
+
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Declaration, Read, Reads, Result, Writes};
+
+/// A kind of process. The implementing type holds the parameters, as they stand in a network file. It
+/// may also hold tables and scratch space in `#[serde(skip)]` fields, but whatever one firing leaves for
+/// the next belongs in [`Kind::State`].
+///
+/// A kind must be deterministic: the tokens that it writes depend only on its parameters and the tokens
+/// that it has read. After a crash it is restored on another machine and writes them again.
+pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
+    /// The `kind` in a network file.
+    const NAME: &'static str;
+
+    /// What a checkpoint saves. A process starts from the default.
+    type State: Default + Serialize + DeserializeOwned + Send;
+
+    /// What [`Kind::read`] hands to [`Kind::fire`].
+    type Input: Send;
+
+    /// Checks the parameters, and declares ports, memory and cost. It runs for every process of a network
+    /// on one thread, so it should be quick.
+    fn declare(&self, declare: &mut Declaration) -> Result<()>;
+
+    /// Builds tables or opens files, before the process first reads on a worker.
+    fn open(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Reads one firing's tokens, in any order, which may depend on their contents. If a read blocks, this
+    /// is called again from the start when the token has come, so leave the computing to `fire`.
+    fn read(&self, state: &Self::State, reads: &mut Reads) -> Read<Self::Input>;
+
+    /// Computes and writes. An error or a panic fails the job, with the name of the process.
+    fn fire(&mut self, state: &mut Self::State, input: Self::Input, writes: &mut Writes) -> Result<()>;
+
+    /// For a paced source: the next firing waits until this long after the job first started.
+    fn due(&self, _state: &Self::State) -> Option<Duration> {
+        None
+    }
+
+    /// Whether this is a cheap moment to save the state, such as just after an accumulator was emptied.
+    /// A checkpoint waits a while for one.
+    fn is_cheap_to_save(&self, _state: &Self::State) -> bool {
+        true
+    }
+
+    /// For a sink that writes outside the store: makes all that it has written durable. It is called
+    /// before the state is saved and before the process ends.
+    fn sync(&mut self, _state: &Self::State) -> Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! The API for writing the processes of a Kahn network.
+//!
+//! A process is a [`Kind`] (its parameters), a serializable state, and a loop of two-phase firings:
+//! [`Kind::read`] blocks and changes nothing, and [`Kind::fire`] computes and never blocks. The state is
+//! therefore always that of a firing boundary, and can be saved while the process waits.
+//!
+//! ```
+//! use kahn_process::prelude::*;
+//!
+//! /// Writes the running total of the words that it reads.
+//! #[derive(Serialize, Deserialize, JsonSchema)]
+//! struct Total {}
+//!
+//! const WORDS: In<u64> = In::new(0, "words");
+//! const TOTAL: Out<u64> = Out::new(0, "total");
+//!
+//! impl Kind for Total {
+//!     const NAME: &str = "total";
+//!     type State = u64;
+//!     type Input = Token<u64>;
+//!
+//!     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+//!         declare.input(WORDS);
+//!         declare.output(TOTAL, Size::Exactly(8));
+//!         Ok(())
+//!     }
+//!
+//!     fn read(&self, _: &u64, reads: &mut Reads) -> Read<Token<u64>> {
+//!         reads.read(WORDS)
+//!     }
+//!
+//!     fn fire(&mut self, total: &mut u64, words: Token<u64>, writes: &mut Writes) -> Result<()> {
+//!         *total += words.iter().sum::<u64>();
+//!         writes.write(TOTAL, Token::from_slice(&[*total]));
+//!         Ok(())
+//!     }
+//! }
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod declaration;
+pub mod engine;
+mod firing;
+mod kind;
+mod port;
+mod registry;
+mod token;
+
+pub use anyhow::{Error, Result};
+pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCounts, Role, Size};
+pub use firing::{Halt, Read, Reads, Writes};
+pub use kind::Kind;
+pub use port::{FED, In, Out, SAVED};
+pub use registry::{KindEntry, Params, Registry};
+pub use token::{Buffer, Element, Token};
+
+/// Everything that a kind's source file usually needs.
+pub mod prelude {
+    pub use crate::{Declaration, Element, In, Kind, Out, Read, Reads, Size, Token, Writes};
+    pub use anyhow::{Context, Result, bail, ensure};
+    pub use schemars::JsonSchema;
+    pub use serde::{Deserialize, Serialize};
+}

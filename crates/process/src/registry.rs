@@ -1,0 +1,61 @@
+//! The kinds that a build knows, by name.
+
+use std::collections::BTreeMap;
+
+use schemars::{Schema, SchemaGenerator};
+
+use crate::engine::{Instance, Process};
+use crate::{Declaration, Kind, PortCounts, Result};
+
+/// A process's parameters: the keys of its table in a network file, other than `kind` and `group`.
+pub type Params = serde_json::Map<String, serde_json::Value>;
+
+/// One kind, with its type erased.
+#[derive(Clone, Copy)]
+pub struct KindEntry {
+    /// Its [`Kind::NAME`].
+    pub name: &'static str,
+    /// Parses and checks parameters, without starting the process.
+    pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
+    /// Makes a process in its first state.
+    pub instantiate: fn(&Params) -> Result<Box<dyn Process>>,
+    /// The JSON Schema of its parameters, with their documentation.
+    pub schema: fn(&mut SchemaGenerator) -> Schema,
+}
+
+/// The kinds that a build knows.
+#[derive(Clone, Default)]
+pub struct Registry {
+    kinds: BTreeMap<&'static str, KindEntry>,
+}
+
+impl Registry {
+    /// Adds a kind.
+    ///
+    /// # Panics
+    /// If another has its name.
+    pub fn add<K: Kind>(&mut self) -> &mut Self {
+        let entry = KindEntry {
+            name: K::NAME,
+            declare: |params, connected| {
+                let mut declaration = Declaration { connected, ..Declaration::default() };
+                K::deserialize(params)?.declare(&mut declaration)?;
+                Ok(declaration)
+            },
+            instantiate: |params| Ok(Box::new(Instance::new(K::deserialize(params)?))),
+            schema: K::json_schema,
+        };
+        assert!(self.kinds.insert(K::NAME, entry).is_none(), "two kinds are called `{}`", K::NAME);
+        self
+    }
+
+    /// The kind with this name.
+    pub fn get(&self, name: &str) -> Option<&KindEntry> {
+        self.kinds.get(name)
+    }
+
+    /// Every kind, in order of name.
+    pub fn iter(&self) -> impl Iterator<Item = &KindEntry> {
+        self.kinds.values()
+    }
+}

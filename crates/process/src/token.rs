@@ -1,0 +1,227 @@
+//! Tokens: byte strings with typed views.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::ops::Deref;
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::Arc;
+
+/// What a token is an array of. Its alignment must be 8 or less.
+pub trait Element: Pod + Send + Sync {
+    /// Both ends of a channel must name the same type, unless one is `u8`, which matches any.
+    const TYPE: &'static str;
+}
+
+macro_rules! elements {
+    ($($element:ident)*) => { $(impl Element for $element { const TYPE: &'static str = stringify!($element); })* };
+}
+elements!(u8 u16 u32 u64 i8 i16 i32 i64 f32 f64);
+
+const LINE_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Line([u8; LINE_BYTES]);
+
+#[derive(Clone)]
+struct Lines {
+    lines: Vec<Line>,
+    len: usize,
+}
+
+/// Reference-counted bytes, aligned to 64. The count lives apart from the bytes, so that a buffer whose
+/// size is a power of two fills its allocation exactly.
+#[derive(Clone)]
+pub struct Buffer(Arc<Lines>);
+
+impl Buffer {
+    /// A buffer of `len` zero bytes.
+    pub fn zeroed(len: usize) -> Self {
+        Self(Arc::new(Lines { lines: bytemuck::zeroed_vec(len.div_ceil(LINE_BYTES)), len }))
+    }
+
+    /// A copy of `bytes`.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let (whole, rest) = bytes.as_chunks::<LINE_BYTES>();
+        let mut lines = Vec::with_capacity(bytes.len().div_ceil(LINE_BYTES));
+        lines.extend(whole.iter().map(|line| Line(*line)));
+        if !rest.is_empty() {
+            let mut last = Line::zeroed();
+            last.0[..rest.len()].copy_from_slice(rest);
+            lines.push(last);
+        }
+        Self(Arc::new(Lines { lines, len: bytes.len() }))
+    }
+
+    /// The bytes, copied first if the buffer is shared.
+    #[inline]
+    pub fn make_mut(&mut self) -> &mut [u8] {
+        let Lines { lines, len } = Arc::make_mut(&mut self.0);
+        &mut bytemuck::cast_slice_mut(lines)[..*len]
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &bytemuck::cast_slice(&self.0.lines)[..self.0.len]
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl fmt::Debug for Buffer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Buffer({} bytes)", self.len())
+    }
+}
+
+const INLINE_BYTES: usize = 64;
+
+#[derive(Clone)]
+pub(crate) enum Bytes {
+    Inline { words: [u64; INLINE_BYTES / 8], len: usize },
+    Shared(Buffer),
+}
+
+/// One token, seen as a slice of `T`. Clones share their bytes, so sending a token to many ports copies
+/// nothing. A token of more than 64 bytes is aligned to 64.
+#[derive(Clone)]
+pub struct Token<T: Element = u8> {
+    pub(crate) bytes: Bytes,
+    element: PhantomData<T>,
+}
+
+impl<T: Element> Token<T> {
+    #[inline]
+    pub(crate) fn new(bytes: Bytes) -> Self {
+        const { assert!(align_of::<T>() <= 8 && size_of::<T>() > 0) };
+        Self { bytes, element: PhantomData }
+    }
+
+    /// A token of `len` zero elements, to fill through [`Token::make_mut`].
+    #[inline]
+    pub fn zeroed(len: usize) -> Self {
+        Self::new(match len * size_of::<T>() {
+            len @ ..=INLINE_BYTES => Bytes::Inline { words: Zeroable::zeroed(), len },
+            len => Bytes::Shared(Buffer::zeroed(len)),
+        })
+    }
+
+    /// A copy of `elements`.
+    #[inline]
+    pub fn from_slice(elements: &[T]) -> Self {
+        let bytes: &[u8] = bytemuck::cast_slice(elements);
+        if bytes.len() > INLINE_BYTES {
+            return Self::new(Bytes::Shared(Buffer::from_bytes(bytes)));
+        }
+        let mut words = [0; INLINE_BYTES / 8];
+        bytemuck::bytes_of_mut(&mut words)[..bytes.len()].copy_from_slice(bytes);
+        Self::new(Bytes::Inline { words, len: bytes.len() })
+    }
+
+    /// All of the token's bytes.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        match &self.bytes {
+            Bytes::Inline { words, len } => &bytemuck::bytes_of(words)[..*len],
+            Bytes::Shared(buffer) => buffer,
+        }
+    }
+
+    /// The elements, to change in place. They are copied first if another token shares them.
+    #[inline]
+    pub fn make_mut(&mut self) -> &mut [T] {
+        let bytes = match &mut self.bytes {
+            Bytes::Inline { words, len } => &mut bytemuck::bytes_of_mut(words)[..*len],
+            Bytes::Shared(buffer) => buffer.make_mut(),
+        };
+        let whole = bytes.len() - bytes.len() % size_of::<T>();
+        bytemuck::cast_slice_mut(&mut bytes[..whole])
+    }
+
+    /// The same bytes as another type. A view leaves out trailing bytes that make no whole element.
+    #[inline]
+    pub fn cast<U: Element>(self) -> Token<U> {
+        Token::new(self.bytes)
+    }
+}
+
+impl From<Buffer> for Token {
+    #[inline]
+    fn from(buffer: Buffer) -> Self {
+        Self::new(Bytes::Shared(buffer))
+    }
+}
+
+impl<T: Element> Deref for Token<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        let bytes = self.as_bytes();
+        bytemuck::cast_slice(&bytes[..bytes.len() - bytes.len() % size_of::<T>()])
+    }
+}
+
+impl<T: Element> Default for Token<T> {
+    fn default() -> Self {
+        Self::zeroed(0)
+    }
+}
+
+impl<T: Element> PartialEq for Token<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl<T: Element> fmt::Debug for Token<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Token<{}>({} bytes)", T::TYPE, self.as_bytes().len())
+    }
+}
+
+/// A token serializes as one copy of its bytes, which makes it the fastest array to keep in a state.
+impl<T: Element> Serialize for Token<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
+    }
+}
+
+impl<'de, T: Element> Deserialize<'de> for Token<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: std::borrow::Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
+        Ok(Token::<u8>::from_slice(&bytes).cast())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changing_a_clone_leaves_the_original() {
+        for len in [1, 8, 9, 1000] {
+            let original = Token::<u64>::from_slice(&vec![7; len]);
+            let mut clone = original.clone();
+            clone.make_mut()[0] = 8;
+            assert_eq!((original[0], clone[0], clone.len()), (7, 8, len));
+        }
+    }
+
+    #[test]
+    fn a_view_leaves_out_a_partial_element_but_keeps_its_bytes() {
+        let token: Token<u64> = Token::<u8>::from_slice(&[1; 77]).cast();
+        assert_eq!((token.len(), token.as_bytes().len()), (9, 77));
+        assert_eq!(token.as_ptr() as usize % 64, 0);
+    }
+}
