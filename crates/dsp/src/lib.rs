@@ -1,5 +1,7 @@
 //! Signal-processing kernels. Each has an AVX-512, an AVX2 and a portable path, which give the same bits.
 
+pub mod beamform;
+pub mod correlate;
 mod isa;
 
 pub use isa::Isa;
