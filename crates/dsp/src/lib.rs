@@ -1,10 +1,19 @@
 //! Signal-processing kernels. Each has an AVX-512, an AVX2 and a portable path, which give the same bits.
 
 pub mod beamform;
+mod calibrate;
+mod channelize;
 pub mod correlate;
 mod isa;
+mod kurtosis;
+mod lanes;
+mod synthesize;
 
+pub use calibrate::calibrate;
+pub use channelize::{HISTORY, NOISE_GAIN, TAPS, channelize, window};
 pub use isa::Isa;
+pub use kurtosis::{PowerSums, power_sums};
+pub use synthesize::{MAX_WEIGHT, Noise, STREAM_DEVIATION, Source, synthesize};
 
 /// A complex sample of 8 + 8 bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -21,3 +30,16 @@ pub const CHANNELS: usize = 256;
 
 /// Spectra in a block.
 pub const SPECTRA: usize = 1024;
+
+/// Samples in one antenna's block.
+pub const BLOCK_SAMPLES: usize = CHANNELS * SPECTRA;
+
+/// A complex sample of 16 + 16 bits, as the filter bank gives it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct Ci16 {
+    /// The real part.
+    pub re: i16,
+    /// The imaginary part.
+    pub im: i16,
+}
