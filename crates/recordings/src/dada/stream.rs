@@ -1,0 +1,201 @@
+//! One channel of one polarization, across the files of an observation.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+
+use super::header::{Header, Layout};
+use crate::packing::Packing;
+use crate::reader::{LONGEST_GAP_SECONDS, TRUNCATION_ADVICE, check_choice};
+use crate::{Description, SAMPLE_RATE, Sample, Selection};
+
+/// Samples are read in runs of about this size, which stay in the cache until they are unpacked.
+const RUN_BYTES: usize = 128 << 10;
+
+/// The most headers in a stream: a night of files of three seconds.
+const MOST_SEGMENTS: usize = 16_384;
+
+/// The samples that follow one header.
+#[derive(Debug)]
+struct Segment {
+    path: Arc<Path>,
+    file_offset: u64,
+    first_sample: u64,
+    samples: u64,
+}
+
+impl Segment {
+    fn end(&self) -> u64 {
+        self.first_sample + self.samples
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Stream {
+    first: Header,
+    packing: Packing,
+    stream: usize,
+    /// Both their starts and their ends rise.
+    segments: Vec<Segment>,
+}
+
+impl Stream {
+    pub fn open(path: &Path, selection: &Selection) -> Result<(Self, Description)> {
+        let first = Header::read(&File::open(path)?, 0).context("the header at byte 0")?;
+        let Layout { complex, channels, polarizations, polarization_fastest, sample_rate } = first.layout;
+        let &Selection { thread, channel, polarization, allow_truncated, .. } = selection;
+        ensure!(thread.is_none(), "DADA has no `thread`; choose a `polarization` or a `channel`");
+        check_choice("channel", channel, channels)?;
+        check_choice("polarization", polarization, polarizations)?;
+        let mut this = Self {
+            first,
+            packing: Packing { bits: 8, complex, streams: channels * polarizations, sign_flip: 0 },
+            stream: if polarization_fastest {
+                channel * polarizations + polarization
+            } else {
+                polarization * channels + channel
+            },
+            segments: Vec::new(),
+        };
+        this.add_file(path, allow_truncated)?;
+        for later in later_files(path, first.observation_offset)? {
+            this.add_file(&later, allow_truncated)
+                .with_context(|| format!("its sequel {}", later.display()))?;
+        }
+        let samples = this.segments.last().map_or(0, Segment::end);
+        Ok((this, Description { samples, sample_rate, complex, bits: 8 }))
+    }
+
+    fn step_bytes(&self) -> u64 {
+        self.packing.step_bits() as u64 / 8
+    }
+
+    /// A file has more than one header if those of a sequence were joined.
+    fn add_file(&mut self, path: &Path, allow_truncated: bool) -> Result<()> {
+        ensure!(path.is_file(), "it is not a regular file");
+        let (file, path) = (File::open(path)?, Arc::from(path));
+        let mut offset = 0;
+        loop {
+            offset = self
+                .add_segment(&path, &file, offset, allow_truncated)
+                .with_context(|| format!("the header at byte {offset}"))?;
+            if offset >= file.metadata()?.len() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives the offset at which the segment ends.
+    fn add_segment(
+        &mut self,
+        path: &Arc<Path>,
+        file: &File,
+        offset: u64,
+        allow_truncated: bool,
+    ) -> Result<u64> {
+        ensure!(self.segments.len() < MOST_SEGMENTS, "it follows {MOST_SEGMENTS} others, which is too many");
+        let header = Header::read(file, offset)?;
+        let (layout, expected) = (header.layout, self.first.layout);
+        ensure!(layout == expected, "it has {layout:?}, but the first has {expected:?}");
+        let file_offset = offset + header.header_bytes;
+        let mut bytes = file.metadata()?.len().saturating_sub(file_offset);
+        if let Some(stated) = header.stated_bytes {
+            let is_whole = bytes >= stated || bytes + header.header_bytes == stated;
+            ensure!(
+                is_whole || allow_truncated,
+                "FILE_SIZE is {stated}, but the samples are truncated after {bytes} bytes; {TRUNCATION_ADVICE}"
+            );
+            let mut sizes = [stated, stated.saturating_sub(header.header_bytes)].into_iter();
+            let is_before_header = |&size: &u64| size < bytes && has_header_at(file, file_offset + size);
+            bytes = sizes.find(is_before_header).unwrap_or(bytes);
+        }
+        let step = self.step_bytes();
+        ensure!(
+            bytes % step == 0 || allow_truncated,
+            "its {bytes} bytes are truncated within a time step of {step}; {TRUNCATION_ADVICE}"
+        );
+        let first_sample = self.place(header.observation_offset)?;
+        let segment = Segment { path: path.clone(), file_offset, first_sample, samples: bytes / step };
+        if self.segments.last().is_none_or(|last| segment.end() > last.end()) {
+            self.segments.push(segment);
+        }
+        Ok(file_offset + bytes)
+    }
+
+    /// The sample at which the next segment starts.
+    fn place(&self, observation_offset: u64) -> Result<u64> {
+        let Some(last) = self.segments.last() else { return Ok(0) };
+        let bytes = observation_offset.saturating_sub(self.first.observation_offset);
+        let sample = bytes / self.step_bytes();
+        ensure!(
+            sample > last.first_sample,
+            "OBS_OFFSET {observation_offset} is no later than the one before"
+        );
+        ensure!(
+            bytes.is_multiple_of(self.step_bytes()),
+            "OBS_OFFSET {observation_offset} lies within a time step"
+        );
+        let rate = self.first.layout.sample_rate.unwrap_or(SAMPLE_RATE.into());
+        ensure!(
+            sample < 1 << 62 && sample.saturating_sub(last.end()) as f64 / rate <= LONGEST_GAP_SECONDS.into(),
+            "OBS_OFFSET {observation_offset} leaves a gap of more than {LONGEST_GAP_SECONDS} s"
+        );
+        Ok(sample)
+    }
+
+    /// Unpacks the segments that overlap `samples`. Where two hold the same time, the later one counts.
+    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<()> {
+        let (to, step) = (from + samples.len() as u64, self.step_bytes() as usize);
+        let run_samples = (RUN_BYTES / step).max(1);
+        let mut buffer = vec![0; run_samples * step];
+        let unread = &self.segments[self.segments.partition_point(|segment| segment.end() <= from)..];
+        for segment in unread.iter().take_while(|segment| segment.first_sample < to) {
+            let file = File::open(&segment.path).with_context(|| segment.path.display().to_string())?;
+            let (low, high) = (segment.first_sample.max(from), segment.end().min(to));
+            let mut offset = segment.file_offset + (low - segment.first_sample) * step as u64;
+            for part in samples[(low - from) as usize..(high - from) as usize].chunks_mut(run_samples) {
+                let run = &mut buffer[..part.len() * step];
+                file.read_exact_at(run, offset)
+                    .with_context(|| format!("byte {offset} of {}", segment.path.display()))?;
+                self.packing.unpack(run, self.stream, 0, part);
+                offset += run.len() as u64;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether the bytes at `offset` repeat the start of the file, as the next header of a sequence does.
+fn has_header_at(file: &File, offset: u64) -> bool {
+    let start_at = |offset| {
+        let mut start = [0; 16];
+        file.read_exact_at(&mut start, offset).ok().map(|()| start)
+    };
+    start_at(offset).is_some_and(|start| Some(start) == start_at(0))
+}
+
+/// Recorders name each file after its OBS_OFFSET, in 16 digits. This finds those whose names differ from
+/// `path` only by a later offset, in order.
+fn later_files(path: &Path, observation_offset: u64) -> Result<Vec<PathBuf>> {
+    let digits = format!("{observation_offset:016}");
+    let name = path.file_name().and_then(|name| name.to_str());
+    let Some((before, after)) = name.and_then(|name| name.rsplit_once(&digits)) else {
+        return Ok(Vec::new());
+    };
+    let offset_in = |name: &str| {
+        let middle = name.strip_prefix(before)?.strip_suffix(after)?;
+        middle.parse::<u64>().ok().filter(|_| middle.len() == digits.len())
+    };
+    let mut later = Vec::new();
+    for entry in path.with_file_name(".").read_dir()? {
+        let name = entry?.file_name();
+        if name.to_str().and_then(offset_in).is_some_and(|offset| offset > observation_offset) {
+            later.push(path.with_file_name(name));
+        }
+    }
+    later.sort();
+    Ok(later)
+}

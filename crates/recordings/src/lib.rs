@@ -1,0 +1,58 @@
+//! VDIF and DADA recordings: a [`Reader`], a [`Writer`], and the [`Recording`] kind of source.
+//!
+//! ```
+//! use kahn_recordings::{Position, Reader, SAMPLE_RATE, Sample, Selection, Writer};
+//!
+//! let directory = tempfile::tempdir()?;
+//! let path = directory.path().join("antenna.vdif");
+//! let written = [Sample { re: -128, im: 127 }; 4000];
+//! let mut writer = Writer::create(&path, SAMPLE_RATE)?;
+//! writer.write(&written)?;
+//! writer.finish()?;
+//!
+//! let mut read = [Sample::default(); 4000];
+//! Reader::open(&path, &Selection::default())?.read(&mut Position::default(), &mut read)?;
+//! assert_eq!(read, written);
+//! # anyhow::Ok(())
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod dada;
+mod packing;
+mod reader;
+mod recording;
+pub mod vdif;
+mod writer;
+
+use bytemuck::{Pod, Zeroable};
+use kahn_process::{Element, Registry};
+
+pub use reader::{Description, Position, Reader, Selection};
+pub use recording::Recording;
+pub use writer::Writer;
+
+/// The samples in one of an antenna's blocks.
+pub const BLOCK_SAMPLES: usize = 262_144;
+
+/// An antenna's samples per second.
+pub const SAMPLE_RATE: u32 = 2_500_000;
+
+/// One complex voltage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Sample {
+    /// The real part.
+    pub re: i8,
+    /// The imaginary part.
+    pub im: i8,
+}
+
+impl Element for Sample {
+    const TYPE: &'static str = "ci8";
+}
+
+/// Adds the `recording` kind.
+pub fn register(registry: &mut Registry) {
+    registry.add::<Recording>();
+}

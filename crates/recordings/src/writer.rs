@@ -1,0 +1,78 @@
+//! Stores one stream of samples as a recording.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::{Sample, dada, vdif};
+
+#[derive(Debug)]
+enum Format {
+    Vdif(vdif::Framer),
+    Dada { sample_rate: u32, payload_bytes: u64 },
+}
+
+/// Writes 8+8-bit samples that a [`Reader`](crate::Reader) gives back exactly. The recording is dated
+/// 2000-01-01, so that the same samples always make the same file.
+#[derive(Debug)]
+pub struct Writer {
+    path: PathBuf,
+    file: BufWriter<File>,
+    format: Format,
+}
+
+impl Writer {
+    /// Creates a file in the format that its extension names: `vdif` or `dada`. It replaces no file.
+    pub fn create(path: &Path, sample_rate: u32) -> Result<Self> {
+        let create = || {
+            ensure!(sample_rate > 0, "the sample rate must be positive");
+            let (format, header) = match path.extension().and_then(|extension| extension.to_str()) {
+                Some("vdif") => (Format::Vdif(vdif::Framer::new(sample_rate)?), Vec::new()),
+                // Until `finish` corrects the size, the file reads as truncated.
+                Some("dada") => {
+                    (Format::Dada { sample_rate, payload_bytes: 0 }, dada::header_for(sample_rate, 1 << 62))
+                }
+                _ => bail!("its name must end in .vdif or .dada"),
+            };
+            let mut file = BufWriter::with_capacity(64 << 10, File::create_new(path)?);
+            file.write_all(&header)?;
+            Ok(Self { path: path.to_owned(), file, format })
+        };
+        create().with_context(|| failure(path))
+    }
+
+    /// Appends samples.
+    pub fn write(&mut self, samples: &[Sample]) -> Result<()> {
+        match &mut self.format {
+            Format::Vdif(framer) => framer.write(samples, &mut self.file),
+            Format::Dada { payload_bytes, .. } => {
+                *payload_bytes += size_of_val(samples) as u64;
+                self.file.write_all(bytemuck::cast_slice(samples))
+            }
+        }
+        .with_context(|| failure(&self.path))
+    }
+
+    /// Completes the file and syncs it. The last VDIF frame is filled up with zero samples.
+    pub fn finish(self) -> Result<()> {
+        let Self { path, mut file, format } = self;
+        let finish = || {
+            match format {
+                Format::Vdif(framer) => framer.finish(&mut file).and_then(|()| file.flush())?,
+                Format::Dada { sample_rate, payload_bytes } => {
+                    file.flush()?;
+                    file.get_ref().write_all_at(&dada::header_for(sample_rate, payload_bytes), 0)?;
+                }
+            }
+            file.get_ref().sync_all()
+        };
+        finish().with_context(|| failure(&path))
+    }
+}
+
+fn failure(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
