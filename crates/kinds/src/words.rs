@@ -1,0 +1,105 @@
+//! Tokens as 64-bit words.
+
+use kahn_process::Token;
+use multiversion::multiversion;
+
+const _: () = assert!(cfg!(target_endian = "little"), "words are read in the machine's byte order");
+
+/// The step between the words of a fresh token: 2^64 over the golden ratio.
+pub(crate) const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+
+/// Up to this many words, choosing a vector loop costs more than it saves.
+const FEW_WORDS: usize = 8;
+
+/// The SplitMix64 finalizer.
+#[inline]
+pub(crate) fn mix(x: u64) -> u64 {
+    let x = (x ^ x >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let x = (x ^ x >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    x ^ x >> 31
+}
+
+/// Defines a function of a slice of words that uses the widest vectors of this CPU, unless they are few.
+macro_rules! vectorized {
+    (fn $name:ident($words:ident: $slice:ty $(, $arg:ident)?) $(-> $result:ty)? $body:block) => {
+        #[inline]
+        fn $name($words: $slice $(, $arg: u64)?) $(-> $result)? {
+            #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+            fn many($words: $slice $(, $arg: u64)?) $(-> $result)? $body
+
+            if $words.len() > FEW_WORDS {
+                return many($words $(, $arg)?);
+            }
+            $body
+        }
+    };
+}
+
+vectorized!(fn fill_words(words: &mut [u64], value) {
+    let mut next = value;
+    for word in words {
+        *word = next;
+        next = next.wrapping_add(GOLDEN);
+    }
+});
+
+vectorized!(fn add_to_words(words: &mut [u64], amount) {
+    for word in words {
+        *word = word.wrapping_add(amount);
+    }
+});
+
+vectorized!(
+    fn sum_words(words: &[u64]) -> u64 {
+        words.iter().fold(0, |sum, word| sum.wrapping_add(*word))
+    }
+);
+
+/// A fresh token: word `j` is `value + j * GOLDEN`.
+#[inline]
+pub(crate) fn fresh(value: u64, bytes: u64) -> Token<u64> {
+    let mut token = Token::zeroed(bytes as usize / 8);
+    fill_words(token.make_mut(), value);
+    token
+}
+
+/// Word 0.
+#[inline]
+pub(crate) fn value(token: &Token<u64>) -> u64 {
+    token.first().copied().unwrap_or_else(|| partial_word(token))
+}
+
+/// The sum of all words.
+#[inline]
+pub(crate) fn sum(token: &Token<u64>) -> u64 {
+    sum_words(token).wrapping_add(if is_whole(token) { 0 } else { partial_word(token) })
+}
+
+/// Adds to every word, in place unless the token is shared.
+#[inline]
+pub(crate) fn add(token: &mut Token<u64>, amount: u64) {
+    add_to_words(token.make_mut(), amount);
+    if !is_whole(token) {
+        add_to_partial_word(token, amount);
+    }
+}
+
+#[inline]
+fn is_whole(token: &Token<u64>) -> bool {
+    token.as_bytes().len().is_multiple_of(8)
+}
+
+/// The bytes after the last whole word, filled with zeros.
+#[cold]
+fn partial_word(token: &Token<u64>) -> u64 {
+    token.as_bytes().as_chunks::<8>().1.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+#[cold]
+fn add_to_partial_word(token: &mut Token<u64>, amount: u64) {
+    let word = partial_word(token).wrapping_add(amount);
+    let mut bytes = std::mem::take(token).cast::<u8>();
+    let tail = bytes.make_mut().as_chunks_mut::<8>().1;
+    tail.copy_from_slice(&word.to_le_bytes()[..tail.len()]);
+    *token = bytes.cast();
+}

@@ -1,0 +1,169 @@
+//! Reading network files, and finding the line of a mistake.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use kahn_process::Registry;
+use serde_json::value::RawValue;
+use toml::de::DeTable;
+
+use crate::error::Item;
+use crate::{ByteSize, Graph, Network, NetworkError, did_you_mean, limits};
+
+/// The syntax of a network file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// A `.toml` file.
+    Toml,
+    /// A `.json` file.
+    Json,
+}
+
+impl Network {
+    /// Reads a TOML or JSON file, and checks it against the kinds of this build.
+    pub fn load(path: impl AsRef<Path>, registry: &Registry) -> Result<Network, NetworkError> {
+        Self::load_resolved(path, registry).map(|(network, _)| network)
+    }
+
+    /// As [`Network::load`], keeping the graph that checking it made.
+    pub fn load_resolved(
+        path: impl AsRef<Path>,
+        registry: &Registry,
+    ) -> Result<(Network, Graph), NetworkError> {
+        let path = path.as_ref();
+        let text = read(path).map_err(|message| NetworkError::new(Item::Whole, None, message));
+        text.and_then(|(text, format)| Self::parse(&text, format, registry))
+            .map_err(|error| NetworkError { file: Some(path.into()), ..error })
+    }
+
+    /// Parses the text of a file and resolves it. A mistake is reported with its line.
+    pub fn parse(text: &str, format: Format, registry: &Registry) -> Result<(Network, Graph), NetworkError> {
+        let source = Source::new(text, format);
+        let network = source.parse()?;
+        let graph = network.resolve(registry).map_err(|error| source.locate(&network, error))?;
+        Ok((network, graph))
+    }
+
+    /// Parses JSON, without resolving it.
+    pub fn from_json(text: &str) -> Result<Network, NetworkError> {
+        Source::new(text, Format::Json).parse()
+    }
+
+    /// Parses TOML, without resolving it.
+    pub fn from_toml(text: &str) -> Result<Network, NetworkError> {
+        Source::new(text, Format::Toml).parse()
+    }
+}
+
+fn read(path: &Path) -> Result<(String, Format), String> {
+    let cannot_read = |error: io::Error| match error.kind() {
+        io::ErrorKind::InvalidData => "the file is not UTF-8 text; save it as UTF-8".into(),
+        _ => format!("cannot read the file: {error}"),
+    };
+    let file = File::open(path).map_err(cannot_read)?;
+    let format = match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+        Some("toml") => Format::Toml,
+        Some("json") => Format::Json,
+        _ => return Err("a network file's name must end in `.toml` or `.json`".into()),
+    };
+    let text = io::read_to_string(file.take(limits::FILE_BYTES + 1)).map_err(cannot_read)?;
+    if text.len() as u64 > limits::FILE_BYTES {
+        return Err(format!("a network file holds at most {}", ByteSize(limits::FILE_BYTES)));
+    }
+    Ok((text, format))
+}
+
+struct Source<'a> {
+    text: &'a str,
+    format: Format,
+}
+
+/// One step down from the top of a file.
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    Key(&'a str),
+    Index(usize),
+}
+
+impl<'a> Source<'a> {
+    fn new(text: &'a str, format: Format) -> Self {
+        Self { text: text.trim_start_matches('\u{feff}'), format }
+    }
+
+    fn parse(&self) -> Result<Network, NetworkError> {
+        let parsed = match self.format {
+            Format::Toml => toml::from_str(self.text).map_err(|error| {
+                (error.message().to_owned(), error.span().map(|span| self.line_at(span.start)))
+            }),
+            Format::Json => serde_json::from_str(self.text).map_err(|error| {
+                let place = format!(" at line {} column {}", error.line(), error.column());
+                (error.to_string().trim_end_matches(&place).to_owned(), Some(error.line().max(1)))
+            }),
+        };
+        parsed.map_err(|(message, line)| NetworkError {
+            line,
+            ..NetworkError::new(Item::Whole, None, with_suggestion(message))
+        })
+    }
+
+    /// Parsing again only when there is a mistake keeps places out of [`Network`].
+    fn locate(&self, network: &Network, error: NetworkError) -> NetworkError {
+        let mut path = match error.item {
+            Item::Whole => vec![],
+            Item::Process(index) => vec![Step::Key("processes"), Step::Key(&network.processes[index].name)],
+            Item::Channel(index) => vec![Step::Key("channels"), Step::Index(index)],
+        };
+        path.extend(error.key.as_deref().map(Step::Key));
+        let offset = match self.format {
+            Format::Toml => toml_offset(self.text, &path),
+            Format::Json => json_offset(self.text, &path),
+        };
+        NetworkError { line: offset.map(|offset| self.line_at(offset)), ..error }
+    }
+
+    fn line_at(&self, offset: usize) -> usize {
+        1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
+    }
+}
+
+/// Where the value at the end of `path` starts, or the last one on the way that exists.
+fn toml_offset(text: &str, path: &[Step]) -> Option<usize> {
+    let root = toml::de::DeValue::Table(DeTable::parse(text).ok()?.into_inner());
+    let values = path.iter().scan(&root, |value, step| {
+        let inner = match *step {
+            Step::Key(key) => value.get(key)?,
+            Step::Index(index) => value.get(index)?,
+        };
+        *value = inner.get_ref();
+        Some(inner.span().start)
+    });
+    values.last()
+}
+
+/// As [`toml_offset`].
+fn json_offset(text: &str, path: &[Step]) -> Option<usize> {
+    let values = path.iter().scan(text, |value, step| {
+        let inner = match *step {
+            Step::Key(key) => *serde_json::from_str::<HashMap<String, &RawValue>>(value).ok()?.get(key)?,
+            Step::Index(index) => *serde_json::from_str::<Vec<&RawValue>>(value).ok()?.get(index)?,
+        };
+        *value = inner.get();
+        Some(value.as_ptr().addr() - text.as_ptr().addr())
+    });
+    values.last()
+}
+
+/// Rewords serde's messages about keys and choices, so that they give the likely fix.
+pub(crate) fn with_suggestion(message: String) -> String {
+    let mut quoted = message.split('`').skip(1).step_by(2);
+    match (message.split(" `").next(), quoted.next()) {
+        (Some("unknown field"), Some(key)) => format!("unknown key `{key}`; {}", did_you_mean(key, quoted)),
+        (Some("unknown variant"), Some(word)) => {
+            format!("unknown value `{word}`; {}", did_you_mean(word, quoted))
+        }
+        (Some("missing field"), Some(key)) => format!("`{key}` is missing; add it"),
+        _ => message,
+    }
+}

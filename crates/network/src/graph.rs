@@ -1,0 +1,120 @@
+//! A network that has been checked, with numbers for names.
+
+use kahn_process::engine::TokenSizes;
+use kahn_process::{Params, Role};
+use serde::{Deserialize, Serialize};
+
+/// An index into [`Graph::processes`].
+pub type ProcessId = u32;
+
+/// An index into [`Graph::channels`].
+pub type ChannelId = u32;
+
+/// A resolved network. Ids do not depend on the order in which a file lists things.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Graph {
+    /// The job's name.
+    pub name: String,
+    /// In order of name, with numbers in names ordered by value.
+    pub processes: Vec<GraphProcess>,
+    /// In order of writer, then of the writer's port.
+    pub channels: Vec<GraphChannel>,
+}
+
+/// One process of a [`Graph`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct GraphProcess {
+    /// Its name.
+    pub name: String,
+    /// The name of its kind.
+    pub kind: String,
+    /// The kind's parameters.
+    pub params: Params,
+    /// Processes of one group share a worker.
+    pub group: Option<String>,
+    /// Whether it is a sink or a live source.
+    pub role: Role,
+    /// By port number. A live source's fed input has no channel, and is not here.
+    pub inputs: Vec<ChannelId>,
+    /// By port number. A sink's saved output has no channel, and is not here.
+    pub outputs: Vec<ChannelId>,
+    /// The most bytes in its state, with any tokens that it holds.
+    pub state_bytes: u64,
+    /// Memory that it keeps but does not save.
+    pub table_bytes: u64,
+    /// Memory that it needs only during a firing.
+    pub scratch_bytes: u64,
+    /// CPU seconds for each second of the stream: declared, or else estimated from its tokens.
+    pub cost: f64,
+    /// What it saves, if it is a sink.
+    pub saved: Option<SavedOutput>,
+}
+
+/// What a sink writes to the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedOutput {
+    /// The sizes of the tokens.
+    pub sizes: TokenSizes,
+    /// The most tokens that one firing writes.
+    pub write_tokens: u32,
+}
+
+/// One channel of a [`Graph`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct GraphChannel {
+    /// The process that writes it.
+    pub writer: ProcessId,
+    /// The writer's output.
+    pub writer_port: u32,
+    /// The process that reads it.
+    pub reader: ProcessId,
+    /// The reader's input.
+    pub reader_port: u32,
+    /// The stated starting capacity: its own, or else the network's.
+    pub capacity: Option<u64>,
+    /// The values of the 8-byte tokens that it holds at the start.
+    pub initial: Vec<u64>,
+    /// The sizes of its tokens.
+    pub sizes: TokenSizes,
+    /// The most tokens that one firing writes.
+    pub write_tokens: u32,
+    /// The most tokens that one firing reads.
+    pub read_tokens: u32,
+    /// Bytes for each second of the stream: declared, or else estimated from its tokens.
+    pub traffic: f64,
+    /// Whether it is in a set of light channels without which the graph has no directed loop.
+    pub feedback: bool,
+    /// Whether it lies on a cycle when directions are ignored. If not, it is in no deadlock's cycle.
+    pub on_cycle: bool,
+}
+
+impl Graph {
+    /// The process with this id.
+    pub fn process(&self, id: ProcessId) -> &GraphProcess {
+        &self.processes[id as usize]
+    }
+
+    /// The channel with this id.
+    pub fn channel(&self, id: ChannelId) -> &GraphChannel {
+        &self.channels[id as usize]
+    }
+
+    /// The id of the process with this name.
+    pub fn find(&self, name: &str) -> Option<ProcessId> {
+        let found =
+            self.processes.binary_search_by(|process| crate::names::natural_order(&process.name, name));
+        found.ok().map(|index| index as ProcessId)
+    }
+
+    /// The ids of the sinks.
+    pub fn sinks(&self) -> impl Iterator<Item = ProcessId> + '_ {
+        (0..self.processes.len() as ProcessId).filter(|&id| self.process(id).role == Role::Sink)
+    }
+
+    /// A channel's name, like `a.0->b.1`.
+    pub fn channel_name(&self, id: ChannelId) -> String {
+        let channel = self.channel(id);
+        let (writer, reader) = (&self.process(channel.writer).name, &self.process(channel.reader).name);
+        format!("{writer}.{}->{reader}.{}", channel.writer_port, channel.reader_port)
+    }
+}

@@ -1,0 +1,16 @@
+//! The largest network that is accepted.
+
+/// Bytes in a network file.
+pub const FILE_BYTES: u64 = 256 << 20;
+
+/// Processes in a network.
+pub const PROCESSES: usize = 1_000_000;
+
+/// Channels in a network.
+pub const CHANNELS: usize = 4_000_000;
+
+/// Bytes in a token.
+pub const TOKEN_BYTES: u64 = 1 << 30;
+
+/// Bytes in the name of a job or a process, which must leave room for an extension in a file name.
+pub const NAME_BYTES: usize = 128;
