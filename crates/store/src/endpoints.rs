@@ -1,0 +1,110 @@
+//! Spreading calls over equivalent servers, and failing over between them.
+
+use std::{sync::Mutex, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{Error, Result};
+
+/// How long a server that failed, or was overtaken, is asked last.
+const SUSPICION: Duration = Duration::from_secs(30);
+/// Bounds the load that second opinions add to servers that are all merely slow.
+const MOST_AT_ONCE: usize = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Choice {
+    /// Stay with the server that answered last.
+    Sticky,
+    RoundRobin,
+}
+
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// After this, the next server is asked too. The first is not cancelled, as it may only be busy.
+    pub ask_another: Duration,
+    pub give_up: Duration,
+}
+
+pub struct Endpoints<Server> {
+    servers: Vec<Server>,
+    choice: Choice,
+    standing: Mutex<Standing>,
+}
+
+struct Standing {
+    next: usize,
+    suspect_until: Vec<Instant>,
+}
+
+impl<Server> Endpoints<Server> {
+    pub fn new(servers: Vec<Server>, choice: Choice) -> Self {
+        let standing = Standing {
+            next: fastrand::usize(..servers.len()),
+            suspect_until: vec![Instant::now(); servers.len()],
+        };
+        Self { servers, choice, standing: Mutex::new(standing) }
+    }
+
+    /// Returns the first definite answer. `attempt` must be safe to run on several servers at once.
+    pub async fn call<'a, T, Attempt: Future<Output = Result<T>>>(
+        &'a self,
+        place: &str,
+        patience: Patience,
+        attempt: impl Fn(&'a Server) -> Attempt,
+    ) -> Result<T> {
+        let deadline = Instant::now() + patience.give_up;
+        let order = self.order();
+        let mut asked = 0;
+        let mut running = FuturesUnordered::new();
+        loop {
+            if asked < order.len() && running.len() < MOST_AT_ONCE {
+                let (position, answer) = (asked, attempt(&self.servers[order[asked]]));
+                running.push(async move { (position, answer.await) });
+                asked += 1;
+            }
+            tokio::select! {
+                biased;
+                Some((position, answer)) = running.next() => match answer {
+                    Err(error) if error.is_transient() => {
+                        if running.is_empty() && asked == order.len() {
+                            return Err(error);
+                        }
+                        tracing::debug!(%error, "trying another server");
+                    }
+                    answer => {
+                        self.record(&order[..position], order[position]);
+                        return answer;
+                    }
+                },
+                () = sleep_until(deadline) => {
+                    self.record(&order[..asked], order[asked % order.len()]);
+                    return Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)));
+                }
+                () = sleep(patience.ask_another) => {}
+            }
+        }
+    }
+
+    fn order(&self) -> Vec<usize> {
+        let (count, now) = (self.servers.len(), Instant::now());
+        let mut standing = self.standing.lock().expect("no holder panics");
+        let mut order: Vec<usize> = (0..count).map(|step| (standing.next + step) % count).collect();
+        order.sort_by_key(|&server| standing.suspect_until[server] > now);
+        if self.choice == Choice::RoundRobin {
+            standing.next = order[0] + 1;
+        }
+        order
+    }
+
+    fn record(&self, passed_over: &[usize], best: usize) {
+        let now = Instant::now();
+        let mut standing = self.standing.lock().expect("no holder panics");
+        for &server in passed_over {
+            standing.suspect_until[server] = now + SUSPICION;
+        }
+        if self.choice == Choice::Sticky {
+            standing.next = best;
+        }
+    }
+}

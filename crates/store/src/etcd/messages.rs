@@ -1,0 +1,171 @@
+//! The few messages of etcd's v3 API that the log needs. The tags are etcd's.
+
+use bytes::Bytes;
+use prost::Message;
+
+/// Runs `success` if every comparison holds, and `failure` if not, atomically.
+#[derive(Clone, Message)]
+pub struct Transaction {
+    #[prost(message, repeated, tag = 1)]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = 2)]
+    pub success: Vec<Operation>,
+    #[prost(message, repeated, tag = 3)]
+    pub failure: Vec<Operation>,
+}
+
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = 1)]
+    relation: i32,
+    #[prost(int32, tag = 2)]
+    target: i32,
+    #[prost(string, tag = 3)]
+    key: String,
+    #[prost(int64, optional, tag = 4)]
+    version: Option<i64>,
+    #[prost(string, optional, tag = 7)]
+    value: Option<String>,
+}
+
+pub enum Relation {
+    Equal = 0,
+    Greater = 1,
+    Less = 2,
+}
+
+impl Compare {
+    /// Compares bytewise, and never holds for a missing key.
+    pub fn text(key: &str, relation: Relation, value: String) -> Self {
+        const VALUE: i32 = 3;
+        Self { relation: relation as i32, target: VALUE, key: key.into(), value: Some(value), version: None }
+    }
+
+    pub fn absent(key: &str) -> Self {
+        const VERSION: i32 = 0;
+        Self {
+            relation: Relation::Equal as i32,
+            target: VERSION,
+            key: key.into(),
+            value: None,
+            version: Some(0),
+        }
+    }
+}
+
+/// Exactly one field is set.
+#[derive(Clone, Message)]
+pub struct Operation {
+    #[prost(message, optional, tag = 1)]
+    range: Option<KeyRange>,
+    #[prost(message, optional, tag = 2)]
+    put: Option<Put>,
+    #[prost(message, optional, tag = 3)]
+    delete: Option<KeyRange>,
+}
+
+impl Operation {
+    pub fn get(key: &str) -> Self {
+        Self::range(key, "")
+    }
+
+    pub fn range(start: &str, end: &str) -> Self {
+        Self { range: Some(KeyRange { start: start.into(), end: end.into() }), ..Self::default() }
+    }
+
+    pub fn put(key: &str, value: impl Into<Bytes>) -> Self {
+        Self { put: Some(Put { key: key.into(), value: value.into() }), ..Self::default() }
+    }
+
+    pub fn delete(start: &str, end: &str) -> Self {
+        Self { delete: Self::range(start, end).range, ..Self::default() }
+    }
+}
+
+#[derive(Clone, Message)]
+struct KeyRange {
+    #[prost(string, tag = 1)]
+    start: String,
+    #[prost(string, tag = 2)]
+    end: String,
+}
+
+#[derive(Clone, Message)]
+struct Put {
+    #[prost(string, tag = 1)]
+    key: String,
+    #[prost(bytes = "bytes", tag = 2)]
+    value: Bytes,
+}
+
+#[derive(Clone, Message)]
+pub struct Outcome {
+    #[prost(message, optional, tag = 1)]
+    header: Option<Header>,
+    #[prost(bool, tag = 2)]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = 3)]
+    responses: Vec<Response>,
+}
+
+impl Outcome {
+    /// What the reads found, in order.
+    pub fn found(&self) -> impl Iterator<Item = &KeyValue> {
+        self.responses.iter().flat_map(|response| &response.range).flat_map(|range| &range.found)
+    }
+
+    pub fn value(&self, key: &str) -> Option<Bytes> {
+        self.found().find(|entry| entry.key == key).map(|entry| entry.value.clone())
+    }
+
+    pub fn revision(&self) -> i64 {
+        self.header.as_ref().map_or(0, |header| header.revision)
+    }
+}
+
+#[derive(Clone, Message)]
+struct Header {
+    #[prost(int64, tag = 3)]
+    revision: i64,
+}
+
+#[derive(Clone, Message)]
+struct Response {
+    #[prost(message, optional, tag = 1)]
+    range: Option<RangeResponse>,
+}
+
+#[derive(Clone, Message)]
+struct RangeResponse {
+    #[prost(message, repeated, tag = 2)]
+    found: Vec<KeyValue>,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(bytes = "bytes", tag = 5)]
+    pub value: Bytes,
+}
+
+#[derive(Clone, Message)]
+pub struct Compaction {
+    #[prost(int64, tag = 1)]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+#[prost(skip_debug)]
+pub struct Login {
+    #[prost(string, tag = 1)]
+    pub name: String,
+    #[prost(string, tag = 2)]
+    pub password: String,
+}
+
+#[derive(Clone, Message)]
+pub struct Session {
+    #[prost(string, tag = 2)]
+    pub token: String,
+}

@@ -1,0 +1,95 @@
+//! Durable operations on local files. They block, so call them through [`off_thread`].
+
+use std::{
+    fmt::Display,
+    fs::{self, DirBuilder, File, Permissions},
+    io::{ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::Path,
+    time::Duration,
+};
+
+use tempfile::NamedTempFile;
+use walkdir::WalkDir;
+
+use crate::{Error, Result, error::At};
+
+const OWNER_ONLY: u32 = 0o700;
+const STICKY: u32 = 0o1000;
+/// Long enough for any disk that works at all.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// A writer that was only paused for this long gets an error, and tries again.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+
+/// Runs blocking work on tokio's pool, and gives up on it if the file system hangs.
+pub async fn off_thread<T: Send + 'static>(
+    place: impl Display,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    match tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(work)).await {
+        Ok(joined) => joined.map_err(|error| Error::unavailable(place, error))?,
+        Err(_) => Err(Error::unavailable(place, format!("no answer in {PATIENCE:?}"))),
+    }
+}
+
+pub fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path).and_then(|directory| directory.sync_all()).at(path)
+}
+
+/// Makes a directory and its missing ancestors, durably and for their owner alone.
+pub fn make_private_directory(path: &Path) -> Result<()> {
+    let Some(parent) = path.parent() else { return Ok(()) };
+    if !parent.exists() {
+        make_private_directory(parent)?;
+    }
+    DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(path).at(path)?;
+    sync_directory(parent)
+}
+
+/// Closes an empty directory to other users. One that has other uses, or another owner, stays as it is:
+/// what the store puts in it is private anyway.
+pub fn claim_if_empty(path: &Path) -> Result<()> {
+    let shared = fs::metadata(path).at(path)?.permissions().mode() & STICKY != 0;
+    if !shared && fs::read_dir(path).at(path)?.next().is_none() {
+        let _ = fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY));
+    }
+    Ok(())
+}
+
+/// A synced file, readable by its owner alone, that has yet to get its name.
+pub struct Staged(NamedTempFile);
+
+impl Staged {
+    pub fn write(directory: &Path, parts: &[&[u8]]) -> Result<Self> {
+        let mut file = NamedTempFile::new_in(directory).at(directory)?;
+        parts.iter().try_for_each(|part| file.write_all(part)).at(directory)?;
+        file.as_file().sync_all().at(directory)?;
+        Ok(Self(file))
+    }
+
+    /// Takes the name if it is free. The caller syncs the directory.
+    pub fn create(self, path: &Path) -> Result<bool> {
+        match self.0.persist_noclobber(path) {
+            Ok(_) => Ok(true),
+            Err(failure) if failure.error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            Err(failure) => Err(Error::unavailable(path.display(), failure.error)),
+        }
+    }
+
+    /// Takes the name from whatever has it. The caller syncs the directory.
+    pub fn replace(self, path: &Path) -> Result<()> {
+        self.0.persist(path).map(drop).map_err(|failure| failure.error).at(path)
+    }
+}
+
+/// Removes the staging files, and the empty directories, that nobody has touched for a long time.
+/// Whatever fails is left for the next sweep.
+pub fn sweep(root: &Path, is_staging: impl Fn(&str) -> bool) {
+    for entry in WalkDir::new(root).min_depth(1).contents_first(true).into_iter().flatten() {
+        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+        let directory = entry.file_type().is_dir();
+        if (directory || is_staging(&entry.file_name().to_string_lossy())) && age() > Some(ABANDONED_AFTER) {
+            let _ = if directory { fs::remove_dir(entry.path()) } else { fs::remove_file(entry.path()) };
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Everything durable that a cluster has: immutable objects, and one linearizable [`Log`].
+//!
+//! | location | objects | log |
+//! | --- | --- | --- |
+//! | a directory | synced files | synced files, or etcd |
+//! | `s3://bucket/prefix` | S3 | etcd |
+//!
+//! Every call gives up within a bounded time and is safe to retry. None blocks the runtime's thread.
+//!
+//! ```
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> kahn_store::Result<()> {
+//! # let directory = tempfile::tempdir().unwrap();
+//! # let location = directory.path().to_str().unwrap();
+//! let store = kahn_store::Store::open(location).await?;
+//! store.put("greetings/1", vec!["hello".into()]).await?;
+//! assert!(store.log().append(1, "greetings/1 exists".into()).await?);
+//! assert!(!store.log().append(1, "too late".into()).await?);
+//! assert_eq!(store.log().read(1).await?.records, ["greetings/1 exists"]);
+//! # Ok(())
+//! # }
+//! ```
+
+mod descriptor;
+mod endpoints;
+mod error;
+mod etcd;
+mod files;
+mod http;
+mod location;
+mod log;
+mod objects;
+mod s3;
+mod settings;
+mod site;
+mod store;
+
+pub use error::{Error, Result};
+pub use log::{Log, Tail};
+pub use store::{InitOptions, Store};

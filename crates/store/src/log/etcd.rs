@@ -1,0 +1,245 @@
+//! The log in etcd, under `kahn/CLUSTER/`.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `last` | the index of the newest record. An append moves it by one, so no index is ever won twice |
+//! | `trimmed` | the index of the snapshot, or 0 |
+//! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
+
+use bytes::Bytes;
+use ring::digest::{SHA256, digest};
+
+use super::{Tail, beyond_the_end, frame::Slot, missing, padded};
+use crate::{
+    Error, Result,
+    etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction},
+    files::off_thread,
+    objects::Objects,
+};
+
+/// Anything longer goes to the object store.
+const LONGEST_INLINE: usize = 256 << 10;
+const RECORDS_PER_PAGE: u64 = 64;
+const INLINE: u8 = 0;
+const POINTER: u8 = 1;
+
+pub struct EtcdLog {
+    etcd: Client,
+    keys: Keys,
+    large: Objects,
+}
+
+struct Keys {
+    last: String,
+    trimmed: String,
+    snapshot: String,
+    records: String,
+}
+
+impl Keys {
+    fn new(cluster: &str) -> Self {
+        let [last, trimmed, snapshot, records] =
+            ["last", "trimmed", "snapshot", "records/"].map(|name| format!("kahn/{cluster}/{name}"));
+        Self { last, trimmed, snapshot, records }
+    }
+
+    fn record(&self, index: u64) -> String {
+        format!("{}{}", self.records, padded(index))
+    }
+}
+
+/// What one look at etcd found.
+enum Page {
+    Records(Vec<KeyValue>),
+    Trimmed { index: u64, snapshot: Bytes },
+}
+
+impl EtcdLog {
+    /// Only this makes the counters, so an etcd that has lost its data can't pass for an empty log.
+    pub async fn create(etcd: &Client, cluster: &str) -> Result<()> {
+        let keys = Keys::new(cluster);
+        let success = vec![Operation::put(&keys.last, padded(0)), Operation::put(&keys.trimmed, padded(0))];
+        let compare = vec![Compare::absent(&keys.last)];
+        etcd.transact(Transaction { compare, success, failure: Vec::new() }).await.map(drop)
+    }
+
+    pub fn new(etcd: Client, cluster: &str, large: Objects) -> Self {
+        Self { etcd, keys: Keys::new(cluster), large }
+    }
+
+    pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
+        let (keys, slot) = (&self.keys, Slot::Record(index));
+        let (key, frame) = (keys.record(index), self.seal(slot, record).await?);
+        let transaction = Transaction {
+            compare: vec![Compare::text(&keys.last, Relation::Equal, padded(index - 1))],
+            success: vec![Operation::put(&key, frame.clone()), Operation::put(&keys.last, padded(index))],
+            failure: vec![Operation::get(&keys.last), Operation::get(&key)],
+        };
+        let outcome = self.etcd.transact(transaction).await?;
+        if outcome.succeeded {
+            return Ok(true);
+        }
+        if self.counter(outcome.value(&keys.last))? < index {
+            return Err(beyond_the_end(self.etcd.place(), index - 1));
+        }
+        let Some(found) = outcome.value(&key) else { return Ok(false) };
+        slot.open(self.etcd.place(), found.clone())?;
+        Ok(found == frame)
+    }
+
+    pub async fn read(&self, from: u64) -> Result<Tail> {
+        let mut tail = Tail::default();
+        let mut next = from;
+        loop {
+            let (last, page) = self.page(next).await?;
+            let wanted = next;
+            match self.absorb(page, last, &mut next, &mut tail).await {
+                Ok(()) if next > last => return Ok(tail),
+                Ok(()) => {}
+                // A compaction may have collected a large entry since the page was read.
+                Err((slot, error)) if error.is_not_found() => {
+                    let overtaken = match (self.page(wanted).await?.1, slot) {
+                        (Page::Trimmed { index, .. }, Slot::Record(record)) => index >= record,
+                        (Page::Trimmed { index, .. }, Slot::Snapshot(snapshot)) => index > snapshot,
+                        (Page::Records(_), _) => false,
+                    };
+                    if !overtaken {
+                        return Err(Error::corrupt(format!("{slot} of the log"), error));
+                    }
+                }
+                Err((_, error)) => return Err(error),
+            }
+        }
+    }
+
+    pub async fn compact(&self, index: u64, snapshot: Bytes) -> Result<()> {
+        if index == 0 {
+            return Ok(());
+        }
+        let keys = &self.keys;
+        let transaction = Transaction {
+            compare: vec![
+                Compare::text(&keys.trimmed, Relation::Less, padded(index)),
+                Compare::text(&keys.last, Relation::Greater, padded(index - 1)),
+            ],
+            success: vec![
+                Operation::put(&keys.snapshot, self.seal(Slot::Snapshot(index), snapshot).await?),
+                Operation::put(&keys.trimmed, padded(index)),
+                Operation::delete(&keys.records, &keys.record(index.saturating_add(1))),
+            ],
+            failure: vec![Operation::get(&keys.trimmed)],
+        };
+        let outcome = self.etcd.transact(transaction).await?;
+        let trimmed = if outcome.succeeded { index } else { self.counter(outcome.value(&keys.trimmed))? };
+        if trimmed < index {
+            return Err(beyond_the_end(self.etcd.place(), index));
+        }
+        self.etcd.forget_history(outcome.revision()).await?;
+        self.collect(trimmed).await
+    }
+
+    /// Returns the index of the newest record, and the records from `first` or the snapshot that covers it.
+    async fn page(&self, first: u64) -> Result<(u64, Page)> {
+        let keys = &self.keys;
+        let end = keys.record(first.saturating_add(RECORDS_PER_PAGE));
+        let transaction = Transaction {
+            compare: vec![Compare::text(&keys.trimmed, Relation::Less, padded(first))],
+            success: vec![Operation::get(&keys.last), Operation::range(&keys.record(first), &end)],
+            failure: [&keys.last, &keys.trimmed, &keys.snapshot].map(|key| Operation::get(key)).into(),
+        };
+        let outcome = self.etcd.transact(transaction).await?;
+        let last = self.counter(outcome.value(&keys.last))?;
+        if outcome.succeeded {
+            return Ok((last, Page::Records(outcome.found().skip(1).cloned().collect())));
+        }
+        let index = self.counter(outcome.value(&keys.trimmed))?;
+        Ok((last, Page::Trimmed { index, snapshot: outcome.value(&keys.snapshot).unwrap_or_default() }))
+    }
+
+    /// Adds a page to the tail, and moves `next` past what was added.
+    async fn absorb(
+        &self,
+        page: Page,
+        last: u64,
+        next: &mut u64,
+        tail: &mut Tail,
+    ) -> Result<(), (Slot, Error)> {
+        match page {
+            Page::Trimmed { index, snapshot } => {
+                let slot = Slot::Snapshot(index);
+                let state = self.unseal(slot, snapshot).await.map_err(|error| (slot, error))?;
+                *tail = Tail { snapshot: Some((index, state)), records: Vec::new() };
+                *next = index + 1;
+            }
+            Page::Records(found) => {
+                let mut found = found.into_iter();
+                for index in *next..=last.min(next.saturating_add(RECORDS_PER_PAGE - 1)) {
+                    let slot = Slot::Record(index);
+                    let entry = found.next().filter(|entry| entry.key == self.keys.record(index));
+                    let entry = entry.ok_or_else(|| (slot, missing(self.etcd.place(), index)))?;
+                    tail.records.push(self.unseal(slot, entry.value).await.map_err(|error| (slot, error))?);
+                    *next = index + 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn counter(&self, value: Option<Bytes>) -> Result<u64> {
+        value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).ok_or_else(|| {
+            let cause = "it doesn't hold this store's log: it is the wrong etcd, or has lost its data";
+            Error::corrupt(self.etcd.place(), cause)
+        })
+    }
+
+    /// Makes the value for etcd, after storing the bytes elsewhere if they are large. Equal bytes give
+    /// equal values, which is how a retry recognizes its own record.
+    async fn seal(&self, slot: Slot, bytes: Bytes) -> Result<Bytes> {
+        let payload = if bytes.len() <= LONGEST_INLINE {
+            [&[INLINE], &bytes[..]].concat()
+        } else {
+            let digest = fingerprint(slot, bytes.clone()).await?;
+            self.large.put(&large_name(slot, &digest), vec![bytes]).await?;
+            [&[POINTER], &digest[..]].concat()
+        };
+        Ok([&slot.header(&payload), &payload[..]].concat().into())
+    }
+
+    async fn unseal(&self, slot: Slot, frame: Bytes) -> Result<Bytes> {
+        let payload = slot.open(self.etcd.place(), frame)?;
+        match payload.split_first() {
+            Some((&INLINE, bytes)) => Ok(Bytes::copy_from_slice(bytes)),
+            Some((&POINTER, digest)) => {
+                let name = large_name(slot, digest);
+                let bytes = self.large.get(&name, None).await?;
+                let intact = fingerprint(slot, bytes.clone()).await? == digest;
+                if intact { Ok(bytes) } else { Err(slot.damaged(self.large.place(&name))) }
+            }
+            _ => Err(slot.damaged(self.etcd.place())),
+        }
+    }
+
+    /// Deletes the large entries that the snapshot has replaced, and those that lost their races.
+    async fn collect(&self, trimmed: u64) -> Result<()> {
+        for name in self.large.list("").await? {
+            let mut parts = name.split('-');
+            let obsolete = match (parts.next(), parts.next().and_then(|index| index.parse::<u64>().ok())) {
+                (Some("record"), Some(index)) => index <= trimmed,
+                (Some("snapshot"), Some(index)) => index < trimmed,
+                _ => false,
+            };
+            if obsolete {
+                self.large.delete(&name).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn large_name(slot: Slot, digest: &[u8]) -> String {
+    format!("{slot}-{}", hex::encode(digest))
+}
+
+async fn fingerprint(slot: Slot, bytes: Bytes) -> Result<Vec<u8>> {
+    off_thread(slot, move || Ok(digest(&SHA256, &bytes).as_ref().to_vec())).await
+}

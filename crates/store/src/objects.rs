@@ -1,0 +1,188 @@
+//! Immutable objects in a directory or a bucket.
+
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::{Bytes, BytesMut};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
+use object_store::{
+    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem,
+    path::Path,
+};
+use percent_encoding::percent_decode_str;
+use tokio::time::timeout;
+
+use crate::{
+    Error, Result,
+    endpoints::{Choice, Endpoints, Patience},
+    error::{Kind, optional},
+    files,
+    location::Location,
+    s3,
+    settings::Settings,
+};
+
+/// A download that has gone this long without a byte is given up.
+const SILENCE: Duration = Duration::from_secs(5);
+/// A listing takes as long as the store is large.
+const LISTING: Patience =
+    Patience { ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
+
+/// How long to wait for a call that moves `bytes`: another server is asked below 20 MB/s, and the call
+/// fails below 1 MB/s.
+fn patience(bytes: u64) -> Patience {
+    Patience {
+        ask_another: Duration::from_secs(2) + Duration::from_micros(bytes / 20),
+        give_up: Duration::from_secs(30) + Duration::from_micros(bytes),
+    }
+}
+
+/// The objects under one prefix.
+#[derive(Clone)]
+pub struct Objects {
+    servers: Arc<Endpoints<Arc<dyn ObjectStore>>>,
+    prefix: Path,
+    place: String,
+    directory: Option<PathBuf>,
+}
+
+impl Objects {
+    /// Blocks. A directory must exist.
+    pub fn open(location: &Location, settings: &Settings) -> Result<Self> {
+        let place = location.to_string();
+        let (servers, prefix, directory) = match location {
+            Location::Directory(root) => {
+                let files = LocalFileSystem::new_with_prefix(root).map_err(|error| convert(&place, error))?;
+                (vec![Arc::new(files.with_fsync(true)) as _], Path::default(), Some(root.clone()))
+            }
+            Location::S3 { bucket, prefix } => {
+                let prefix = Path::parse(prefix).map_err(|error| Error::refused(&place, error))?;
+                (s3::clients(&place, bucket, settings)?, prefix, None)
+            }
+        };
+        Ok(Self { servers: Arc::new(Endpoints::new(servers, Choice::RoundRobin)), prefix, place, directory })
+    }
+
+    pub fn within(&self, folder: &str) -> Self {
+        Self {
+            servers: self.servers.clone(),
+            prefix: self.prefix.clone().join(folder),
+            place: self.place(folder),
+            directory: self.directory.as_ref().map(|directory| directory.join(folder)),
+        }
+    }
+
+    /// The object's name for messages.
+    pub fn place(&self, name: &str) -> String {
+        format!("{}/{name}", self.place)
+    }
+
+    /// The object's path, in which awkward characters are escaped, and its place.
+    fn locate(&self, name: &str) -> Result<(Path, String)> {
+        let place = self.place(name);
+        if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
+            return Err(Error::refused(place, "no part of an object's name may be empty, \".\" or \"..\""));
+        }
+        Ok((name.split('/').fold(self.prefix.clone(), Path::join), place))
+    }
+
+    async fn call<'a, T, Attempt: Future<Output = object_store::Result<T>>>(
+        &'a self,
+        place: &str,
+        patience: Patience,
+        attempt: impl Fn(&'a dyn ObjectStore) -> Attempt,
+    ) -> Result<T> {
+        let attempt =
+            |server: &'a Arc<dyn ObjectStore>| attempt(&**server).map_err(|error| convert(place, error));
+        self.servers.call(place, patience, attempt).await
+    }
+
+    pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+        let (path, place) = self.locate(name)?;
+        let payload = PutPayload::from_iter(chunks);
+        let patience = patience(payload.content_length() as u64);
+        self.call(&place, patience, |server| server.put(&path, payload.clone())).await.map(drop)
+    }
+
+    /// Stores the object unless it exists. Some S3 servers break that promise under faults, so it only
+    /// guards against mistakes.
+    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (path, place) = self.locate(name)?;
+        let (path, bytes) = (&path, &bytes);
+        let attempt = |server| async move {
+            match ObjectStore::put_opts(server, path, bytes.clone().into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                other => other.map(drop),
+            }
+        };
+        self.call(&place, patience(0), attempt).await
+    }
+
+    pub async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
+        let (path, place) = self.locate(name)?;
+        let options = GetOptions::new().with_range(range.clone());
+        let reply = self.call(&place, patience(0), |server| server.get_opts(&path, options.clone())).await?;
+        if let Some(range) = range.filter(|range| *range != reply.range) {
+            return Err(Error::corrupt(
+                place,
+                format!("wanted bytes {range:?}, but it has {}", reply.meta.size),
+            ));
+        }
+        let length = reply.range.end - reply.range.start;
+        let stalled = |_| Error::unavailable(&place, "the download stalled");
+        let GetResultPayload::Stream(mut stream) = reply.payload else {
+            let read = timeout(patience(length).give_up, reply.bytes()).await.map_err(stalled)?;
+            return read.map_err(|error| convert(&place, error));
+        };
+        let mut bytes = BytesMut::with_capacity(length as usize);
+        while let Some(chunk) = timeout(SILENCE, stream.next()).await.map_err(stalled)? {
+            bytes.extend_from_slice(&chunk.map_err(|error| convert(&place, error))?);
+        }
+        Ok(bytes.freeze())
+    }
+
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        let (path, place) = self.locate(name)?;
+        optional(self.call(&place, patience(0), |server| server.delete(&path)).await).map(drop)
+    }
+
+    pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let (path, place) = match folder.trim_end_matches('/') {
+            "" => (self.prefix.clone(), self.place.clone()),
+            folder => self.locate(folder)?,
+        };
+        if let Some(directory) = &self.directory {
+            let below = path.prefix_match(&self.prefix).into_iter().flatten();
+            let directory = below.fold(directory.clone(), |directory, part| directory.join(part.as_ref()));
+            // object_store stages a put as "name#1". A '#' in a caller's name is escaped.
+            let sweep = move || {
+                files::sweep(&directory, |name| name.contains('#'));
+                Ok(())
+            };
+            files::off_thread(&place, sweep).await?;
+        }
+        let start = self.prefix.as_ref().len();
+        let name = |path: Path| {
+            percent_decode_str(path.as_ref()[start..].trim_start_matches('/'))
+                .decode_utf8_lossy()
+                .into_owned()
+        };
+        let listing =
+            |server: &dyn ObjectStore| server.list(Some(&path)).map_ok(|object| name(object.location));
+        let mut names: Vec<String> =
+            self.call(&place, LISTING, |server| listing(server).try_collect()).await?;
+        names.sort_unstable();
+        Ok(names)
+    }
+}
+
+fn convert(place: &str, error: object_store::Error) -> Error {
+    use object_store::Error::{InvalidPath, NotFound, PermissionDenied, Unauthenticated};
+    match error {
+        NotFound { source, .. } if source.to_string().contains("NoSuchBucket") => {
+            Error::refused(place, "the bucket doesn't exist")
+        }
+        NotFound { .. } => Error::new(Kind::NotFound, place, "not found"),
+        InvalidPath { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Error::refused(place, error),
+        _ => Error::caused_by(Kind::Unavailable, place, &error),
+    }
+}

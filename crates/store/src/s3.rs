@@ -1,0 +1,64 @@
+//! Clients for an S3 bucket, one for each endpoint.
+
+use std::{sync::Arc, time::Duration};
+
+use object_store::{
+    BackoffConfig, ClientOptions, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    client::{HttpClient, HttpConnector},
+};
+
+use crate::{Error, Result, error::Kind, http, settings::Settings};
+
+/// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
+const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
+
+pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc<dyn ObjectStore>>> {
+    let has_keys =
+        settings.get("AWS_ACCESS_KEY_ID").is_some() && settings.get("AWS_SECRET_ACCESS_KEY").is_some();
+    if !has_keys && settings.get(ROLE_CREDENTIALS) != Some("true") {
+        let advice = format!(
+            "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or {ROLE_CREDENTIALS}=true to use this machine's cloud role"
+        );
+        return Err(Error::refused(place, advice));
+    }
+    let listed = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
+        .into_iter()
+        .find_map(|name| Some(http::parse_endpoints(name, &[settings.get(name)?])));
+    let endpoints = listed.transpose()?.unwrap_or_default();
+    let client =
+        http::client(&endpoints, settings, "AWS_CA_BUNDLE")?.http1_only().pool_max_idle_per_host(4).build();
+    let client = client.map_err(|error| Error::caused_by(Kind::Refused, place, &error))?;
+
+    // Signing the payload would hash it on the runtime's thread.
+    let mut builder = AmazonS3Builder::new().with_unsigned_payload(true).with_disable_bulk_delete(true);
+    for (name, value) in settings.0.iter().filter(|(name, _)| name.starts_with("AWS_")) {
+        if let Ok(key) = name.to_ascii_lowercase().parse() {
+            builder = builder.with_config(key, value);
+        }
+    }
+    // One quick retry covers a pooled connection that has closed. The rest is up to the other endpoints.
+    let backoff = BackoffConfig { init_backoff: Duration::from_millis(20), ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: 1, retry_timeout: Duration::from_secs(1) };
+    let builder = builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(Shared(client));
+
+    let mut builders: Vec<_> =
+        endpoints.iter().map(|url| builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url)).collect();
+    if builders.is_empty() {
+        builders.push(builder);
+    }
+    let build = |builder: AmazonS3Builder| match builder.build() {
+        Ok(client) => Ok(Arc::new(client) as Arc<dyn ObjectStore>),
+        Err(error) => Err(Error::refused(place, error)),
+    };
+    builders.into_iter().map(build).collect()
+}
+
+#[derive(Debug)]
+struct Shared(reqwest::Client);
+
+impl HttpConnector for Shared {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.0.clone()))
+    }
+}

@@ -1,0 +1,32 @@
+//! The environment variables that say how to reach S3 and etcd.
+
+use std::{collections::BTreeMap, path::Path};
+
+use crate::{Error, Result};
+
+/// A copy of the relevant variables. An empty one counts as unset.
+#[derive(Clone, Default)]
+pub struct Settings(pub BTreeMap<String, String>);
+
+impl Settings {
+    pub fn from_environment() -> Self {
+        let variables = std::env::vars_os()
+            .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
+            .filter(|(name, value)| {
+                (name.starts_with("AWS_") || name.starts_with("KAHN_")) && !value.is_empty()
+            });
+        Self(variables.collect())
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
+    }
+
+    /// The contents of the file that a variable names.
+    pub fn file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let read = |path: &Path| {
+            std::fs::read(path).map_err(|error| Error::refused(format!("{name}={}", path.display()), error))
+        };
+        self.get(name).map(Path::new).map(read).transpose()
+    }
+}

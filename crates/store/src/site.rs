@@ -1,0 +1,172 @@
+//! Finding, setting up and opening a store.
+
+use std::{path::Path, sync::Arc};
+
+use bytes::Bytes;
+
+use crate::{
+    Error, InitOptions, Result, Store,
+    descriptor::{self, Descriptor},
+    error::{At, Kind, optional},
+    etcd,
+    files::{self, Staged, off_thread},
+    http,
+    location::Location,
+    log::{DirectoryLog, EtcdLog},
+    objects::Objects,
+    settings::Settings,
+    store::Parts,
+};
+
+const OBJECTS: &str = "objects";
+const LOG: &str = "log";
+
+/// A place where a store is, or may be made.
+#[derive(Clone)]
+pub struct Site {
+    location: Location,
+    settings: Settings,
+}
+
+enum Save {
+    IfAbsent,
+    Replace,
+}
+
+impl Site {
+    pub fn new(location: &str, settings: Settings) -> Result<Self> {
+        Ok(Self { location: Location::parse(location)?, settings })
+    }
+
+    pub async fn open(&self) -> Result<Store> {
+        let descriptor = match (self.load().await?, &self.location) {
+            (Some(descriptor), _) => descriptor,
+            (None, Location::Directory(_)) => {
+                self.save(Descriptor::generate(Vec::new()), Save::IfAbsent).await?
+            }
+            (None, Location::S3 { .. }) => return Err(self.absent()),
+        };
+        self.assemble(descriptor).await
+    }
+
+    pub async fn open_existing(&self) -> Result<Store> {
+        self.assemble(self.load().await?.ok_or_else(|| self.absent())?).await
+    }
+
+    pub async fn init(&self, options: InitOptions) -> Result<Store> {
+        let etcd = http::parse_endpoints("etcd", &options.etcd)?;
+        let refuse = |cause| Err(Error::refused(&self.location, cause));
+        let mut descriptor = match self.load().await? {
+            Some(existing) => existing,
+            None if etcd.is_empty() && matches!(self.location, Location::S3 { .. }) => {
+                return refuse("an S3 store needs etcd for its log: pass --etcd URL,URL,URL");
+            }
+            None => {
+                let fresh = Descriptor::generate(etcd.clone());
+                // The log comes first, so that no descriptor names a log that was never made.
+                if !etcd.is_empty() {
+                    EtcdLog::create(&self.etcd(&fresh).await?, &fresh.cluster).await?;
+                }
+                self.save(fresh, Save::IfAbsent).await?
+            }
+        };
+        if descriptor.etcd.is_empty() && !etcd.is_empty() {
+            return refuse(
+                "this store keeps its log in its directory, and can't move it to etcd: use a new store",
+            );
+        }
+        let moved = !etcd.is_empty() && etcd != descriptor.etcd;
+        if moved {
+            descriptor.etcd = etcd;
+        }
+        let store = self.assemble(descriptor.clone()).await?;
+        store.log().read(u64::MAX).await?;
+        if moved {
+            self.save(descriptor, Save::Replace).await?;
+        }
+        Ok(store)
+    }
+
+    fn absent(&self) -> Error {
+        let cause = match self.location {
+            Location::Directory(_) => "there is no kahn store here",
+            Location::S3 { .. } => "there is no kahn store here: make one with `kahn init`",
+        };
+        Error::new(Kind::NotFound, &self.location, cause)
+    }
+
+    async fn objects(&self) -> Result<Objects> {
+        let site = self.clone();
+        off_thread(&self.location, move || Objects::open(&site.location, &site.settings)).await
+    }
+
+    async fn etcd(&self, descriptor: &Descriptor) -> Result<etcd::Client> {
+        let (endpoints, settings) = (descriptor.etcd.clone(), self.settings.clone());
+        off_thread(&self.location, move || etcd::Client::new(endpoints, &settings)).await
+    }
+
+    async fn load(&self) -> Result<Option<Descriptor>> {
+        let place = format!("{}/{}", self.location, descriptor::NAME);
+        let bytes = match self.location.clone() {
+            Location::Directory(root) => off_thread(&place, move || read_descriptor(&root)).await,
+            Location::S3 { .. } => self.objects().await?.get(descriptor::NAME, None).await,
+        };
+        optional(bytes)?.map(|bytes| Descriptor::decode(&place, &bytes)).transpose()
+    }
+
+    /// Returns the descriptor that is in force afterwards.
+    async fn save(&self, descriptor: Descriptor, mode: Save) -> Result<Descriptor> {
+        match self.location.clone() {
+            Location::Directory(root) => {
+                off_thread(&self.location, move || write_descriptor(&root, &descriptor, mode)).await?;
+            }
+            Location::S3 { .. } => {
+                let (objects, bytes) = (self.objects().await?, descriptor.encode().into());
+                match mode {
+                    Save::IfAbsent => objects.create(descriptor::NAME, bytes).await?,
+                    Save::Replace => objects.put(descriptor::NAME, vec![bytes]).await?,
+                }
+            }
+        }
+        self.load().await?.ok_or_else(|| self.absent())
+    }
+
+    async fn assemble(&self, descriptor: Descriptor) -> Result<Store> {
+        let root = self.objects().await?;
+        let log = match &self.location {
+            _ if !descriptor.etcd.is_empty() => {
+                EtcdLog::new(self.etcd(&descriptor).await?, &descriptor.cluster, root.within(LOG)).into()
+            }
+            Location::Directory(directory) => DirectoryLog::new(&directory.join(LOG)).into(),
+            Location::S3 { .. } => {
+                return Err(Error::corrupt(&self.location, "the descriptor names no etcd server"));
+            }
+        };
+        let objects = root.within(OBJECTS);
+        Ok(Store(Arc::new(Parts { location: self.location.clone(), descriptor, objects, log })))
+    }
+}
+
+fn read_descriptor(root: &Path) -> Result<Bytes> {
+    let path = root.join(descriptor::NAME);
+    let bytes = std::fs::read(&path).at(&path)?;
+    // Whoever made it may not have got this far.
+    files::sync_directory(root)?;
+    Ok(bytes.into())
+}
+
+fn write_descriptor(root: &Path, descriptor: &Descriptor, mode: Save) -> Result<()> {
+    files::make_private_directory(root)?;
+    files::claim_if_empty(root)?;
+    for folder in [OBJECTS, LOG] {
+        files::make_private_directory(&root.join(folder))?;
+    }
+    if descriptor.etcd.is_empty() {
+        DirectoryLog::new(&root.join(LOG)).create()?;
+    }
+    let (staged, path) = (Staged::write(root, &[&descriptor.encode()])?, root.join(descriptor::NAME));
+    match mode {
+        Save::IfAbsent => staged.create(&path).map(drop),
+        Save::Replace => staged.replace(&path),
+    }
+}

@@ -1,0 +1,109 @@
+//! The handle to a store.
+
+use std::{fmt, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use kahn_transport::Credentials;
+
+use crate::{
+    Log, Result, descriptor::Descriptor, location::Location, objects::Objects, settings::Settings, site::Site,
+};
+
+/// How to set a store up.
+#[derive(Clone, Debug, Default)]
+pub struct InitOptions {
+    /// The client URLs of the etcd servers that are to hold the log. With none, a directory holds its own.
+    pub etcd: Vec<String>,
+}
+
+/// A cluster's objects, log and keys. Clones share their connections.
+#[derive(Clone)]
+pub struct Store(pub(crate) Arc<Parts>);
+
+pub(crate) struct Parts {
+    pub location: Location,
+    pub descriptor: Descriptor,
+    pub objects: Objects,
+    pub log: Log,
+}
+
+impl Store {
+    /// Opens a store. A directory is set up if need be, by any number of processes at once; an `s3://`
+    /// location must have been through [`Store::init`].
+    pub async fn open(location: &str) -> Result<Self> {
+        Site::new(location, Settings::from_environment())?.open().await
+    }
+
+    /// Opens a store without creating anything. If there is none, the error [is "not found"](crate::Error::is_not_found).
+    pub async fn open_existing(location: &str) -> Result<Self> {
+        Site::new(location, Settings::from_environment())?.open_existing().await
+    }
+
+    /// Sets a store up, and opens it.
+    ///
+    /// An existing store keeps its keys and its log. It takes new etcd addresses if they lead to that log.
+    pub async fn init(location: &str, options: InitOptions) -> Result<Self> {
+        Site::new(location, Settings::from_environment())?.init(options).await
+    }
+
+    /// Stores the chunks, back to back, and returns once they are durable.
+    ///
+    /// A name is a path such as `jobs/x/out/3-17`. It must never be used for different bytes, nor be the
+    /// folder of another name.
+    pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+        self.0.objects.put(name, chunks).await
+    }
+
+    /// Reads a whole object.
+    pub async fn get(&self, name: &str) -> Result<Bytes> {
+        self.0.objects.get(name, None).await
+    }
+
+    /// Reads exactly these bytes of an object, or fails.
+    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        self.0.objects.get(name, Some(range)).await
+    }
+
+    /// Deletes an object, if it exists.
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        self.0.objects.delete(name).await
+    }
+
+    /// The full names of the objects in a folder at any depth, sorted. `jobs/x` doesn't cover `jobs/xy`.
+    ///
+    /// This is for collecting garbage, and also clears away what crashed writers left there.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+        self.0.objects.list(prefix).await
+    }
+
+    /// The cluster's log.
+    pub fn log(&self) -> Log {
+        self.0.log.clone()
+    }
+
+    /// The key with which the cluster's members recognize each other.
+    pub fn credentials(&self) -> Credentials {
+        self.0.descriptor.credentials.clone()
+    }
+
+    /// A name that no other cluster has. It is no secret.
+    pub fn cluster_id(&self) -> &str {
+        &self.0.descriptor.cluster
+    }
+}
+
+/// Shows the location.
+impl fmt::Display for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.0.location)
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Store({self})")
+    }
+}

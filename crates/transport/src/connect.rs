@@ -1,0 +1,65 @@
+//! The dialling side.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use tokio::{net::TcpStream, time::timeout};
+
+use crate::{Credentials, Stream, challenge, stream::configure, wire::Wire};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Connects to a member of the same cluster, or fails within three seconds.
+///
+/// The error's kind is `ConnectionRefused` if nothing listens there, `TimedOut` if nothing answers, and
+/// `PermissionDenied` if the peer belongs to another cluster.
+pub async fn connect(address: SocketAddr, credentials: &Credentials) -> io::Result<Stream> {
+    in_time(address, async {
+        let mut socket = dial(address).await?;
+        if challenge::applies(&socket)? {
+            if challenge::as_client(&mut socket, &credentials.0.challenge).await.is_ok() {
+                return Ok(Stream::plain(socket));
+            }
+            // The port may be the mouth of a tunnel, through which only TLS is safe.
+            socket = dial(address).await?;
+        }
+        encrypt(socket, credentials).await
+    })
+    .await
+}
+
+/// Like [`connect`], but uses TLS on loopback too.
+pub async fn connect_encrypted(address: SocketAddr, credentials: &Credentials) -> io::Result<Stream> {
+    in_time(address, async { encrypt(dial(address).await?, credentials).await }).await
+}
+
+async fn in_time(
+    address: SocketAddr,
+    attempt: impl Future<Output = io::Result<Stream>>,
+) -> io::Result<Stream> {
+    let outcome =
+        timeout(CONNECT_TIMEOUT, attempt).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+    outcome.map_err(|error| io::Error::new(error.kind(), format!("connecting to {address}: {error}")))
+}
+
+async fn dial(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    // Dialling a free local port now and then picks that very port to dial from.
+    if socket.local_addr()? == socket.peer_addr()? {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    configure(&socket)?;
+    Ok(socket)
+}
+
+async fn encrypt(socket: TcpStream, credentials: &Credentials) -> io::Result<Stream> {
+    let name = socket.peer_addr()?.ip().into();
+    match credentials.0.tls.connector.connect(name, Wire::new(socket)).await {
+        Ok(session) => Ok(Stream::encrypted(session.into())),
+        Err(error) => Err(match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => {
+                io::Error::new(io::ErrorKind::PermissionDenied, "the peer belongs to another cluster")
+            }
+            _ => error,
+        }),
+    }
+}

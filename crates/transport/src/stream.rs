@@ -1,0 +1,126 @@
+//! An authenticated connection.
+
+use std::{
+    io::{self, IoSlice},
+    net::SocketAddr,
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+use tokio_rustls::TlsStream;
+
+use crate::wire::Wire;
+
+const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
+
+/// A connection to a member of the cluster. It fails about five seconds after its path dies.
+///
+/// Flush it after writing: TLS may hold the last bytes back.
+#[derive(Debug)]
+pub struct Stream(Kind);
+
+#[derive(Debug)]
+enum Kind {
+    Plain(TcpStream),
+    Encrypted(Box<TlsStream<Wire>>),
+}
+
+impl Stream {
+    pub(crate) fn plain(socket: TcpStream) -> Self {
+        Self(Kind::Plain(socket))
+    }
+
+    pub(crate) fn encrypted(mut session: TlsStream<Wire>) -> Self {
+        session.get_mut().0.trust();
+        Self(Kind::Encrypted(Box::new(session)))
+    }
+
+    /// Whether the bytes travel under TLS.
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.0, Kind::Encrypted(_))
+    }
+
+    /// The address of the other end.
+    pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        match &self.0 {
+            Kind::Plain(socket) => socket.peer_addr(),
+            Kind::Encrypted(session) => session.get_ref().0.socket.peer_addr(),
+        }
+    }
+}
+
+pub(crate) fn configure(socket: &TcpStream) -> io::Result<()> {
+    let options = SockRef::from(socket);
+    options.set_tcp_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_user_timeout(Some(DEAD_PATH_TIMEOUT))?;
+    options.set_tcp_keepalive(&KEEPALIVE)
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
+
+impl Stream {
+    fn inner(self: Pin<&mut Self>) -> Pin<&mut dyn Duplex> {
+        Pin::new(match &mut self.get_mut().0 {
+            Kind::Plain(socket) => socket,
+            Kind::Encrypted(session) => session,
+        })
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.inner().poll_read(context, into)
+    }
+}
+
+/// Implements `AsyncWrite` by passing every call to `self.inner()`.
+macro_rules! pass_writes_through {
+    ($wrapper:ty) => {
+        impl AsyncWrite for $wrapper {
+            fn poll_write(
+                self: Pin<&mut Self>,
+                context: &mut Context<'_>,
+                bytes: &[u8],
+            ) -> Poll<io::Result<usize>> {
+                self.inner().poll_write(context, bytes)
+            }
+
+            fn poll_write_vectored(
+                self: Pin<&mut Self>,
+                context: &mut Context<'_>,
+                slices: &[IoSlice<'_>],
+            ) -> Poll<io::Result<usize>> {
+                self.inner().poll_write_vectored(context, slices)
+            }
+
+            fn is_write_vectored(&self) -> bool {
+                true
+            }
+
+            fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+                self.inner().poll_flush(context)
+            }
+
+            fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+                self.inner().poll_shutdown(context)
+            }
+        }
+    };
+}
+
+pass_writes_through!(Stream);
+pass_writes_through!(Wire);
