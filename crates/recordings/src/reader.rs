@@ -12,6 +12,9 @@ use crate::{Sample, dada, vdif};
 /// The most bytes that a reader takes from a file at once, and so the longest frame or header.
 pub(crate) const BUFFER_BYTES: usize = 1 << 20;
 
+/// Files are read in runs of about this size, which stay in the cache until they are unpacked.
+pub(crate) const RUN_BYTES: usize = 128 << 10;
+
 /// A longer hole is taken for a corrupt timestamp, which could otherwise stand for years of zeros.
 pub(crate) const LONGEST_GAP_SECONDS: u32 = 60;
 

@@ -12,7 +12,7 @@ use crate::{BLOCK_SAMPLES, Position, Reader, SAMPLE_RATE, Sample, Selection};
 const SAMPLES: Out<Sample> = Out::new(0, "samples");
 
 /// CPU seconds to read and unpack one sample, from the page cache.
-const SAMPLE_COST: f64 = 1e-9;
+const SAMPLE_COST: f64 = 0.5e-9;
 
 /// Plays one stream of a VDIF or DADA file, in blocks of 262,144 complex samples. Missing and invalid
 /// frames become zeros. A short last block is filled up with zeros, or left out if it holds nothing else.

@@ -34,13 +34,10 @@ pub(super) struct Header {
     pub layout: Layout,
 }
 
-/// Whether these first bytes are text. A VDIF header never is: its length's top byte is 0 or 1.
+/// Whether these first bytes are text. A VDIF header never is: its length's top byte is at most 2.
 pub(crate) fn starts_header(start: &[u8]) -> bool {
-    let start = start.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(start);
-    start.len() >= 16 && start[..16].iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace())
+    start.len() >= 16 && start[..16].iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
 }
-
-const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 struct Text(String);
 
@@ -50,7 +47,7 @@ impl Text {
         file.seek(SeekFrom::Start(offset))?;
         file.take(most_bytes).read_to_end(&mut bytes)?;
         bytes.truncate(bytes.iter().position(|&byte| byte == 0).unwrap_or(bytes.len()));
-        Ok(Self(String::from_utf8_lossy(&bytes).trim_start_matches(BYTE_ORDER_MARK).to_owned()))
+        Ok(Self(String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').to_owned()))
     }
 
     fn word(&self, key: &str) -> Option<&str> {

@@ -9,11 +9,8 @@ use anyhow::{Context, Result, ensure};
 
 use super::header::{Header, Layout};
 use crate::packing::Packing;
-use crate::reader::{LONGEST_GAP_SECONDS, TRUNCATION_ADVICE, check_choice};
+use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, TRUNCATION_ADVICE, check_choice};
 use crate::{Description, SAMPLE_RATE, Sample, Selection};
-
-/// Samples are read in runs of about this size, which stay in the cache until they are unpacked.
-const RUN_BYTES: usize = 128 << 10;
 
 /// The most headers in a stream: a night of files of three seconds.
 const MOST_SEGMENTS: usize = 16_384;

@@ -9,11 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::FrameHeader;
 use super::file::FrameFile;
-use crate::reader::{LONGEST_GAP_SECONDS, check_choice};
+use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, check_choice};
 use crate::{Description, Position, Sample, Selection};
-
-/// Frames are read in runs of about this size, which stay in the cache until they are unpacked.
-const RUN_BYTES: usize = 128 << 10;
 
 /// How many valid frames at the start of a file are searched for a thread, and how many invalid ones at
 /// either end can add to its length.
