@@ -7,7 +7,10 @@ pub mod correlate;
 mod isa;
 mod kurtosis;
 mod lanes;
+#[cfg(target_arch = "x86_64")]
+mod product;
 mod synthesize;
+mod tile;
 
 pub use calibrate::calibrate;
 pub use channelize::{HISTORY, NOISE_GAIN, TAPS, channelize, window};

@@ -4,6 +4,10 @@ mod sums;
 
 pub use sums::{MAX_BLOCKS, baseline_count, baseline_index, carries_len, read_out, sums_len};
 
+use crate::isa::Level;
+#[cfg(target_arch = "x86_64")]
+use crate::product::{Product, SCRATCH, Shape};
+use crate::tile::{GROUP, Tile};
 use crate::{Ci8, Isa, SPECTRA};
 
 /// The most that [`accumulate`] keeps allocated in each thread that calls it.
@@ -16,16 +20,39 @@ pub fn scratch_bytes(antennas: usize) -> usize {
 /// An integration is `sums`, which starts as [`sums_len`] zeros and is fastest when aligned to 64 bytes, and
 /// `carries`, which starts empty and stays so until a sum nears the range of `i32` (65 blocks at full scale).
 /// Both hold the same values on every instruction set. It is exact for up to [`MAX_BLOCKS`] blocks.
-pub fn accumulate(_isa: Isa, antennas: &[&[Ci8]], sums: &mut [i32], carries: &mut Vec<i16>) {
+pub fn accumulate(isa: Isa, antennas: &[&[Ci8]], sums: &mut [i32], carries: &mut Vec<i16>) {
+    assert!(!antennas.is_empty(), "there is an antenna");
     assert!(antennas.iter().all(|samples| samples.len() == SPECTRA), "a block has {SPECTRA} samples");
-    let mut sums = sums::Sums::new(antennas.len(), sums);
-    sums.make_room(carries);
-    for (i, x) in antennas.iter().enumerate() {
-        for (j, y) in antennas[..=i].iter().enumerate() {
-            let [re, im] = &mut sums.panel(j / 16)[i - j / 16 * 16];
-            for (x, y) in x.iter().zip(*y) {
-                re[j % 16] += x.re as i32 * y.re as i32 + x.im as i32 * y.im as i32;
-                im[j % 16] += x.im as i32 * y.re as i32 - x.re as i32 * y.im as i32;
+    let tiles = sums::as_tiles(antennas.len(), sums);
+    sums::make_room(antennas.len(), tiles, carries);
+    match isa.0 {
+        Level::Portable => accumulate_portably(antennas, tiles),
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2 | Level::Avx512 => SCRATCH.with_borrow_mut(|scratch| {
+            // SAFETY: both instruction sets include AVX2.
+            unsafe { scratch.columns.fill_from_rows(antennas) };
+            let matrix = &scratch.columns;
+            let product =
+                Product { rows: matrix, columns: matrix, shape: Shape::LowerTriangle, place: baseline_index };
+            product.add_to(isa, tiles, &mut scratch.packed);
+        }),
+    }
+}
+
+/// Dot products of 16-bit values, which compilers vectorize for any target.
+fn accumulate_portably(antennas: &[&[Ci8]], tiles: &mut [Tile]) {
+    let widen = |samples: &[Ci8], turn: fn([i16; 2]) -> [i16; 2]| -> Vec<i16> {
+        samples.iter().flat_map(|x| turn([x.re.into(), x.im.into()])).collect()
+    };
+    for (row_group, rows) in antennas.chunks(GROUP).enumerate() {
+        let rows: Vec<_> = rows.iter().map(|x| [widen(x, |x| x), widen(x, |[re, im]| [im, -re])]).collect();
+        for (j, y) in antennas.iter().take((row_group + 1) * GROUP).enumerate() {
+            let y = widen(y, |y| y);
+            for (row, sums) in rows.iter().zip(&mut tiles[baseline_index(row_group, j / GROUP)]) {
+                for (x, sums) in row.iter().zip(sums) {
+                    let products = x.iter().zip(&y).map(|(&x, &y)| i32::from(x).wrapping_mul(y.into()));
+                    sums[j % GROUP] += products.fold(0, i32::wrapping_add);
+                }
             }
         }
     }

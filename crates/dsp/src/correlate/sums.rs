@@ -1,13 +1,11 @@
 //! The stored form of an integration.
 //!
-//! Antennas are padded to a multiple of 16, and the lower triangle of the visibility matrix is cut into panels
-//! 16 columns wide. Panel `p` holds rows `16 p` onwards, each as 16 real sums and then 16 imaginary ones.
+//! Antennas are padded to whole groups, and `sums` is the lower triangle of tiles, row by row. A sum's value is
+//! what `sums` holds plus its carry, if there are any.
 
-/// Columns in a panel.
-pub(super) const PANEL: usize = 16;
+use bytemuck::{cast_slice, cast_slice_mut};
 
-/// The real and the imaginary sums of one row of a panel.
-pub(super) type Row = [[i32; PANEL]; 2];
+use crate::tile::{GROUP, Tile};
 
 /// The longest integration, in blocks.
 pub const MAX_BLOCKS: usize = 16_000;
@@ -30,7 +28,7 @@ pub fn baseline_index(i: usize, j: usize) -> usize {
 
 /// The length of an integration's `sums`.
 pub fn sums_len(antennas: usize) -> usize {
-    baseline_count(antennas.div_ceil(PANEL)) * PANEL * PANEL * 2
+    baseline_count(antennas.div_ceil(GROUP)) * size_of::<Tile>() / size_of::<i32>()
 }
 
 /// The length of an integration's `carries`, when they are not empty.
@@ -43,62 +41,45 @@ pub fn carries_len(antennas: usize) -> usize {
 pub fn read_out(antennas: usize, sums: &mut [i32], carries: &mut Vec<i16>, visibilities: &mut [[f32; 2]]) {
     assert_eq!(visibilities.len(), baseline_count(antennas), "one visibility for each baseline");
     let carries = std::mem::take(carries);
-    let carries: &[[[i16; PANEL]; 2]] = bytemuck::cast_slice(&carries);
-    let sums = Sums::new(antennas, sums);
-    for panel in 0..antennas.div_ceil(PANEL) {
-        let first = panel * PANEL;
-        for (i, row) in (first..antennas).zip(sums.panel_start(panel)..) {
-            let low = sums.rows[row];
-            let values: [[f32; 2]; PANEL] = std::array::from_fn(|column| {
-                [0, 1].map(|part| match carries.get(row) {
-                    None => low[part][column] as f32,
-                    Some(high) => {
-                        ((i64::from(high[part][column]) << CARRY_SHIFT) + i64::from(low[part][column])) as f32
-                    }
-                })
-            });
-            let count = PANEL.min(i + 1 - first);
-            visibilities[baseline_index(i, first)..][..count].copy_from_slice(&values[..count]);
+    let carries: &[[[[i16; GROUP]; 2]; GROUP]] = cast_slice(&carries);
+    let tiles = as_tiles(antennas, sums);
+    for row_group in 0..antennas.div_ceil(GROUP) {
+        for column_group in 0..=row_group {
+            let (place, first) = (baseline_index(row_group, column_group), column_group * GROUP);
+            for (row, i) in (row_group * GROUP..antennas).take(GROUP).enumerate() {
+                let [re, im] = std::mem::take(&mut tiles[place][row]);
+                let to = visibilities[baseline_index(i, first)..=baseline_index(i, i)].iter_mut();
+                let low = to.zip(re.into_iter().zip(im));
+                match carries.get(place) {
+                    None => low.for_each(|(to, (re, im))| *to = [re as f32, im as f32]),
+                    Some(high) => low.enumerate().for_each(|(column, (to, (re, im)))| {
+                        let carry = |part: usize| i64::from(high[row][part][column]) << CARRY_SHIFT;
+                        *to = [(carry(0) + i64::from(re)) as f32, (carry(1) + i64::from(im)) as f32];
+                    }),
+                }
+            }
         }
     }
-    sums.rows.fill(Row::default());
 }
 
-/// A view of an integration's `sums`.
-pub(super) struct Sums<'a> {
-    panels: usize,
-    rows: &'a mut [Row],
+/// The tile for two groups is at their [`baseline_index`].
+pub(super) fn as_tiles(antennas: usize, sums: &mut [i32]) -> &mut [Tile] {
+    assert_eq!(sums.len(), sums_len(antennas), "the sums are not those of {antennas} antennas");
+    cast_slice_mut(sums)
 }
 
-impl<'a> Sums<'a> {
-    pub fn new(antennas: usize, sums: &'a mut [i32]) -> Self {
-        assert_eq!(sums.len(), sums_len(antennas), "the sums are not those of {antennas} antennas");
-        Sums { panels: antennas.div_ceil(PANEL), rows: bytemuck::cast_slice_mut(sums) }
+/// Moves the high bits of every sum to `carries` if another block could overflow one.
+///
+/// By the Cauchy-Schwarz inequality no sum grows by more than the largest autocorrelation does.
+pub(super) fn make_room(antennas: usize, tiles: &mut [Tile], carries: &mut Vec<i16>) {
+    let autocorrelation = |i: usize| tiles[baseline_index(i / GROUP, i / GROUP)][i % GROUP][0][i % GROUP];
+    if (0..antennas).all(|i| autocorrelation(i) <= CARRY_THRESHOLD) {
+        return;
     }
-
-    fn panel_start(&self, panel: usize) -> usize {
-        (baseline_count(self.panels) - baseline_count(self.panels - panel)) * PANEL
-    }
-
-    /// The rows of a panel, from the diagonal down.
-    pub fn panel(&mut self, panel: usize) -> &mut [Row] {
-        let rows = self.panel_start(panel)..self.panel_start(panel + 1);
-        &mut self.rows[rows]
-    }
-
-    /// Moves the high bits of every sum to `carries` if another block could overflow one.
-    ///
-    /// By the Cauchy-Schwarz inequality no sum grows by more than the largest autocorrelation does.
-    pub fn make_room(&mut self, carries: &mut Vec<i16>) {
-        let autocorrelation = |i: usize| self.rows[self.panel_start(i / PANEL) + i % PANEL][0][i % PANEL];
-        if (0..self.panels * PANEL).all(|i| autocorrelation(i) <= CARRY_THRESHOLD) {
-            return;
-        }
-        let sums: &mut [i32] = bytemuck::cast_slice_mut(self.rows);
-        carries.resize(sums.len(), 0);
-        for (sum, carry) in sums.iter_mut().zip(carries) {
-            *carry = carry.checked_add((*sum >> CARRY_SHIFT) as i16).expect("the integration is too long");
-            *sum &= (1 << CARRY_SHIFT) - 1;
-        }
+    let sums: &mut [i32] = cast_slice_mut(tiles);
+    carries.resize(sums.len(), 0);
+    for (sum, carry) in sums.iter_mut().zip(carries) {
+        *carry = carry.checked_add((*sum >> CARRY_SHIFT) as i16).expect("the integration is too long");
+        *sum &= (1 << CARRY_SHIFT) - 1;
     }
 }

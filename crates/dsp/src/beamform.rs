@@ -1,0 +1,99 @@
+//! Tied-array power beams of one frequency channel.
+
+use crate::isa::Level;
+#[cfg(target_arch = "x86_64")]
+use crate::product::{Product, SCRATCH, Shape};
+use crate::{Ci8, Isa, SPECTRA};
+
+/// Spectra summed in one value of a beam.
+pub const SPECTRA_PER_POWER: usize = 16;
+
+/// Values of a beam in one block.
+pub const POWERS: usize = SPECTRA / SPECTRA_PER_POWER;
+
+/// The integer that stands for a weight of 1. Larger weights are exact too, but slower.
+pub const WEIGHT_SCALE: i8 = 52;
+
+/// With more antennas a sum of powers could overflow.
+pub const MAX_ANTENNAS: usize = 1 << 14;
+
+/// The nearest integer weight to one of magnitude 1 at most.
+pub fn quantize_weight(re: f32, im: f32) -> Ci8 {
+    let [re, im] = [re, im].map(|part| libm::rintf(part.clamp(-1.0, 1.0) * f32::from(WEIGHT_SCALE)) as i8);
+    Ci8 { re, im }
+}
+
+/// The most that [`form_beams`] keeps allocated in each thread that calls it.
+pub fn scratch_bytes(antennas: usize, beams: usize) -> usize {
+    (antennas + 64) * (beams + 64) * 8
+}
+
+/// Forms the beams of one block, given as [`SPECTRA`] samples for each antenna.
+///
+/// `weights` holds one weight for each antenna, beam after beam. A beam's voltage is the sum over antennas of
+/// `weight * sample`, with no conjugate. `powers` gets [`POWERS`] values for each beam, beam after beam: the
+/// squared magnitudes of [`SPECTRA_PER_POWER`] voltages, summed exactly and then rounded.
+pub fn form_beams(isa: Isa, antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [f32]) {
+    assert!((1..=MAX_ANTENNAS).contains(&antennas.len()), "there are 1 to {MAX_ANTENNAS} antennas");
+    assert!(antennas.iter().all(|samples| samples.len() == SPECTRA), "a block has {SPECTRA} samples");
+    let powers: &mut [[f32; POWERS]] = bytemuck::cast_slice_mut(powers);
+    assert_eq!(weights.len(), powers.len() * antennas.len(), "one weight for each beam and antenna");
+    assert!(weights.iter().fold(0, |least, weight| weight.im.min(least)) > i8::MIN, "weights are within 127");
+    match isa.0 {
+        _ if powers.is_empty() => {}
+        Level::Portable => form_portably(antennas, weights, powers),
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2 | Level::Avx512 => form_by_product(isa, antennas, weights, powers),
+    }
+}
+
+#[inline(always)]
+fn power(voltages: &[i32]) -> f32 {
+    voltages.iter().map(|&part| (i64::from(part) * i64::from(part)) as u64).fold(0, u64::wrapping_add) as f32
+}
+
+fn form_portably(antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWERS]]) {
+    for (weights, powers) in weights.chunks(antennas.len()).zip(powers) {
+        let mut voltages = [[0i32; 2]; SPECTRA];
+        for (weight, samples) in weights.iter().zip(antennas) {
+            let times = |weight: i8, sample: i8| i32::from(i16::from(weight) * i16::from(sample));
+            for ([re, im], x) in voltages.iter_mut().zip(*samples) {
+                *re += times(weight.re, x.re) - times(weight.im, x.im);
+                *im += times(weight.re, x.im) + times(weight.im, x.re);
+            }
+        }
+        for (to, voltages) in powers.iter_mut().zip(voltages.chunks(SPECTRA_PER_POWER)) {
+            *to = power(voltages.as_flattened());
+        }
+    }
+}
+
+/// Sums `conj(weight) * conj(sample)`, which has the same power. A row of a tile is one power's voltages.
+#[cfg(target_arch = "x86_64")]
+fn form_by_product(isa: Isa, antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWERS]]) {
+    use crate::tile::{GROUP, Tile};
+    const { assert!(GROUP == SPECTRA_PER_POWER) };
+
+    let conjugates: Vec<_> =
+        weights.iter().map(|weight| Ci8 { re: weight.re, im: weight.im.wrapping_neg() }).collect();
+    let beams: Vec<_> = conjugates.chunks(antennas.len()).collect();
+    let mut tiles = vec![Tile::default(); beams.len().div_ceil(GROUP) * POWERS];
+    SCRATCH.with_borrow_mut(|scratch| {
+        // SAFETY: both instruction sets include AVX2.
+        unsafe { scratch.rows.fill_from_rows(&beams) };
+        let span = SPECTRA;
+        for first in (0..SPECTRA).step_by(span) {
+            // SAFETY: as above.
+            unsafe { scratch.columns.fill_from_columns(antennas, first..SPECTRA.min(first + span)) };
+            let place = |row, column| row * POWERS + first / GROUP + column;
+            let product =
+                Product { rows: &scratch.rows, columns: &scratch.columns, shape: Shape::Full, place };
+            product.add_to(isa, &mut tiles, &mut scratch.packed);
+        }
+    });
+    for (beam, powers) in powers.iter_mut().enumerate() {
+        for (to, tile) in powers.iter_mut().zip(&tiles[beam / GROUP * POWERS..]) {
+            *to = power(tile[beam % GROUP].as_flattened());
+        }
+    }
+}
