@@ -28,6 +28,7 @@ mod graph;
 pub mod limits;
 mod names;
 mod network;
+pub mod placement;
 pub mod reference;
 mod resolve;
 mod size;

@@ -1,0 +1,147 @@
+use std::collections::BTreeSet;
+
+use kahn_kinds::{Add, ByteSize, Count, Sink, Zip};
+use kahn_network::Graph;
+use kahn_network::placement::{DoesNotFit, Host, Seat, place};
+
+use crate::shapes::{Sketch, StandIn, cut_channels, hosts, imbalance, observation, shares};
+
+fn place_small(graph: &Graph, hosts: &[Host]) -> Vec<Seat> {
+    place(graph, &vec![4096; graph.processes.len()], hosts).unwrap()
+}
+
+/// Chains of `add`, each ending in a `zip`, that share a sink or have one each.
+fn chains(count: usize, length: usize, size: u64, share_sink: bool) -> Sketch {
+    let (mut sketch, mut ends) = (Sketch::new(), vec![]);
+    for c in 0..count {
+        let source =
+            sketch.add(format!("c{c}-source"), Count { size: ByteSize(size), ..Count::default() }, &[]);
+        let last =
+            (0..length).fold(source, |last, a| sketch.add(format!("c{c}-add{a}"), Add::default(), &[last]));
+        ends.push(sketch.add(format!("c{c}-zip"), Zip::default(), &[last]));
+    }
+    if share_sink {
+        ends = vec![sketch.add("all", Zip::default(), &ends)];
+    }
+    for (index, end) in ends.into_iter().enumerate() {
+        sketch.add(format!("out{index}"), Sink {}, &[end]);
+    }
+    sketch
+}
+
+#[test]
+fn each_chain_gets_a_thread_to_itself() {
+    for (workers, threads) in [(1, 16), (16, 1), (4, 4), (2, 2), (1, 2)] {
+        for (length, size, share_sink) in [(8, 64, false), (8, 64, true), (30, 4096, true), (4, 65536, false)]
+        {
+            let count = workers * threads as usize;
+            let graph = chains(count, length, size, share_sink).graph();
+            let seats = place_small(&graph, &hosts(workers, threads));
+            let case = format!("{workers} x {threads}, {length} of {size}, {share_sink}");
+            assert_eq!(cut_channels(&graph, &seats, "-"), 0, "{case}");
+            assert_eq!(
+                seats[1..=count * (length + 2) - 1].iter().collect::<BTreeSet<_>>().len(),
+                count,
+                "{case}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_short_chain_stays_together_and_a_long_one_is_pipelined() {
+    let short = chains(1, 2, 4096, false).graph();
+    assert_eq!(place_small(&short, &hosts(4, 4)).iter().collect::<BTreeSet<_>>().len(), 1);
+
+    let (long, hosts) = (chains(1, 400, 4096, false).graph(), hosts(1, 4));
+    let seats = place_small(&long, &hosts);
+    assert_eq!(cut_channels(&long, &seats, ""), 3);
+    assert!(imbalance(&long, &seats, &hosts) < 1.02);
+}
+
+#[test]
+fn groups_are_dealt_evenly_and_their_neighbours_join_them() {
+    let mut sketch = chains(40, 1, 64, false);
+    for process in sketch.network.processes.iter_mut().filter(|process| process.kind != "sink") {
+        process.group = process.name.split('-').next().map(str::to_owned);
+    }
+    let graph = sketch.graph();
+    for (workers, expected) in [(40, (1, 1)), (7, (5, 6)), (50, (0, 1))] {
+        let seats = place_small(&graph, &hosts(workers, 1));
+        assert_eq!(shares(&graph, &seats, workers, "-source"), expected);
+        assert_eq!(cut_channels(&graph, &seats, ""), 0);
+    }
+}
+
+#[test]
+fn an_observation_is_shared_equally_whatever_the_costs_declared() {
+    for error in [1.0, 0.01, 10.0] {
+        let graph = observation(error).graph();
+        let seats = place_small(&graph, &hosts(32, 1));
+        assert_eq!(seats, place_small(&graph, &hosts(32, 1)));
+        assert!(imbalance(&graph, &seats, &hosts(32, 1)) < 1.02);
+        let (antennas, tiles) = (shares(&graph, &seats, 32, "-gate"), shares(&graph, &seats, 32, "-tile"));
+        assert!(antennas.0 >= 35 && antennas.1 <= 40, "{error}: {antennas:?}");
+        assert!(tiles.0 >= 190 && tiles.1 <= 226, "{error}: {tiles:?}");
+        assert_eq!(cut_channels(&graph, &seats, "-bank") + cut_channels(&graph, &seats, "-filter"), 0);
+    }
+}
+
+#[test]
+fn faster_and_larger_hosts_take_more() {
+    let graph = observation(1.0).graph();
+    let hosts = [(1, 1.0), (4, 1.0), (2, 0.5), (3, 2.0)].map(|(threads, speed)| Host {
+        threads,
+        speed,
+        memory: 1 << 30,
+    });
+    assert!(imbalance(&graph, &place_small(&graph, &hosts), &hosts) < 1.03);
+}
+
+fn with_scratch(count: usize, scratch: usize) -> Graph {
+    let mut sketch = Sketch::new();
+    for index in 0..count {
+        let source = sketch.add(format!("p{index}"), StandIn::<0> { cost: 1.0, traffic: 80.0, scratch }, &[]);
+        sketch.add(format!("s{index}"), Sink {}, &[source]);
+    }
+    sketch.graph()
+}
+
+#[test]
+fn memory_overrules_balance() {
+    let graph = with_scratch(6, 0);
+    let memory = [60, 50, 40, 20, 20, 10, 0, 0, 0, 0, 0, 0];
+    let seats = place(&graph, &memory, &[Host { threads: 1, memory: 100, speed: 1.0 }; 2]).unwrap();
+    assert_eq!(
+        memory.iter().zip(&seats).filter(|(_, seat)| seat.worker == 0).map(|pair| pair.0).sum::<u64>(),
+        100
+    );
+}
+
+#[test]
+fn scratch_space_counts_once_for_each_thread() {
+    let graph = with_scratch(8, 40);
+    let threads_used = |memory| {
+        let seats = place(&graph, &[0; 16], &[Host { threads: 4, memory, speed: 1.0 }]).unwrap();
+        seats[..8].iter().collect::<BTreeSet<_>>().len()
+    };
+    assert_eq!([160, 100, 40].map(threads_used), [4, 2, 1]);
+}
+
+#[test]
+fn a_refusal_names_what_does_not_fit() {
+    let mut graph = with_scratch(2, 0);
+    let refusal = |graph: &Graph, memory: [u64; 4]| {
+        place(graph, &memory.map(|gib| gib << 29), &hosts(2, 1)).unwrap_err().to_string()
+    };
+    assert!(
+        refusal(&graph, [0, 6, 0, 0])
+            .starts_with("process `p1` needs 3.0 GiB, but no worker has more than 2.0 GiB")
+    );
+    assert!(
+        refusal(&graph, [3; 4]).starts_with("the job needs at least 6.0 GiB and the workers have 4.0 GiB")
+    );
+    graph.processes.iter_mut().for_each(|process| process.group = Some("all".into()));
+    assert!(refusal(&graph, [2; 4]).starts_with("group `all` needs 4.0 GiB"));
+    assert_eq!(place(&graph, &[0; 4], &[]), Err(DoesNotFit::NoWorkers));
+}
