@@ -21,7 +21,7 @@ pub struct Descriptor {
 
 impl Descriptor {
     pub fn generate(etcd: Vec<String>) -> Self {
-        let random = ring::rand::generate::<[u8; 16]>(&ring::rand::SystemRandom::new());
+        let random = aws_lc_rs::rand::generate::<[u8; 16]>(&aws_lc_rs::rand::SystemRandom::new());
         let cluster = hex::encode(random.expect("the system has random numbers").expose());
         Self { format: FORMAT, cluster, etcd, credentials: Credentials::generate() }
     }

@@ -43,7 +43,8 @@ pub fn make_private_directory(path: &Path) -> Result<()> {
         make_private_directory(parent)?;
     }
     DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(path).at(path)?;
-    sync_directory(parent)
+    // On shared machines a parent that can be entered often can't be opened.
+    File::open(parent).map_or(Ok(()), |directory| directory.sync_all()).at(parent)
 }
 
 /// Closes an empty directory to other users. One that has other uses, or another owner, stays as it is:

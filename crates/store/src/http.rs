@@ -29,10 +29,9 @@ pub fn parse_endpoints(what: &str, lists: &[impl AsRef<str>]) -> Result<Vec<Stri
 
 /// A client that notices dead servers in seconds. It trusts the authorities in the file that the variable
 /// `authorities` names, or else the system's. This reads files, so it blocks.
-#[expect(deprecated)]
 pub fn client(endpoints: &[String], settings: &Settings, authorities: &str) -> Result<ClientBuilder> {
     // An error means that the program has chosen a provider already.
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let builder = ClientBuilder::new()
         .connect_timeout(CONNECT_TIMEOUT)
         .tcp_keepalive(Duration::from_secs(2))

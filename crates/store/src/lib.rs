@@ -34,6 +34,8 @@ mod s3;
 mod settings;
 mod site;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use error::{Error, Result};
 pub use log::{Log, Tail};

@@ -183,6 +183,10 @@ fn convert(place: &str, error: object_store::Error) -> Error {
         }
         NotFound { .. } => Error::new(Kind::NotFound, place, "not found"),
         InvalidPath { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Error::refused(place, error),
+        // object_store has no variant for this, in either back end.
+        _ if ["InvalidRange", "range was invalid"].iter().any(|text| error.to_string().contains(text)) => {
+            Error::corrupt(place, "it ends before the bytes wanted")
+        }
         _ => Error::caused_by(Kind::Unavailable, place, &error),
     }
 }

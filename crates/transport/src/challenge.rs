@@ -6,7 +6,7 @@
 
 use std::{io, net::SocketAddr};
 
-use ring::{hmac, rand};
+use aws_lc_rs::{hmac, rand};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

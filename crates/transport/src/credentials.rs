@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use ring::{hmac, rand::SystemRandom, signature::Ed25519KeyPair};
+use aws_lc_rs::{hmac, rand::SystemRandom, signature::Ed25519KeyPair};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::tls;
@@ -12,7 +12,7 @@ use crate::tls;
 pub struct Credentials(pub(crate) Arc<Keys>);
 
 pub(crate) struct Keys {
-    pkcs8: Vec<u8>,
+    pub pkcs8: Vec<u8>,
     pub challenge: hmac::Key,
     pub tls: tls::Configuration,
 }

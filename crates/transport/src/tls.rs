@@ -12,7 +12,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
@@ -32,14 +32,13 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    #[expect(deprecated)]
     pub fn new(pkcs8: &[u8]) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![ring::kx_group::X25519],
-            ..ring::default_provider()
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519],
+            ..aws_lc_rs::default_provider()
         });
-        let private_key = ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(pkcs8))?;
+        let private_key = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(pkcs8))?;
         let public_key = private_key.public_key().expect("an Ed25519 key has a public half").into_owned();
         let identity = Arc::new(CertifiedKey::new(vec![public_key.to_vec().into()], private_key));
         let verifier =
@@ -138,4 +137,33 @@ impl ClientCertVerifier for ClusterKey {
     }
 
     verify_signatures!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Credentials;
+
+    /// A real client gives up on a server of another cluster before the server sees its key, so these
+    /// clients are built to trust the server.
+    #[tokio::test]
+    async fn the_server_admits_only_a_client_with_the_private_key() {
+        let (cluster, other) = (Credentials::generate(), Credentials::generate());
+        let key = |credentials: &Credentials| {
+            aws_lc_rs::sign::any_eddsa_type(&credentials.0.pkcs8[..].into()).unwrap()
+        };
+        for (shown, held, admitted) in
+            [(&cluster, &cluster, true), (&other, &other, false), (&cluster, &other, false)]
+        {
+            let identity =
+                CertifiedKey::new(vec![key(shown).public_key().unwrap().to_vec().into()], key(held));
+            let mut client = ClientConfig::clone(cluster.0.tls.connector.config());
+            client.client_auth_cert_resolver =
+                Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.into()));
+            let (near, far) = tokio::io::duplex(4096);
+            let dial = TlsConnector::from(Arc::new(client)).connect("kahn".try_into().unwrap(), near);
+            let (_client, server) = tokio::join!(dial, cluster.0.tls.acceptor.accept(far));
+            assert_eq!(server.is_ok(), admitted);
+        }
+    }
 }

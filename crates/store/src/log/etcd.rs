@@ -6,8 +6,8 @@
 //! | `trimmed` | the index of the snapshot, or 0 |
 //! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
-use ring::digest::{SHA256, digest};
 
 use super::{Tail, beyond_the_end, frame::Slot, missing, padded};
 use crate::{

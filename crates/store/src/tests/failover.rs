@@ -1,0 +1,134 @@
+use std::{cell::RefCell, time::Duration};
+
+use tokio::time::{Instant, sleep};
+
+use super::{Fixture, noise, relay::Behaviour};
+use crate::{
+    Error,
+    endpoints::{Choice, Endpoints, Patience},
+};
+
+#[tokio::test]
+async fn a_retry_after_a_lost_reply_finds_its_record() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let log = fixture.store.log();
+    for (index, record) in [(1, noise(100)), (2, noise(1 << 20))] {
+        fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::LoseReplies));
+        assert!(log.append(index, record.clone()).await.unwrap_err().is_transient());
+        fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
+        assert!(fixture.reopen().await.log().read(index).await.unwrap().records == [record.clone()]);
+        let retried = match log.append(index, record.clone()).await {
+            // The first try may only find out that the connections are broken.
+            Err(_) => log.append(index, record).await,
+            answered => answered,
+        };
+        assert!(retried.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_arrives_after_trimming_loses() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let (paused, leader) = (fixture.store.log(), fixture.reopen().await.log());
+    // The leader settles on the one relay that stays open, and the paused writer on another.
+    let relays = &fixture.etcd_relays;
+    for (log, open) in [(&paused, 1), (&leader, 0)] {
+        relays.iter().for_each(|relay| relay.set(Behaviour::Pause));
+        relays[open].set(Behaviour::Pass);
+        log.read(1).await.unwrap();
+    }
+    let overtake = async {
+        assert!(leader.append(1, "leader".into()).await.unwrap());
+        leader.compact(1, "state".into()).await.unwrap();
+        relays[1].set(Behaviour::Pass);
+    };
+    let (appended, ()) = tokio::join!(paused.append(1, "zombie".into()), overtake);
+    assert!(!appended.unwrap());
+    assert!(leader.read(1).await.unwrap().records.is_empty());
+}
+
+#[tokio::test]
+async fn one_good_server_of_each_kind_is_enough() {
+    let Some(fixture) = Fixture::s3_and_etcd().await else { return };
+    let store = &fixture.store;
+    for (round, fault) in
+        [Behaviour::HangUp, Behaviour::Pause, Behaviour::LoseReplies].into_iter().enumerate()
+    {
+        for relays in [&fixture.etcd_relays, &fixture.s3_relays] {
+            relays.iter().for_each(|relay| relay.set(fault));
+            relays[round % relays.len()].set(Behaviour::Pass);
+        }
+        for step in 1..=2 {
+            let (index, bytes) = (2 * round as u64 + step, noise(1000));
+            store.put(&index.to_string(), vec![bytes.clone()]).await.unwrap();
+            assert_eq!(store.get(&index.to_string()).await.unwrap(), bytes);
+            assert!(store.log().append(index, bytes).await.unwrap());
+        }
+    }
+    assert_eq!(store.log().read(1).await.unwrap().records.len(), 6);
+}
+
+/// Servers are their delays in seconds. Returns the one that answered, and how long the call took.
+async fn ask(servers: &Endpoints<u64>) -> (Option<u64>, u64) {
+    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
+    let started = Instant::now();
+    let answer = servers.call("test", patience, async |&delay| {
+        sleep(Duration::from_secs(delay)).await;
+        Ok(delay)
+    });
+    (answer.await.ok(), started.elapsed().as_secs())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_server_delays_only_one_call() {
+    let servers = Endpoints::new(vec![0, 1000], Choice::RoundRobin);
+    let mut waited = 0;
+    for _ in 0..10 {
+        let (answer, seconds) = ask(&servers).await;
+        assert_eq!(answer, Some(0));
+        waited += seconds;
+    }
+    assert_eq!(waited, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_servers_may_finish_and_silent_ones_are_given_up() {
+    assert_eq!(ask(&Endpoints::new(vec![9; 4], Choice::RoundRobin)).await, (Some(9), 9));
+    assert_eq!(ask(&Endpoints::new(vec![1000; 4], Choice::Sticky)).await, (None, 20));
+}
+
+#[tokio::test]
+async fn calls_are_spread_and_a_definite_answer_is_final() {
+    let (servers, asked) = (Endpoints::new(vec![0, 1, 2], Choice::RoundRobin), RefCell::new(Vec::new()));
+    let patience = Patience { ask_another: Duration::from_secs(60), give_up: Duration::from_secs(60) };
+    for _ in 0..3 {
+        let refuse = async |&server: &i32| {
+            asked.borrow_mut().push(server);
+            Err::<(), _>(Error::refused("test", "no"))
+        };
+        assert!(servers.call("test", patience, refuse).await.is_err());
+    }
+    asked.borrow_mut().sort_unstable();
+    assert_eq!(asked.into_inner(), [0, 1, 2]);
+}
+
+/// Callers spawn these futures on runtimes of any kind.
+#[tokio::test]
+async fn every_call_can_be_spawned() {
+    let fixture = Fixture::directory().await;
+    let location = fixture.store.to_string();
+    let calls = tokio::spawn(async move {
+        crate::Store::init(&location, Default::default()).await?;
+        crate::Store::open_existing(&location).await?;
+        let store = crate::Store::open(&location).await?;
+        store.put("a", Vec::new()).await?;
+        store.get("a").await?;
+        store.get_range("a", 0..0).await?;
+        store.delete("a").await?;
+        store.log().append(1, noise(1)).await?;
+        store.log().compact(1, noise(1)).await?;
+        store.log().read(1).await?;
+        store.list("").await
+    });
+    assert!(calls.await.unwrap().unwrap().is_empty());
+}

@@ -1,0 +1,196 @@
+use bytes::Bytes;
+use futures_util::future::join_all;
+
+use super::{Fixture, noise, on_every_back_end};
+use crate::{Log, Tail, etcd::Operation};
+
+on_every_back_end!(
+    records_come_back_in_order,
+    gaps_are_refused,
+    one_racer_wins_each_index,
+    trimming_shuts_a_paused_writer_out,
+    racers_agree_while_the_log_is_trimmed,
+    large_entries_are_stored_and_collected,
+    a_damaged_record_is_an_error,
+    a_missing_record_is_an_error,
+    damaged_or_missing_large_entries_are_errors,
+);
+
+const LARGE: usize = 2 << 20;
+
+fn record(index: u64) -> Bytes {
+    format!("record {index}").into()
+}
+
+async fn filled(fixture: &Fixture, last: u64) -> Log {
+    let log = fixture.store.log();
+    for index in 1..=last {
+        assert!(log.append(index, record(index)).await.unwrap());
+    }
+    log
+}
+
+async fn records_come_back_in_order(fixture: Fixture) {
+    assert_eq!(fixture.store.log().read(1).await.unwrap(), Tail::default());
+    let log = filled(&fixture, 130).await;
+    let reader = fixture.reopen().await.log();
+    for from in [1, 66, 67, 130, 131, 500] {
+        let records = (from..=130).map(record).collect();
+        assert_eq!(reader.read(from).await.unwrap(), Tail { snapshot: None, records });
+    }
+    assert!(log.append(7, record(7)).await.unwrap(), "a retry recognizes its own record");
+    assert!(!log.append(7, record(8)).await.unwrap());
+    assert!(log.append(131, Bytes::new()).await.unwrap());
+    assert_eq!(reader.read(131).await.unwrap().records, [""]);
+}
+
+async fn gaps_are_refused(fixture: Fixture) {
+    let log = filled(&fixture, 2).await;
+    assert!(log.append(0, record(0)).await.is_err() && log.read(0).await.is_err());
+    assert!(log.append(4, record(4)).await.unwrap_err().to_string().contains("doesn't reach record 3"));
+    assert!(log.compact(3, "state".into()).await.unwrap_err().to_string().contains("doesn't reach record 3"));
+    log.compact(0, "state".into()).await.unwrap();
+    assert_eq!(log.read(1).await.unwrap().records.len(), 2);
+}
+
+async fn one_racer_wins_each_index(fixture: Fixture) {
+    let racers = join_all((0..8).map(|_| fixture.reopen())).await;
+    let mut winners = Vec::new();
+    for index in 1..=25 {
+        let attempts = racers.iter().map(|racer| async move {
+            let record = noise(16);
+            racer.log().append(index, record.clone()).await.unwrap().then_some(record)
+        });
+        winners.extend(join_all(attempts).await.into_iter().flatten());
+        assert_eq!(winners.len() as u64, index);
+    }
+    assert_eq!(fixture.store.log().read(1).await.unwrap().records, winners);
+}
+
+async fn trimming_shuts_a_paused_writer_out(fixture: Fixture) {
+    let log = filled(&fixture, 10).await;
+    log.compact(8, "after 8".into()).await.unwrap();
+    log.compact(5, "stale".into()).await.unwrap();
+    log.compact(8, "late".into()).await.unwrap();
+    let paused = fixture.reopen().await.log();
+    for index in 1..=10 {
+        assert!(!paused.append(index, "zombie".into()).await.unwrap());
+    }
+    let expected = Tail { snapshot: Some((8, "after 8".into())), records: vec![record(9), record(10)] };
+    for from in 1..=8 {
+        assert_eq!(paused.read(from).await.unwrap(), expected);
+    }
+    assert_eq!(paused.read(9).await.unwrap(), Tail { snapshot: None, ..expected });
+
+    log.compact(10, "after 10".into()).await.unwrap();
+    assert_eq!(
+        log.read(10).await.unwrap(),
+        Tail { snapshot: Some((10, "after 10".into())), records: vec![] }
+    );
+    assert!(log.append(11, record(11)).await.unwrap());
+}
+
+/// Each racer keeps the whole history as its state, so any disagreement lasts to the end.
+async fn racers_agree_while_the_log_is_trimmed(fixture: Fixture) {
+    const RECORD_BYTES: usize = 8;
+    const LAST: usize = 120;
+    let fixture = &fixture;
+    let racers = (0..6).map(|_| async move {
+        let (log, mut history) = (fixture.reopen().await.log(), Vec::new());
+        loop {
+            let tail = log.read((history.len() / RECORD_BYTES) as u64 + 1).await.unwrap();
+            if let Some((index, state)) = tail.snapshot {
+                assert!(state.starts_with(&history), "a record that was seen or won has changed");
+                history = state[..index as usize * RECORD_BYTES].to_vec();
+            }
+            history.extend(tail.records.concat());
+            if history.len() == LAST * RECORD_BYTES {
+                return history;
+            }
+            let (index, record) = ((history.len() / RECORD_BYTES) as u64 + 1, noise(RECORD_BYTES));
+            if log.append(index, record.clone()).await.unwrap() {
+                history.extend(record);
+                if fastrand::bool() {
+                    let padding = vec![0; if fastrand::bool() { 300_000 } else { 0 }];
+                    log.compact(index, [&history[..], &padding].concat().into()).await.unwrap();
+                }
+            }
+        }
+    });
+    let histories = join_all(racers).await;
+    assert!(histories.iter().all(|history| *history == histories[0]));
+}
+
+async fn large_entries_are_stored_and_collected(fixture: Fixture) {
+    let (log, [first, second, state]) = (fixture.store.log(), [LARGE, LARGE, 10 * LARGE].map(noise));
+    assert!(log.append(1, first.clone()).await.unwrap() && log.append(1, first).await.unwrap());
+    assert!(!log.append(1, second.clone()).await.unwrap());
+    assert!(log.append(2, second.clone()).await.unwrap());
+    log.compact(1, state.clone()).await.unwrap();
+    assert!(log.read(1).await.unwrap() == Tail { snapshot: Some((1, state)), records: vec![second] });
+
+    log.compact(2, noise(LARGE)).await.unwrap();
+    assert_eq!(fixture.log_files().list("").await.unwrap().len(), 1);
+    assert!(fixture.store.list("").await.unwrap().is_empty());
+    if !fixture.etcd_relays.is_empty() {
+        let left = fixture.tamper(|keys| Operation::range(&keys, &format!("{keys}~"))).await;
+        assert_eq!(left.found().count(), 3, "two counters and the snapshot");
+    }
+}
+
+async fn a_damaged_record_is_an_error(fixture: Fixture) {
+    let log = filled(&fixture, 3).await;
+    let name = |index: u64| format!("records/{index:020}");
+    // The second is a sound frame in the wrong place.
+    let misplaced = match fixture.etcd_relays.is_empty() {
+        true => fixture.log_files().get(&name(1), None).await.unwrap(),
+        false => fixture
+            .tamper(|keys| Operation::get(&(keys + &name(1))))
+            .await
+            .found()
+            .next()
+            .unwrap()
+            .value
+            .clone(),
+    };
+    for damage in [Bytes::new(), misplaced, noise(12)] {
+        match fixture.etcd_relays.is_empty() {
+            true => fixture.log_files().put(&name(2), vec![damage]).await.unwrap(),
+            false => drop(fixture.tamper(|keys| Operation::put(&(keys + &name(2)), damage)).await),
+        }
+        let error = log.read(1).await.unwrap_err();
+        assert!(error.is_corrupt() && error.to_string().contains("record-2 fails its checksum"), "{error}");
+    }
+}
+
+async fn a_missing_record_is_an_error(fixture: Fixture) {
+    let log = filled(&fixture, 3).await;
+    let name = format!("records/{:020}", 2);
+    match fixture.etcd_relays.is_empty() {
+        true => fixture.log_files().delete(&name).await.unwrap(),
+        false => drop(fixture.tamper(|keys| Operation::delete(&(keys + &name), "")).await),
+    }
+    assert!(log.read(1).await.unwrap_err().to_string().contains("record 2 is missing"));
+}
+
+async fn damaged_or_missing_large_entries_are_errors(fixture: Fixture) {
+    let (log, files) = (filled(&fixture, 1).await, fixture.log_files());
+    log.compact(1, noise(LARGE)).await.unwrap();
+    let name = files.list("").await.unwrap().remove(0);
+    files.put(&name, vec![noise(LARGE)]).await.unwrap();
+    assert!(log.read(1).await.unwrap_err().is_corrupt());
+    // In a directory the file is the only sign that there was a snapshot.
+    if !fixture.etcd_relays.is_empty() {
+        files.delete(&name).await.unwrap();
+        assert!(log.read(1).await.unwrap_err().is_corrupt());
+    }
+}
+
+#[tokio::test]
+async fn an_etcd_that_lost_its_data_is_not_an_empty_log() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let log = filled(&fixture, 1).await;
+    fixture.tamper(|keys| Operation::delete(&keys, &format!("{keys}~"))).await;
+    assert!(log.read(1).await.unwrap_err().to_string().contains("has lost its data"));
+    assert!(log.append(1, record(1)).await.unwrap_err().is_corrupt());
+}

@@ -1,0 +1,69 @@
+use std::{fs::File, time::SystemTime};
+
+use super::{Fixture, noise, on_every_back_end};
+
+on_every_back_end!(objects_come_back_whole_and_in_part, names_stay_text, listings_cover_whole_folders);
+
+async fn objects_come_back_whole_and_in_part(fixture: Fixture) {
+    let (store, chunks) = (&fixture.store, [3_000_000, 0, 17].map(noise).to_vec());
+    let whole = chunks.concat();
+    for _retry in 0..2 {
+        store.put("jobs/x/1", chunks.clone()).await.unwrap();
+    }
+    assert!(fixture.reopen().await.get("jobs/x/1").await.unwrap() == whole);
+    assert_eq!(store.get_range("jobs/x/1", 2_999_990..3_000_017).await.unwrap(), whole[2_999_990..]);
+    assert_eq!(store.get_range("jobs/x/1", 5..5).await.unwrap(), "");
+    for past_the_end in [2_999_990..3_000_018, 3_000_017..3_000_018] {
+        let error = store.get_range("jobs/x/1", past_the_end).await.unwrap_err();
+        assert!(error.is_corrupt(), "{error}");
+    }
+
+    store.put("empty", Vec::new()).await.unwrap();
+    assert_eq!(store.get("empty").await.unwrap(), "");
+
+    for _retry in 0..2 {
+        store.delete("jobs/x/1").await.unwrap();
+    }
+    let error = store.get("jobs/x/1").await.unwrap_err();
+    assert!(error.is_not_found() && error.to_string().contains("jobs/x/1"), "{error}");
+}
+
+async fn names_stay_text(fixture: Fixture) {
+    let store = &fixture.store;
+    let names = ["a b+c&d=e?", "b#1", "c%231", "d\\é*/<x>", "kahn-store.json"];
+    for name in names {
+        store.put(name, vec![name.into()]).await.unwrap();
+    }
+    assert_eq!(store.list("").await.unwrap(), names);
+    for name in names {
+        assert_eq!(fixture.reopen().await.get(name).await.unwrap(), name);
+    }
+    for name in ["", "/a", "a/", "a//b", "../kahn-store.json"] {
+        assert!(!store.put(name, Vec::new()).await.unwrap_err().is_transient());
+    }
+}
+
+async fn listings_cover_whole_folders(fixture: Fixture) {
+    let store = &fixture.store;
+    for name in ["jobs/x/1", "jobs/x/deep/2", "jobs/xy/3"] {
+        store.put(name, vec!["bytes".into()]).await.unwrap();
+    }
+    for prefix in ["jobs/x", "jobs/x/"] {
+        assert_eq!(store.list(prefix).await.unwrap(), ["jobs/x/1", "jobs/x/deep/2"]);
+    }
+    assert!(store.list("nothing/here").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn listing_clears_only_abandoned_staging_files() {
+    let fixture = Fixture::directory().await;
+    fixture.store.put("jobs/old#1", Vec::new()).await.unwrap();
+    let [object, abandoned, busy] = ["old%231", "abandoned#1", "busy#1"]
+        .map(|name| fixture.directory.path().join("objects/jobs").join(name));
+    for old in [&object, &abandoned] {
+        File::create(old).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
+    File::create(&busy).unwrap();
+    assert_eq!(fixture.store.list("jobs").await.unwrap(), ["jobs/old#1"]);
+    assert!(!abandoned.exists() && busy.exists());
+}
