@@ -12,13 +12,16 @@ const STREAMS: u64 = 4;
 const ROUNDS: usize = 21;
 
 struct Buffers {
-    raw: Vec<Ci8>,
-    voltages: Vec<Ci16>,
-    calibrated: Vec<Ci8>,
+    raw: &'static mut [Ci8],
+    voltages: &'static mut [Ci16],
+    calibrated: &'static mut [Ci8],
 }
 
-fn zeroed<T: bytemuck::Zeroable>() -> Vec<T> {
-    bytemuck::zeroed_vec(BLOCK_SAMPLES)
+/// A block that starts on a cache line, as tokens do.
+fn zeroed<T: bytemuck::Pod>() -> &'static mut [T] {
+    let values = bytemuck::zeroed_vec::<T>(BLOCK_SAMPLES + 64).leak();
+    let start = values.as_ptr().align_offset(64);
+    &mut values[start..][..BLOCK_SAMPLES]
 }
 
 fn stage(isa: Isa, stage: usize, key: [u64; 3], sources: &[Source], buffers: &mut Buffers) {
@@ -31,7 +34,7 @@ fn stage(isa: Isa, stage: usize, key: [u64; 3], sources: &[Source], buffers: &mu
     }
 }
 
-/// Prints each stage's median nanoseconds per sample, doing the given (antenna, stage) pairs in order.
+/// Prints each stage's least nanoseconds per sample, doing the given (antenna, stage) pairs in order.
 fn measure(isa: Isa, label: &str, order: &[(usize, usize)], sources: &[Source], antennas: &mut [Buffers]) {
     let mut seconds = [[0.0; 4]; ROUNDS];
     for (round, seconds) in seconds.iter_mut().enumerate() {
@@ -41,12 +44,12 @@ fn measure(isa: Isa, label: &str, order: &[(usize, usize)], sources: &[Source], 
             seconds[step] += start.elapsed().as_secs_f64();
         }
     }
-    let medians = [0, 1, 2, 3].map(|step| {
-        let mut rounds = seconds.map(|round| round[step]);
-        rounds.sort_by(f64::total_cmp);
-        rounds[ROUNDS / 2] * 1e9 / (ANTENNAS * BLOCK_SAMPLES) as f64
+    let times = [0, 1, 2, 3].map(|step| {
+        let best = seconds.iter().map(|round| round[step]).fold(f64::INFINITY, f64::min);
+
+        best * 1e9 / (ANTENNAS * BLOCK_SAMPLES) as f64
     });
-    println!("{:9}{label:19}{medians:6.3?} {:6.3}", isa.name(), medians.iter().sum::<f64>());
+    println!("{:9}{label:19}{times:6.3?} {:6.3}", isa.name(), times.iter().sum::<f64>());
 }
 
 fn main() {
@@ -57,13 +60,8 @@ fn main() {
     for isa in Isa::available() {
         let streams: Vec<_> = (0..STREAMS)
             .map(|stream| {
-                let mut samples = zeroed();
-                synthesize(
-                    isa,
-                    Noise { key: [0, stream, 0], deviation: STREAM_DEVIATION },
-                    &[],
-                    &mut samples,
-                );
+                let samples = zeroed();
+                synthesize(isa, Noise { key: [0, stream, 0], deviation: STREAM_DEVIATION }, &[], samples);
                 samples
             })
             .collect();

@@ -33,7 +33,7 @@ impl Kernel for Calibration<'_> {
     fn run<V: Lanes>(self) {
         let channels = self.voltages.chunks_exact(SPECTRA).zip(self.out.chunks_exact_mut(SPECTRA));
         for ((voltages, out), &[re, im]) in channels.zip(self.gains) {
-            if !(re.abs() <= MAX_GAIN && im.abs() <= MAX_GAIN) {
+            if [re, im] == [0.0; 2] || !(re.abs() <= MAX_GAIN && im.abs() <= MAX_GAIN) {
                 out.fill(Ci8::default());
                 continue;
             }

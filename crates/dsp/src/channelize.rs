@@ -93,8 +93,10 @@ impl Kernel for FilterBank<'_> {
         for group in 0..SPECTRA / V::WIDTH {
             let first = group * V::WIDTH;
             let samples = if first == 0 { &opening } else { &self.block[first * CHANNELS - HISTORY..] };
-            filter(&samples[..HISTORY + V::WIDTH * CHANNELS], tables, &mut points);
+            filter(&samples[..HISTORY + V::WIDTH * CHANNELS], tables, &mut points, &out[first..]);
             for (b, twiddles) in tables.twiddles.iter().enumerate() {
+                let share = V::WIDTH * CHANNELS / RADIX;
+                lanes::prefetch(self.block, (first + V::WIDTH) * CHANNELS + b * share, share);
                 let mut column = [Complex::zero(); RADIX];
                 for a in 0..RADIX {
                     column[a] = points[a][b];
@@ -118,10 +120,15 @@ impl Kernel for FilterBank<'_> {
 }
 
 /// Applies the window to a vector's worth of spectra, and turns them so that each has a lane.
+///
+/// Meanwhile it fetches their places in `out`, which are too scattered for the CPU to foresee.
 #[inline(always)]
-fn filter<V: Lanes>(samples: &[Ci8], tables: &Tables, points: &mut Points<V>) {
+fn filter<V: Lanes>(samples: &[Ci8], tables: &Tables, points: &mut Points<V>, out: &[Ci16]) {
     let chunks: &[[u8; 2 * CHUNK]] = bytemuck::cast_slice(samples);
     for (chunk, window) in tables.window.iter().enumerate() {
+        for channel in chunk * CHUNK..(chunk + 1) * CHUNK {
+            lanes::prefetch(out, channel * SPECTRA, V::WIDTH);
+        }
         // Each chunk of a vector covers eight spectra, so that a row's next tap is simply the next row.
         let mut rows = [Complex::<V>::zero(); CHUNK + TAPS - 1];
         for (index, row) in rows.iter_mut().enumerate() {

@@ -87,6 +87,19 @@ pub(crate) trait Lanes: Pod {
     }
 }
 
+/// Starts to fetch `count` values into the second-level cache. They may be out of range.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+pub(crate) fn prefetch<T>(values: &[T], first: usize, count: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for line in 0..(count * size_of::<T>()).div_ceil(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        let address = values.as_ptr().wrapping_add(first).wrapping_byte_add(64 * line);
+        // SAFETY: every x86-64 CPU has the instruction, and it neither faults nor changes anything at any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) };
+    }
+}
+
 /// Two lanes of `value`. Tables hold these because spreading 32 bits over a vector costs only a load.
 pub(crate) const fn doubled(value: i16) -> i32 {
     (value as u16 as u32 * 0x1_0001) as i32

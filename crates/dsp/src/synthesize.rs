@@ -125,6 +125,8 @@ impl Kernel for Synthesis<'_> {
     fn run<V: Lanes>(self) {
         /// Vectors summed at once, to share the cost of fetching a source's weight.
         const GROUP: usize = 4;
+        /// How many samples ahead the streams are fetched.
+        const AHEAD: usize = 512;
         let deviation = f64::from(self.noise.deviation.clamp(0.0, 127.0));
         let linear = V::splat_i16((LINEAR * UNIT * deviation).round() as i16);
         let cubic = V::splat_i16((CUBIC * UNIT * deviation).round() as i16);
@@ -145,6 +147,7 @@ impl Kernel for Synthesis<'_> {
                 sum.im = generators[vector % parts].deviates(linear, cubic);
             }
             for &(samples, weight) in self.sources {
+                lanes::prefetch(samples, index * span + AHEAD, span);
                 let samples = &samples[index * span..][..span];
                 for (vector, sum) in sums.iter_mut().enumerate() {
                     let samples = Complex::from_samples(V::load(&samples[vector * V::WIDTH..]));

@@ -237,3 +237,15 @@ fn calibration_rounds_to_even_clips_and_ignores_broken_gains() {
         assert_eq!([ours.re, ours.im], product.map(|part| part.round_ties_even().clamp(-127.0, 127.0) as i8));
     }
 }
+
+/// The expected sums come from a NumPy version of the arithmetic that the kernels' documentation gives.
+#[test]
+fn the_bits_are_the_documented_ones() {
+    fn checksum<T: Copy + Into<i64>>(parts: &[T]) -> i64 {
+        parts.iter().zip(1..).map(|(&part, place)| part.into() * place).sum()
+    }
+    let stream = antenna([1, 2, 3], STREAM_DEVIATION, &[]);
+    let samples = antenna([4, 5, 6], 16.0, &[Source { samples: &stream, weight: [0.75, -1.25] }]);
+    assert_eq!(checksum::<i8>(bytemuck::cast_slice(&samples)), -6649037316);
+    assert_eq!(checksum::<i16>(bytemuck::cast_slice(&channelized(&samples))), -106800686604);
+}
