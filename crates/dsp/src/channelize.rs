@@ -58,18 +58,11 @@ pub fn channelize(isa: Isa, history: &[Ci8], block: &[Ci8], out: &mut [Ci16]) {
 }
 
 struct Tables {
-    float: [[[f32; 2]; RADIX]; RADIX],
     window: [[[i16; CHUNK]; TAPS]; ROW],
     twiddles: [[[i32; 2]; RADIX]; RADIX],
 }
 
 static TABLES: LazyLock<Tables> = LazyLock::new(|| Tables {
-    float: from_fn(|b| {
-        from_fn(|a| {
-            let angle = -TAU * (a * b) as f64 / 256.0;
-            [libm::cos(angle), libm::sin(angle)].map(|part| part as f32 / 1048576.0)
-        })
-    }),
     window: from_fn(|chunk| {
         from_fn(|tap| from_fn(|lane| (2048.0 * window(tap * CHANNELS + chunk * CHUNK + lane)).round() as i16))
     }),
@@ -97,29 +90,10 @@ impl Kernel for FilterBank<'_> {
         let out = &mut self.out[..BLOCK_SAMPLES];
         let opening = [self.history, &self.block[..WIDEST * CHANNELS]].concat();
         let mut points: Points<V> = [[Complex::zero(); RADIX + 1]; RADIX];
-        let (float, mut work) = (option_env!("KAHN_FLOAT_TRIAL").is_some(), points);
         for group in 0..SPECTRA / V::WIDTH {
             let first = group * V::WIDTH;
             let samples = if first == 0 { &opening } else { &self.block[first * CHANNELS - HISTORY..] };
             filter(&samples[..HISTORY + V::WIDTH * CHANNELS], tables, &mut points, &out[first..]);
-            if float {
-                let next = (self.block, (first + V::WIDTH) * CHANNELS);
-                crate::channelize_float::half::<V, 0>(
-                    &points,
-                    &mut work,
-                    &tables.float,
-                    next,
-                    &mut out[first..],
-                );
-                crate::channelize_float::half::<V, 1>(
-                    &points,
-                    &mut work,
-                    &tables.float,
-                    next,
-                    &mut out[first..],
-                );
-                continue;
-            }
             for (b, twiddles) in tables.twiddles.iter().enumerate() {
                 let share = V::WIDTH * CHANNELS / RADIX;
                 lanes::prefetch(self.block, (first + V::WIDTH) * CHANNELS + b * share, share);

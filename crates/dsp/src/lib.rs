@@ -3,7 +3,6 @@
 pub mod beamform;
 mod calibrate;
 mod channelize;
-mod channelize_float;
 pub mod correlate;
 mod isa;
 mod kurtosis;
