@@ -37,7 +37,7 @@ pub(crate) trait Lanes: Pod {
     fn saturating_sub_i16(self, other: Self) -> Self;
     fn min_i16(self, other: Self) -> Self;
     fn max_i16(self, other: Self) -> Self;
-    /// `(self * other + 16384) >> 15`.
+    /// `(self * other + 16384) >> 15`. CPUs disagree if both are -32768, so one must never be.
     fn mul_q15(self, other: Self) -> Self;
     fn shift_left_i16(self, bits: i32) -> Self;
     /// Multiplies unsigned bytes by `other`'s signed bytes, and adds each pair into a saturated `i16`.
