@@ -88,6 +88,7 @@ impl Lanes for Portable {
 
     #[inline(always)]
     fn f32_to_i32(self) -> Self {
-        cast(cast::<_, f32x4>(self).round_int())
+        // `round_int` alone leaves ties unspecified.
+        cast(cast::<_, f32x4>(self).round_ties_even().round_int())
     }
 }
