@@ -1,0 +1,71 @@
+use bytemuck::{cast_slice, cast_slice_mut};
+use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, Ci8, HISTORY, channelize};
+use kahn_process::prelude::*;
+
+use super::VOLTAGE_BYTES;
+use crate::elements::{Sample, Voltage};
+use crate::selected_isa;
+use crate::spares::{self, SPARE_BYTES};
+use crate::units::{cost, per_second};
+
+/// Splits each raw block into 256 channels, as `[channel][spectrum]`. A block with a gap, which is a
+/// spectrum's worth of zero samples, gives only zeros.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Channelizer {}
+
+pub const RAW: In<Sample> = In::new(0, "raw");
+pub const VOLTAGES: Out<Voltage> = Out::new(0, "voltages");
+
+/// The last samples of the previous block.
+#[derive(Serialize, Deserialize)]
+pub struct History(Token<Sample>);
+
+impl Default for History {
+    fn default() -> Self {
+        Self(Token::zeroed(HISTORY))
+    }
+}
+
+impl Kind for Channelizer {
+    const NAME: &str = "channelizer";
+    type State = History;
+    type Input = Token<Sample>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(RAW);
+        declare.output(VOLTAGES, Size::Exactly(VOLTAGE_BYTES)).traffic(per_second(VOLTAGE_BYTES));
+        declare.state_bytes = HISTORY * size_of::<Sample>() + 8;
+        declare.scratch_bytes = SPARE_BYTES;
+        declare.cost = cost(130.0);
+        Ok(())
+    }
+
+    fn read(&self, _: &History, reads: &mut Reads) -> Read<Token<Sample>> {
+        reads.read(RAW)
+    }
+
+    fn fire(
+        &mut self,
+        History(history): &mut History,
+        mut raw: Token<Sample>,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        ensure!(raw.len() <= BLOCK_SAMPLES, "read {} samples, but a block has {BLOCK_SAMPLES}", raw.len());
+        if raw.len() < BLOCK_SAMPLES {
+            // A live feed may stop part of the way through a block.
+            let short = std::mem::replace(&mut raw, Token::zeroed(BLOCK_SAMPLES));
+            raw.make_mut()[..short.len()].copy_from_slice(&short);
+        }
+        let samples: &[Ci8] = cast_slice(&raw);
+        let mut voltages = spares::take(BLOCK_SAMPLES);
+        let out = cast_slice_mut(voltages.make_mut());
+        channelize(selected_isa()?, cast_slice(history), samples, out);
+        if samples.chunks(CHANNELS).any(crate::is_silent) {
+            bytemuck::fill_zeroes(out);
+        }
+        history.make_mut().copy_from_slice(&raw[BLOCK_SAMPLES - HISTORY..]);
+        writes.write(VOLTAGES, voltages);
+        Ok(())
+    }
+}

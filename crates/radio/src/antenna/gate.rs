@@ -1,0 +1,42 @@
+use kahn_process::prelude::*;
+
+use crate::elements::{BLOCK_BYTES, Sample};
+use crate::spares::{self, SPARE_BYTES};
+use crate::units::cost;
+
+/// Waits for the verdict on each raw block, and passes the block on if that is not 0.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DumpGate {}
+
+pub const VERDICTS: In = In::new(0, "verdicts");
+pub const RAW: In<Sample> = In::new(1, "raw");
+pub const DUMPED: Out<Sample> = Out::new(0, "dumped");
+
+impl Kind for DumpGate {
+    const NAME: &str = "dump_gate";
+    type State = ();
+    type Input = (Token, Token<Sample>);
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(VERDICTS);
+        declare.input(RAW);
+        // Two blocks in about 20 s.
+        declare.output(DUMPED, Size::Exactly(BLOCK_BYTES)).traffic(BLOCK_BYTES as f64 / 10.0);
+        declare.scratch_bytes = SPARE_BYTES;
+        declare.cost = cost(1.0);
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
+        Ok((reads.read(VERDICTS)?, reads.read(RAW)?))
+    }
+
+    fn fire(&mut self, (): &mut (), (verdict, raw): Self::Input, writes: &mut Writes) -> Result<()> {
+        match *verdict {
+            [0] => spares::give(raw),
+            _ => writes.write(DUMPED, raw),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+use kahn_dsp::{CHANNELS, SPECTRA};
+use kahn_process::prelude::*;
+
+use crate::elements::Sample;
+use crate::spares::{self, SPARE_BYTES};
+use crate::units::{cost, per_second};
+
+/// The first half of the corner turn: reads a block from each of a station's antennas, and writes to each
+/// channel a packet of `[antenna][spectrum]`.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Packer {}
+
+pub const ANTENNAS: In<Sample> = In::new(0, "antenna");
+pub const PACKETS: Out<Sample> = Out::new(0, "channel");
+
+impl Kind for Packer {
+    const NAME: &str = "packer";
+    type State = ();
+    type Input = Vec<Token<Sample>>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        let antennas = declare.connected.inputs.max(1);
+        let bytes = antennas * SPECTRA * size_of::<Sample>();
+        declare.input_row(ANTENNAS, antennas);
+        declare.output_row(PACKETS, CHANNELS, Size::Exactly(bytes)).traffic(per_second(bytes));
+        declare.scratch_bytes = SPARE_BYTES;
+        declare.cost = cost(50.0 * antennas as f64);
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
+        reads.read_row(ANTENNAS, reads.input_count())
+    }
+
+    fn fire(&mut self, (): &mut (), blocks: Self::Input, writes: &mut Writes) -> Result<()> {
+        for channel in 0..CHANNELS {
+            writes.write(PACKETS.nth(channel), crate::elements::gathered(&blocks, channel, SPECTRA));
+        }
+        blocks.into_iter().for_each(spares::give);
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+use kahn_dsp::CHANNELS;
+use kahn_process::prelude::*;
+
+use crate::elements::{RfiEvent, single};
+use crate::units::{cost, per_second};
+
+/// The most blocks that one report covers: just under 10 s.
+const LONGEST_REPORT: u16 = 95;
+
+/// Reports an antenna's spells (quiet, storm or gap) and its narrowband events, each when it ends or has
+/// lasted 10 s.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RfiReporter {
+    /// The antenna's number.
+    pub antenna: u16,
+}
+
+pub const FLAGS: In = In::new(0, "flags");
+/// [`RfiEvent`]s, as the words that `merge` orders.
+pub const EVENTS: Out<u64> = Out::new(0, "events");
+
+/// What has not been reported yet.
+#[derive(Serialize, Deserialize)]
+pub struct Unreported {
+    next_block: u32,
+    spell_class: u16,
+    spell_blocks: u16,
+    spell_flagged: u32,
+    /// For each channel, the length of its run of flags.
+    runs: Vec<u16>,
+}
+
+impl Default for Unreported {
+    fn default() -> Self {
+        let runs = vec![0; CHANNELS];
+        Self { next_block: 0, spell_class: RfiEvent::QUIET, spell_blocks: 0, spell_flagged: 0, runs }
+    }
+}
+
+impl Kind for RfiReporter {
+    const NAME: &str = "rfi_reporter";
+    type State = Unreported;
+    /// `None` once the flags have ended.
+    type Input = Option<Token>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(FLAGS);
+        let size = size_of::<RfiEvent>();
+        // A quiet block has under a quarter of its channels flagged, and its spell may end with them.
+        declare
+            .output(EVENTS, Size::Exactly(size))
+            .tokens(CHANNELS as u32 / 4)
+            .traffic(per_second(size) / 3.0);
+        declare.cost = cost(1.0);
+        Ok(())
+    }
+
+    fn read(&self, state: &Unreported, reads: &mut Reads) -> Read<Option<Token>> {
+        match reads.read_or_none(FLAGS)? {
+            None if state.spell_blocks == 0 => reads.end(),
+            flags => Ok(flags),
+        }
+    }
+
+    fn fire(&mut self, state: &mut Unreported, flags: Option<Token>, writes: &mut Writes) -> Result<()> {
+        let (class, flagged) = flags.as_deref().map(classify).unzip();
+        let narrowband = flags.as_deref().filter(|_| class == Some(RfiEvent::QUIET));
+        let (antenna, end_block) = (self.antenna, state.next_block);
+        let mut report = |channel, class, blocks, flagged| {
+            writes.write(
+                EVENTS,
+                single(RfiEvent { channel, antenna, end_block, blocks, class, flagged }).cast(),
+            );
+        };
+
+        for (channel, run) in state.runs.iter_mut().enumerate() {
+            let is_flagged = narrowband.is_some_and(|flags| flags[channel] != 0);
+            if *run == LONGEST_REPORT || *run > 0 && !is_flagged {
+                report(channel as u16, RfiEvent::NARROWBAND, *run, u32::from(*run));
+                *run = 0;
+            }
+            *run += u16::from(is_flagged);
+        }
+
+        if state.spell_blocks == LONGEST_REPORT || state.spell_blocks > 0 && class != Some(state.spell_class)
+        {
+            report(RfiEvent::WHOLE_BAND, state.spell_class, state.spell_blocks, state.spell_flagged);
+            (state.spell_blocks, state.spell_flagged) = (0, 0);
+        }
+        if let Some((class, flagged)) = class.zip(flagged) {
+            state.spell_class = class;
+            state.spell_blocks += 1;
+            state.spell_flagged += flagged as u32;
+            state.next_block += 1;
+        }
+        Ok(())
+    }
+}
+
+/// A block's class, and how many of its channels have no weight.
+fn classify(flags: &[u8]) -> (u16, usize) {
+    match flags.iter().filter(|&&flag| flag != 0).count() {
+        _ if flags.is_empty() => (RfiEvent::GAP, CHANNELS),
+        flagged if flagged >= CHANNELS / 4 => (RfiEvent::STORM, flagged),
+        flagged => (RfiEvent::QUIET, flagged),
+    }
+}

@@ -1,0 +1,110 @@
+use bytemuck::cast_slice_mut;
+use kahn_dsp::correlate::{accumulate, baseline_count, carries_len, read_out, scratch_bytes, sums_len};
+use kahn_process::prelude::*;
+
+use super::antenna_rows;
+use crate::elements::{Cf32, Presence, Sample};
+use crate::units::{STATION_ANTENNAS, cost, per_second};
+use crate::{check_integration, is_silent, selected_isa};
+
+/// Sums every baseline of one channel over an integration, exactly. It reads one packet for each station from
+/// its input. If that ends part of the way through an integration, it writes what it has.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Correlator {
+    /// How many antennas there are.
+    pub antennas: usize,
+    /// Blocks in an integration.
+    pub integration: u64,
+}
+
+pub const PACKETS: In<Sample> = In::new(0, "packets");
+pub const VISIBILITIES: Out<Cf32> = Out::new(0, "visibilities");
+/// The same visibilities again, for the solver.
+pub const MEASURED: Out<Cf32> = Out::new(1, "measured");
+pub const PRESENCE: Out<Presence> = Out::new(2, "presence");
+
+/// An integration that has begun.
+#[derive(Serialize, Deserialize)]
+pub struct Integration {
+    blocks: u64,
+    sums: Token<i32>,
+    carries: Vec<i16>,
+    presence: Token<Presence>,
+}
+
+impl Correlator {
+    fn stations(&self) -> usize {
+        self.antennas.div_ceil(STATION_ANTENNAS)
+    }
+
+    fn add_block(&self, state: &mut Option<Integration>, packets: &[Token<Sample>]) -> Result<u64> {
+        let integration = state.get_or_insert_with(|| Integration {
+            blocks: 0,
+            sums: Token::zeroed(sums_len(self.antennas)),
+            carries: Vec::new(),
+            presence: Token::zeroed(self.antennas),
+        });
+        let rows = antenna_rows(packets, self.antennas)?;
+        for (presence, row) in integration.presence.make_mut().iter_mut().zip(&rows) {
+            if !is_silent(row) {
+                presence.insert(integration.blocks);
+            }
+        }
+        accumulate(selected_isa()?, &rows, integration.sums.make_mut(), &mut integration.carries);
+        integration.blocks += 1;
+        Ok(integration.blocks)
+    }
+}
+
+impl Kind for Correlator {
+    const NAME: &str = "correlator";
+    type State = Option<Integration>;
+    /// No packets once they have ended.
+    type Input = Vec<Token<Sample>>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        check_integration(self.integration)?;
+        declare.input(PACKETS).tokens(self.stations() as u32);
+        let baselines = baseline_count(self.antennas);
+        let (bytes, presence_bytes) = (baselines * size_of::<Cf32>(), self.antennas * size_of::<Presence>());
+        let traffic = |bytes| per_second(bytes) / self.integration as f64;
+        declare.output(VISIBILITIES, Size::Exactly(bytes)).traffic(traffic(bytes));
+        declare.output(MEASURED, Size::Exactly(bytes)).traffic(traffic(bytes));
+        declare.output(PRESENCE, Size::Exactly(presence_bytes)).traffic(traffic(presence_bytes));
+        // A carry takes two bytes, in memory and serialized: its magnitude stays under 200.
+        declare.state_bytes =
+            4 * sums_len(self.antennas) + 2 * carries_len(self.antennas) + presence_bytes + 32;
+        declare.scratch_bytes = scratch_bytes(self.antennas);
+        declare.cost = cost(2.0 + 0.3 * self.antennas as f64 + 0.018 * baselines as f64);
+        Ok(())
+    }
+
+    fn read(&self, state: &Self::State, reads: &mut Reads) -> Read<Self::Input> {
+        let mut packets = Vec::new();
+        for _ in 0..self.stations() {
+            match reads.read_or_none(PACKETS)? {
+                Some(packet) => packets.push(packet),
+                None if state.is_some() => return Ok(Vec::new()),
+                None => return reads.end(),
+            }
+        }
+        Ok(packets)
+    }
+
+    fn fire(&mut self, state: &mut Self::State, packets: Self::Input, writes: &mut Writes) -> Result<()> {
+        let is_over = packets.is_empty() || self.add_block(state, &packets)? == self.integration;
+        if let Some(Integration { mut sums, mut carries, presence, .. }) = state.take_if(|_| is_over) {
+            let mut visibilities = Token::zeroed(baseline_count(self.antennas));
+            read_out(self.antennas, sums.make_mut(), &mut carries, cast_slice_mut(visibilities.make_mut()));
+            writes.write(VISIBILITIES, visibilities.clone());
+            writes.write(MEASURED, visibilities);
+            writes.write(PRESENCE, presence);
+        }
+        Ok(())
+    }
+
+    fn is_cheap_to_save(&self, state: &Self::State) -> bool {
+        state.is_none()
+    }
+}

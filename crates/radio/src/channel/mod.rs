@@ -1,0 +1,22 @@
+//! The stages that work on one frequency channel of every antenna, and the table of their gains.
+
+pub mod beamformer;
+pub mod correlator;
+pub mod gain_table;
+mod least_squares;
+pub mod solver;
+
+use kahn_dsp::{Ci8, SPECTRA};
+use kahn_process::prelude::*;
+
+use crate::elements::Sample;
+
+/// Each antenna's samples, from the stations' packets.
+fn antenna_rows(packets: &[Token<Sample>], antennas: usize) -> Result<Vec<&[Ci8]>> {
+    let mut rows = Vec::with_capacity(antennas);
+    for packet in packets {
+        rows.extend(bytemuck::cast_slice::<_, Ci8>(packet).chunks(SPECTRA));
+    }
+    ensure!(rows.len() == antennas, "read the samples of {} antennas, but expected {antennas}", rows.len());
+    Ok(rows)
+}

@@ -1,0 +1,124 @@
+//! The TOML file that describes an observatory's own array.
+
+use std::path::Path;
+
+use kahn_process::Params;
+use kahn_process::prelude::*;
+
+use super::inputs::Input;
+use super::{Instrument, Site, check_size};
+use crate::sky::{Catalogue, Field, Layout, Position, Source};
+
+const VERSION: u32 = 1;
+const MOST_SOURCES: usize = 64;
+/// In metres. Farther antennas are more likely given in Earth-centred coordinates than meant.
+const FARTHEST: f64 = 100e3;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArrayFile {
+    version: Option<u32>,
+    latitude: f64,
+    longitude: f64,
+    #[serde(default)]
+    height: f64,
+    /// A TOML date and time, or a string that holds one.
+    start: toml::Value,
+    wideband: Option<bool>,
+    antennas: Vec<Antenna>,
+    #[serde(default)]
+    sources: Vec<SkySource>,
+    beams: Vec<Beam>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Antenna {
+    position: Position,
+    input: Option<Params>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SkySource {
+    ra: f64,
+    dec: f64,
+    flux: f64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Beam {
+    ra: f64,
+    dec: f64,
+}
+
+impl ArrayFile {
+    /// Reads and checks a file.
+    pub fn load(path: &Path, integration: u64) -> Result<(Instrument, Vec<Input>)> {
+        let file: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+        ensure!(
+            file.version.is_none_or(|version| version == VERSION),
+            "this kahn reads only `version = {VERSION}`"
+        );
+        check_size(file.antennas.len(), file.beams.len())?;
+
+        let directory = path.parent().unwrap_or(Path::new("."));
+        let input = |(number, antenna): (usize, &Antenna)| {
+            ensure!(
+                antenna.position.iter().all(|metres| metres.abs() <= FARTHEST),
+                "antenna {number}: `position` is metres east, north and up from the site, up to 100 km"
+            );
+            let input = antenna.input.clone().map(|table| Input::parse(table, directory));
+            input.unwrap_or(Ok(Input::Generator {})).with_context(|| format!("antenna {number}"))
+        };
+        let inputs = file.antennas.iter().enumerate().map(input).collect::<Result<Vec<_>>>()?;
+        let has_generator = inputs.iter().any(|input| matches!(input, Input::Generator {}));
+        let wideband = file.wideband.unwrap_or(!has_generator);
+        ensure!(!(wideband && has_generator), "generators give no wideband phases; remove `wideband = true`");
+
+        let site = file.site()?;
+        let instrument = Instrument {
+            layout: Layout::Listed(file.antennas.iter().map(|antenna| antenna.position).collect()),
+            field: Field::Listed(file.catalogue(site, wideband)?),
+            integration,
+            site: Some(site),
+        };
+        Ok((instrument, inputs))
+    }
+
+    fn site(&self) -> Result<Site> {
+        let &Self { latitude, longitude, height, .. } = self;
+        ensure!(latitude.abs() <= 90.0, "`latitude` is in degrees, from -90 to 90");
+        ensure!(longitude.abs() <= 360.0, "`longitude` is in degrees, from -360 to 360");
+        ensure!(height.abs() <= FARTHEST, "`height` is in metres, up to 100 km");
+        let text = match &self.start {
+            toml::Value::Datetime(start) => start.to_string(),
+            start => start.as_str().unwrap_or_default().to_owned(),
+        };
+        let start: jiff::Timestamp = text.parse().context("`start` must be like 2027-01-05T14:00:00Z")?;
+        Ok(Site { latitude, longitude, height, start: start.as_duration().as_secs_f64() })
+    }
+
+    fn catalogue(&self, site: Site, wideband: bool) -> Result<Catalogue> {
+        ensure!(self.sources.len() <= MOST_SOURCES, "a sky model has at most {MOST_SOURCES} sources");
+        let direction = |what: &str, number: usize, ra: f64, dec: f64| {
+            ensure!(ra.abs() <= 360.0 && dec.abs() <= 90.0, "{what} {number}: `ra` and `dec` are in degrees");
+            Ok(site.direction(ra, dec))
+        };
+        let source = |(number, &SkySource { ra, dec, flux })| {
+            ensure!(
+                flux > 0.0 && flux <= 10.0,
+                "source {number}: `flux` is a fraction of one antenna's noise, up to 10"
+            );
+            Ok(Source { direction: direction("source", number, ra, dec)?, flux })
+        };
+        let beam = |(number, &Beam { ra, dec })| direction("beam", number, ra, dec);
+        Ok(Catalogue {
+            sources: self.sources.iter().enumerate().map(source).collect::<Result<_>>()?,
+            beams: self.beams.iter().enumerate().map(beam).collect::<Result<_>>()?,
+            pole: Some(site.pole()),
+            wideband,
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Where each antenna's raw blocks come from.
+
+use std::num::NonZeroU64;
+use std::path::Path;
+
+use kahn_kinds::{Live, Slice};
+use kahn_network::{ByteSize, Network, ProcessHandle};
+use kahn_process::Params;
+use kahn_process::prelude::*;
+use kahn_recordings::Recording;
+
+use super::{Plan, RecordingFormat};
+use crate::antenna::generator::Generator;
+use crate::elements::BLOCK_BYTES;
+
+/// An antenna's source: a `kind` and its parameters, less those that the observation fills in.
+#[derive(Debug, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Input {
+    Generator {},
+    Recording(Box<Recording>),
+    Live {},
+    /// Any other kind with no input, whose one output has raw blocks.
+    #[serde(skip)]
+    Other {
+        kind: String,
+        params: Params,
+    },
+}
+
+impl Input {
+    /// Reads an `input` table. A recording's path is taken from `directory`.
+    pub fn parse(mut table: Params, directory: &Path) -> Result<Self> {
+        let kind =
+            table.get("kind").and_then(|kind| kind.as_str()).context("`input` needs a `kind`")?.to_owned();
+        if ![Generator::NAME, Recording::NAME, Live::NAME].contains(&kind.as_str()) {
+            table.remove("kind");
+            return Ok(Self::Other { kind, params: table });
+        }
+        let mut input = Self::deserialize(table)?;
+        if let Self::Recording(recording) = &mut input {
+            recording.path = std::path::absolute(directory.join(&recording.path))?;
+        }
+        Ok(input)
+    }
+
+    /// Adds the source of antenna `number`, and returns the process whose output 0 has its blocks.
+    pub fn add_to(&self, network: &mut Network, plan: &Plan, number: usize) -> ProcessHandle {
+        let (name, integration) = (format!("antenna_{number}"), plan.instrument.integration);
+        let endless = match self {
+            Self::Generator {} => {
+                let generator = Generator {
+                    antenna: plan.simulated[number],
+                    field: plan.instrument.field.clone(),
+                    blocks: plan.simulated_blocks(),
+                    integration,
+                    pace: plan.pace,
+                    catalogue: Default::default(),
+                };
+                return network.add(name, generator);
+            }
+            Self::Recording(given) => {
+                let recording = Recording {
+                    path: given.path.clone(),
+                    blocks: plan.blocks.or(given.blocks),
+                    pace: plan.pace.or(given.pace),
+                    checkpoint_blocks: NonZeroU64::new(integration),
+                    reader: None,
+                    ..**given
+                };
+                return network.add(name, recording);
+            }
+            Self::Live {} => network.add(name, Live { size: ByteSize(BLOCK_BYTES as u64) }),
+            Self::Other { kind, params } => network.add_untyped(name, kind, params.clone()),
+        };
+        let Some(blocks) = plan.blocks else { return endless };
+        let limit = network.add(format!("time_limit_{number}"), Slice { skip: 0, take: Some(blocks) });
+        network.connect(endless.output_at(0), limit.input(Slice::IN));
+        limit
+    }
+}
+
+/// The recordings `antenna_0`, `antenna_1` and so on in a directory.
+pub fn recordings_in(directory: &Path) -> Result<Vec<Input>> {
+    let shown = directory.display();
+    let directory = directory.canonicalize().with_context(|| format!("cannot open {shown}"))?;
+    let path_of = |antenna| {
+        let paths =
+            [RecordingFormat::Vdif, RecordingFormat::Dada].map(|format| format.path(&directory, antenna));
+        paths.into_iter().find(|path| path.exists())
+    };
+    let paths: Vec<_> = (0..).map_while(path_of).collect();
+    ensure!(!paths.is_empty(), "{shown} has no antenna_0.vdif or antenna_0.dada");
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        ensure!(
+            paths.contains(&path) || path.extension().is_none_or(|end| end != "vdif" && end != "dada"),
+            "{} would not be played: number the recordings from antenna_0, once each and with none left out",
+            path.display()
+        );
+    }
+    Ok(paths.into_iter().map(|path| Input::Recording(Box::new(Recording::new(path)))).collect())
+}

@@ -1,0 +1,202 @@
+//! An observation as the command line asks for it.
+
+mod array_file;
+mod inputs;
+mod manifest;
+mod site;
+mod truth;
+mod wiring;
+
+use std::path::{Path, PathBuf};
+
+use kahn_network::Network;
+use kahn_process::prelude::*;
+use kahn_recordings::{SAMPLE_RATE, Writer};
+
+use self::array_file::ArrayFile;
+use self::inputs::Input;
+pub use self::manifest::{Instrument, Manifest};
+pub use self::site::Site;
+pub use self::truth::{StormTruth, Truth};
+use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius};
+use crate::units::{BLOCK_SECONDS, FULL_INTEGRATION};
+use crate::{check_integration, selected_isa};
+
+const DEFAULT_NAME: &str = "observation";
+const DEFAULT_SEED: u64 = 1;
+const DEFAULT_ANTENNAS: usize = 32;
+/// Six full integrations.
+const DEFAULT_BLOCKS: u64 = 6 * FULL_INTEGRATION;
+const FULL_BEAMS: usize = 32;
+
+const MOST_ANTENNAS: usize = 4096;
+const MOST_BEAMS: usize = 256;
+/// A year. Records count blocks in 32 bits.
+const MOST_SECONDS: f64 = 365.0 * 86_400.0;
+
+/// What to observe, and for how long.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Observation {
+    /// How many antennas to simulate; the full array has 1200 [default: 32]
+    #[arg(long, value_name = "N")]
+    pub antennas: Option<usize>,
+    /// Seconds of sky, rounded to blocks of 104.9 ms [default: 60.4, or all of a recording or feed]
+    #[arg(long, value_name = "S")]
+    pub seconds: Option<f64>,
+    /// Chooses the simulated array and sky
+    #[arg(long, value_name = "K", default_value_t = DEFAULT_SEED)]
+    pub seed: u64,
+    /// Release samples by the clock, at this many times real time [default: as fast as they are taken]
+    #[arg(long, value_name = "X")]
+    pub pace: Option<f64>,
+    /// The job's name
+    #[arg(long, default_value = DEFAULT_NAME)]
+    pub name: String,
+    /// Blocks in an integration, up to 96 (10.07 s)
+    #[arg(long, value_name = "BLOCKS", default_value_t = FULL_INTEGRATION)]
+    pub integration: u64,
+    /// How many beams to form [default: one for every 8 antennas, up to 32]
+    #[arg(long, value_name = "N")]
+    pub beams: Option<usize>,
+    /// Play the recordings antenna_0, antenna_1, ... (.vdif or .dada) in this directory instead of generating
+    #[arg(long, value_name = "DIR")]
+    pub input: Option<PathBuf>,
+    /// A TOML file with the site, start time, antennas, sky model and beams of an array of your own
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["antennas", "beams"])]
+    pub array: Option<PathBuf>,
+}
+
+impl Default for Observation {
+    fn default() -> Self {
+        Self {
+            antennas: None,
+            seconds: None,
+            seed: DEFAULT_SEED,
+            pace: None,
+            name: DEFAULT_NAME.into(),
+            integration: FULL_INTEGRATION,
+            beams: None,
+            input: None,
+            array: None,
+        }
+    }
+}
+
+/// How simulated samples are written to files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum RecordingFormat {
+    /// The VLBI Data Interchange Format
+    Vdif,
+    /// PSRDADA
+    Dada,
+}
+
+impl RecordingFormat {
+    fn path(self, directory: &Path, antenna: usize) -> PathBuf {
+        let extension = if self == Self::Vdif { "vdif" } else { "dada" };
+        directory.join(format!("antenna_{antenna}.{extension}"))
+    }
+}
+
+/// An observation that has been checked, with its files read and its defaults filled in.
+struct Plan {
+    instrument: Instrument,
+    inputs: Vec<Input>,
+    /// Each antenna, were it simulated.
+    simulated: Vec<SimulatedAntenna>,
+    /// `None` to go on until an input ends.
+    blocks: Option<u64>,
+    pace: Option<f64>,
+}
+
+impl Plan {
+    fn simulated_blocks(&self) -> u64 {
+        self.blocks.unwrap_or(DEFAULT_BLOCKS)
+    }
+}
+
+impl Observation {
+    /// The network that makes the observation.
+    pub fn network(&self) -> Result<Network> {
+        Ok(wiring::network(&self.name, &self.plan()?))
+    }
+
+    /// What generators put in the sky.
+    pub fn truth(&self) -> Result<Truth> {
+        Ok(Truth::of(&self.plan()?))
+    }
+
+    /// Writes what generators would give as one new file for each antenna, for [`Observation::input`].
+    pub fn record(&self, directory: &Path, format: RecordingFormat) -> Result<()> {
+        /// Antennas that are recorded together share the work on the sky, but each holds a file open.
+        const OPEN_FILES: usize = 64;
+        let (plan, isa) = (self.plan()?, selected_isa()?);
+        let catalogue = plan.instrument.field.catalogue();
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        for antennas in plan.simulated.chunks(OPEN_FILES) {
+            let create = |antenna: &SimulatedAntenna| {
+                Writer::create(&format.path(directory, antenna.number), SAMPLE_RATE)
+            };
+            let mut writers = antennas.iter().map(create).collect::<Result<Vec<_>>>()?;
+            for block in 0..plan.simulated_blocks() {
+                for (writer, antenna) in writers.iter_mut().zip(antennas) {
+                    writer.write(&antenna.block(isa, &catalogue, block))?;
+                }
+            }
+            writers.into_iter().try_for_each(Writer::finish)?;
+        }
+        Ok(())
+    }
+
+    fn plan(&self) -> Result<Plan> {
+        check_integration(self.integration)?;
+        ensure!(
+            self.pace.is_none_or(|pace| pace > 0.0 && pace.is_finite()),
+            "--pace must be a number above 0"
+        );
+        let blocks = self.seconds.map(|seconds| {
+            ensure!(seconds > 0.0 && seconds <= MOST_SECONDS, "--seconds must be above 0 and at most a year");
+            Ok(((seconds / BLOCK_SECONDS).round() as u64).max(1))
+        });
+        let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
+        let (instrument, inputs) = match &self.array {
+            Some(path) => {
+                ArrayFile::load(path, self.integration).with_context(|| format!("{}", path.display()))?
+            }
+            None => self.seeded(recordings.as_ref().map(Vec::len))?,
+        };
+        let antennas = inputs.len();
+        let inputs = recordings.unwrap_or(inputs);
+        ensure!(inputs.len() == antennas, "--input has {} recordings, for {antennas} antennas", inputs.len());
+
+        let positions = instrument.layout.positions();
+        let simulation = Simulation { seed: self.seed, antennas, radius: array_radius(&positions) };
+        let simulated = (positions.into_iter().enumerate())
+            .map(|(number, position)| SimulatedAntenna { simulation, number, position })
+            .collect();
+        Ok(Plan { instrument, inputs, simulated, blocks: blocks.transpose()?, pace: self.pace })
+    }
+
+    fn seeded(&self, recordings: Option<usize>) -> Result<(Instrument, Vec<Input>)> {
+        let antennas = self.antennas.or(recordings).unwrap_or(DEFAULT_ANTENNAS);
+        let beams = self.beams.unwrap_or(antennas.div_ceil(8).min(FULL_BEAMS));
+        check_size(antennas, beams)?;
+        let instrument = Instrument {
+            layout: Layout::Seeded { seed: self.seed, antennas },
+            field: Field::Seeded { seed: self.seed, beams },
+            integration: self.integration,
+            site: None,
+        };
+        Ok((instrument, (0..antennas).map(|_| Input::Generator {}).collect()))
+    }
+}
+
+fn check_size(antennas: usize, beams: usize) -> Result<()> {
+    ensure!(
+        (1..=MOST_ANTENNAS).contains(&antennas),
+        "an array has 1 to {MOST_ANTENNAS} antennas, not {antennas}"
+    );
+    ensure!((1..=MOST_BEAMS).contains(&beams), "an array has 1 to {MOST_BEAMS} beams, not {beams}");
+    Ok(())
+}

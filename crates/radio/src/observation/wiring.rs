@@ -1,0 +1,193 @@
+//! Joins the stages into the observation's network. No channel states a capacity.
+
+use kahn_dsp::CHANNELS;
+use kahn_kinds::{Deal, Fork, Gather, Merge, Sink};
+use kahn_network::{Network, Outlet, ProcessHandle};
+use kahn_process::Element;
+
+use super::{Instrument, Plan, manifest};
+use crate::antenna::calibrator::{self, Calibrator};
+use crate::antenna::channelizer::{self, Channelizer};
+use crate::antenna::gate::{self, DumpGate};
+use crate::antenna::packer::{self, Packer};
+use crate::antenna::rfi_filter::{self, RfiFilter};
+use crate::antenna::rfi_reporter::{self, RfiReporter};
+use crate::channel::beamformer::{self, Beamformer};
+use crate::channel::correlator::{self, Correlator};
+use crate::channel::gain_table::{self, GainTable};
+use crate::channel::solver::{self, Solver};
+use crate::search::beam::{self, BeamAssembler};
+use crate::search::dedisperser::{self, Dedisperser, TRIALS};
+use crate::search::sifter::{self, Sifter};
+use crate::search::strongest::{self, Strongest};
+use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
+use crate::units::STATION_ANTENNAS;
+
+/// The network under construction, and the processes that the whole array shares.
+struct Wiring<'a> {
+    network: Network,
+    plan: &'a Plan,
+    gain_table: ProcessHandle,
+    rfi_merge: ProcessHandle,
+    verdict_fork: ProcessHandle,
+    strongest: ProcessHandle,
+    subbands: Vec<ProcessHandle>,
+}
+
+/// The processes that a station's antennas share.
+struct Station {
+    packer: ProcessHandle,
+    gains: ProcessHandle,
+    verdicts: ProcessHandle,
+    weights: ProcessHandle,
+    events: ProcessHandle,
+}
+
+pub fn network(name: &str, plan: &Plan) -> Network {
+    let (antennas, integration) = (plan.inputs.len(), plan.instrument.integration);
+    let mut network = Network::new(name);
+    let mut wiring = Wiring {
+        plan,
+        gain_table: network.add("gain_table", GainTable { antennas, integration }),
+        rfi_merge: network.add("rfi_merge", Merge {}),
+        verdict_fork: network.add("verdict_fork", Fork {}),
+        strongest: network.add("strongest", Strongest {}),
+        subbands: (0..CHANNELS / SUBBAND_CHANNELS)
+            .map(|n| network.add(format!("subband_{n}"), Subband {}))
+            .collect(),
+        network,
+    };
+    let stations: Vec<_> =
+        (0..antennas.div_ceil(STATION_ANTENNAS)).map(|number| wiring.station(number)).collect();
+    (0..antennas).for_each(|number| wiring.antenna(number, &stations[number / STATION_ANTENNAS]));
+    (0..CHANNELS).for_each(|number| wiring.channel(number, &stations));
+    (0..plan.instrument.field.beams()).for_each(|number| wiring.beam(number));
+    wiring.finish()
+}
+
+impl Wiring<'_> {
+    fn save<T: Element>(&mut self, name: impl Into<String>, tokens: Outlet<T>) {
+        let sink = self.network.add(name, Sink {});
+        self.network.connect(tokens, sink.input(Sink::IN));
+    }
+
+    fn fork<T: Element>(&mut self, name: String, tokens: Outlet<T>) -> impl Fn(usize) -> Outlet + use<T> {
+        let fork = self.network.add(name, Fork {});
+        self.network.connect(tokens, fork.input(Fork::IN));
+        move |copy| fork.output(Fork::OUT.nth(copy))
+    }
+
+    fn station(&mut self, number: usize) -> Station {
+        let network = &mut self.network;
+        let station = Station {
+            packer: network.add(format!("packer_{number}"), Packer {}),
+            gains: network.add(format!("station_gains_{number}"), Deal::default()),
+            verdicts: network.add(format!("station_verdicts_{number}"), Fork {}),
+            weights: network.add(format!("station_weights_{number}"), Gather::default()),
+            events: network.add(format!("station_rfi_{number}"), Merge {}),
+        };
+        network
+            .connect(self.gain_table.output(gain_table::STATIONS.nth(number)), station.gains.input(Deal::IN));
+        network
+            .connect(self.verdict_fork.output(Fork::OUT.nth(1 + number)), station.verdicts.input(Fork::IN));
+        network.connect(station.events.output(Merge::OUT), self.rfi_merge.input(Merge::IN.nth(number)));
+        self.save(format!("weights_{number}"), station.weights.output(Gather::OUT));
+        station
+    }
+
+    fn antenna(&mut self, number: usize, station: &Station) {
+        let (member, integration) = (number % STATION_ANTENNAS, self.plan.instrument.integration);
+        let source = self.plan.inputs[number].add_to(&mut self.network, self.plan, number);
+        let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer {});
+        let filter = self.network.add(format!("rfi_filter_{number}"), RfiFilter {});
+        let reporter =
+            self.network.add(format!("rfi_reporter_{number}"), RfiReporter { antenna: number as u16 });
+        let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { integration });
+        let gate = self.network.add(format!("gate_{number}"), DumpGate {});
+        let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
+        let weights = self.fork(format!("weight_fork_{number}"), filter.output(rfi_filter::WEIGHTS));
+
+        let network = &mut self.network;
+        network.connect(raw(0), channelizer.input(channelizer::RAW));
+        network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
+        network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
+        network.connect(weights(0), calibrator.input(calibrator::WEIGHTS));
+        network.connect(station.gains.output(Deal::OUT.nth(member)), calibrator.input(calibrator::GAINS));
+        network.connect(
+            calibrator.output(calibrator::CALIBRATED),
+            station.packer.input(packer::ANTENNAS.nth(member)),
+        );
+
+        network.connect(weights(1), station.weights.input(Gather::IN.nth(member)));
+        network.connect(filter.output(rfi_filter::FLAGS), reporter.input(rfi_reporter::FLAGS));
+        network.connect(reporter.output(rfi_reporter::EVENTS), station.events.input(Merge::IN.nth(member)));
+
+        network.connect(raw(1), gate.input(gate::RAW));
+        network.connect(station.verdicts.output(Fork::OUT.nth(member)), gate.input(gate::VERDICTS));
+        self.save(format!("dump_{number}"), gate.output(gate::DUMPED));
+    }
+
+    fn channel(&mut self, channel: usize, stations: &[Station]) {
+        let Instrument { layout, field, integration, .. } = self.plan.instrument.clone();
+        let network = &mut self.network;
+        let correlator = Correlator { antennas: layout.antennas(), integration };
+        let solver = Solver { channel, layout: layout.clone(), field: field.clone(), integration };
+        let beamformer = Beamformer { channel, layout, field, steered: None };
+        let beamformer = network.add(format!("beamformer_{channel}"), beamformer);
+        let correlator = network.add(format!("correlator_{channel}"), correlator);
+        let solver = network.add(format!("solver_{channel}"), solver);
+
+        for (number, station) in stations.iter().enumerate() {
+            let packets = station.packer.output(packer::PACKETS.nth(channel));
+            network.connect(packets, beamformer.input(beamformer::STATIONS.nth(number)));
+        }
+        let (subband, member) = (self.subbands[channel / SUBBAND_CHANNELS], channel % SUBBAND_CHANNELS);
+        network.connect(beamformer.output(beamformer::BEAMS), subband.input(subband::CHANNELS.nth(member)));
+        network.connect(beamformer.output(beamformer::PACKETS), correlator.input(correlator::PACKETS));
+        network.connect(correlator.output(correlator::MEASURED), solver.input(solver::MEASURED));
+        network.connect(correlator.output(correlator::PRESENCE), solver.input(solver::PRESENCE));
+        network
+            .connect(solver.output(solver::GAINS), self.gain_table.input(gain_table::SOLUTIONS.nth(channel)));
+        self.save(format!("visibilities_{channel}"), correlator.output(correlator::VISIBILITIES));
+    }
+
+    fn beam(&mut self, number: usize) {
+        let assembler = self.network.add(format!("assembler_{number}"), BeamAssembler {});
+        let best = self.network.add(format!("beam_peak_{number}"), Strongest {});
+        let deviations = self.fork(format!("beam_fork_{number}"), assembler.output(beam::DEVIATIONS));
+        self.save(format!("beam_{number}"), assembler.output(beam::SPECTRA));
+
+        let network = &mut self.network;
+        for (index, subband) in self.subbands.iter().enumerate() {
+            network.connect(
+                subband.output(subband::BEAMS.nth(number)),
+                assembler.input(beam::SUBBANDS.nth(index)),
+            );
+        }
+        for trial in 0..TRIALS {
+            let dedisperser = Dedisperser { beam: number as u16, trial, delays: Vec::new() };
+            let dedisperser = network.add(format!("dedisperser_{number}_{trial}"), dedisperser);
+            network.connect(deviations(trial.into()), dedisperser.input(dedisperser::DEVIATIONS));
+            network.connect(
+                dedisperser.output(dedisperser::PEAKS),
+                best.input(strongest::PEAKS.nth(trial.into())),
+            );
+        }
+        network
+            .connect(best.output(strongest::STRONGEST), self.strongest.input(strongest::PEAKS.nth(number)));
+    }
+
+    /// Adds the sifter, and the sinks of the shared processes.
+    fn finish(mut self) -> Network {
+        let sifter = self.network.add("sifter", Sifter {});
+        let instrument = self.network.add("instrument", self.plan.instrument.clone());
+        self.network.connect(self.strongest.output(strongest::STRONGEST), sifter.input(sifter::PEAKS));
+        self.network.connect(sifter.output(sifter::VERDICTS), self.verdict_fork.input(Fork::IN));
+        self.save("verdicts", self.verdict_fork.output(Fork::OUT));
+        self.save("candidates", sifter.output(sifter::CANDIDATES));
+        self.save("gains", self.gain_table.output(gain_table::TABLE));
+        self.save("rfi_log", self.rfi_merge.output(Merge::OUT));
+        self.save("manifest", instrument.output(manifest::TEXT));
+        self.network
+    }
+}

@@ -1,0 +1,118 @@
+use kahn_dsp::beamform::POWERS;
+use kahn_process::prelude::*;
+
+use super::dedisperser::{TRIALS, lag_blocks, trial_measure};
+use crate::elements::{Candidate, Peak, single};
+use crate::units::{POWER_SECONDS, cost, per_second};
+
+/// The most blocks of sky that a verdict takes, its own and the sweep included: 6 s.
+pub const LONGEST_VERDICT: u64 = 57;
+
+/// The signal-to-noise ratio of a detection. Noise reaches it less than once in a year of 32 beams.
+const THRESHOLD: f32 = 8.0;
+
+/// A candidate closes after this many blocks without a detection.
+const QUIET_BLOCKS: u64 = 8;
+
+/// A candidate that peaks at a lower dispersion measure is taken for interference.
+const LEAST_MEASURE: f64 = 20.0;
+
+/// Reads each block's strongest peak and gives a verdict on the block: 1 to dump it, or 0. A detection opens a
+/// candidate, and verdicts wait until that closes.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Sifter {}
+
+pub const PEAKS: In<Peak> = In::new(0, "peaks");
+pub const VERDICTS: Out = Out::new(0, "verdicts");
+pub const CANDIDATES: Out<Candidate> = Out::new(1, "candidates");
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sifting {
+    blocks_read: u64,
+    verdicts_given: u64,
+    open: Option<Open>,
+    /// The second block of the last confirmed pulse, whose verdict may still be to come.
+    owed: Option<u64>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Open {
+    strongest: Peak,
+    last_detection: u64,
+}
+
+impl Sifting {
+    /// The blocks of sky that the oldest verdict still to give has taken so far.
+    fn verdict_blocks(&self) -> u64 {
+        self.blocks_read - self.verdicts_given + lag_blocks(TRIALS - 1) as u64
+    }
+
+    fn candidate(&self, peak: Peak) -> Candidate {
+        let measure = trial_measure(peak.trial);
+        Candidate {
+            time: (peak.start as f64 + f64::from(peak.width) / 2.0) * POWER_SECONDS,
+            measure: measure as f32,
+            snr: peak.snr,
+            peak_block: (peak.start / POWERS as u64) as u32,
+            first_block: self.verdicts_given as u32,
+            verdict_blocks: self.verdict_blocks() as u16,
+            beam: peak.beam,
+            width: peak.width.into(),
+            confirmed: u16::from(measure >= LEAST_MEASURE),
+        }
+    }
+}
+
+impl Kind for Sifter {
+    const NAME: &str = "sifter";
+    type State = Sifting;
+    /// `None` once the input has ended, which closes a candidate.
+    type Input = Option<Peak>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(PEAKS);
+        declare.output(VERDICTS, Size::Exactly(1)).tokens(LONGEST_VERDICT as u32).traffic(per_second(1));
+        declare.output(CANDIDATES, Size::Exactly(size_of::<Candidate>())).traffic(2.0);
+        declare.cost = cost(1.0);
+        Ok(())
+    }
+
+    fn read(&self, state: &Sifting, reads: &mut Reads) -> Read<Option<Peak>> {
+        match reads.read_or_none(PEAKS)? {
+            None if state.open.is_none() => reads.end(),
+            peak => Ok(peak.map(|peak| peak[0])),
+        }
+    }
+
+    fn fire(&mut self, state: &mut Sifting, peak: Option<Peak>, writes: &mut Writes) -> Result<()> {
+        let block = state.blocks_read;
+        state.blocks_read += u64::from(peak.is_some());
+        if let Some(peak) = peak.filter(|peak| peak.snr >= THRESHOLD) {
+            let strongest = state.open.map_or(peak, |open| open.strongest.or_stronger(peak));
+            state.open = Some(Open { strongest, last_detection: block });
+        }
+
+        let mut pulse_block = None;
+        if let Some(open) = state.open {
+            let is_live = peak.is_some() && block - open.last_detection < QUIET_BLOCKS;
+            if is_live && state.verdict_blocks() < LONGEST_VERDICT {
+                return Ok(());
+            }
+            let candidate = state.candidate(open.strongest);
+            pulse_block = (candidate.confirmed == 1).then_some(u64::from(candidate.peak_block));
+            writes.write(CANDIDATES, single(candidate));
+            state.open = None;
+        }
+
+        for block in state.verdicts_given..state.blocks_read {
+            let is_dumped = pulse_block == Some(block) || state.owed == Some(block);
+            if pulse_block == Some(block) {
+                state.owed = Some(block + 1);
+            }
+            writes.write(VERDICTS, single(u8::from(is_dumped)));
+        }
+        state.verdicts_given = state.blocks_read;
+        Ok(())
+    }
+}

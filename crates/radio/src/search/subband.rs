@@ -1,0 +1,42 @@
+use kahn_dsp::beamform::POWERS;
+use kahn_process::prelude::*;
+
+use crate::elements::gathered;
+use crate::units::{cost, per_second};
+
+/// Channels in a subband.
+pub const SUBBAND_CHANNELS: usize = 16;
+
+/// Reads all beams of 16 neighbouring channels, and writes to each beam its `[channel][time]`. Turning in two
+/// steps takes a tenth of the tokens that a channel from each beamformer to each beam would.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Subband {}
+
+pub const CHANNELS: In<f32> = In::new(0, "channel");
+pub const BEAMS: Out<f32> = Out::new(0, "beam");
+
+impl Kind for Subband {
+    const NAME: &str = "subband";
+    type State = ();
+    type Input = Vec<Token<f32>>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        let (beams, bytes) = (declare.connected.outputs.max(1), SUBBAND_CHANNELS * POWERS * size_of::<f32>());
+        declare.input_row(CHANNELS, SUBBAND_CHANNELS);
+        declare.output_row(BEAMS, beams, Size::Exactly(bytes)).traffic(per_second(bytes));
+        declare.cost = cost(beams as f64);
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
+        reads.read_row(CHANNELS, SUBBAND_CHANNELS)
+    }
+
+    fn fire(&mut self, (): &mut (), channels: Self::Input, writes: &mut Writes) -> Result<()> {
+        for beam in 0..writes.output_count() {
+            writes.write(BEAMS.nth(beam), gathered(&channels, beam, POWERS));
+        }
+        Ok(())
+    }
+}

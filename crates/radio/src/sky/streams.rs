@@ -1,0 +1,126 @@
+//! The signals that all antennas share, a block at a time. A thread makes each once for all its antennas.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use bytemuck::cast_slice_mut;
+use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, Ci8, Isa, Noise, STREAM_DEVIATION, synthesize};
+use kahn_process::Token;
+use num_complex::Complex64;
+
+use super::draws::Topic;
+use super::geometry::phasor;
+use super::{Pulse, Simulation};
+use crate::elements::{BLOCK_BYTES, Sample};
+use crate::spares;
+use crate::units::{BLOCK_SECONDS, CENTRE_FREQUENCY, DISPERSION, SAMPLE_RATE, channel_frequency};
+
+/// The amplitude of one tone or chirp in its stream. Five fit in 8 bits.
+pub const WAVE_AMPLITUDE: f64 = 24.0;
+
+/// Enough for antennas that are eight blocks apart.
+const MEMO_STREAMS: usize = 48;
+
+/// The most that a thread keeps.
+pub const MEMO_BYTES: usize = MEMO_STREAMS * BLOCK_BYTES;
+
+/// A storm's burst fills the first eighth of every run of this many samples.
+const BURST_PERIOD: usize = 128 * CHANNELS;
+
+/// A chirp's frequency is held for this many samples, over which its phase errs by under 0.02 radians.
+const CHIRP_STEP: usize = 64;
+
+/// One shared signal.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stream {
+    Source(usize),
+    Tones,
+    Storm,
+    Pulse,
+}
+
+/// A seed, a stream and a block.
+type Key = (u64, Stream, u64);
+
+thread_local! {
+    /// The most recently used comes first.
+    static MEMO: RefCell<VecDeque<(Key, Token<Sample>)>> = const { RefCell::new(VecDeque::new()) };
+}
+
+impl Stream {
+    /// Its samples during a block.
+    pub fn samples(self, isa: Isa, simulation: Simulation, block: u64) -> Token<Sample> {
+        let key = (simulation.seed, self, block);
+        MEMO.with_borrow_mut(|memo| {
+            let known = memo.iter().position(|(known, _)| *known == key).and_then(|index| memo.remove(index));
+            let (_, samples) = known.unwrap_or_else(|| {
+                let mut samples = spares::take(BLOCK_SAMPLES);
+                self.fill(isa, simulation, block, cast_slice_mut(samples.make_mut()));
+                (key, samples)
+            });
+            memo.truncate(MEMO_STREAMS - 1);
+            memo.push_front((key, samples.clone()));
+            samples
+        })
+    }
+
+    fn fill(self, isa: Isa, simulation: Simulation, block: u64, out: &mut [Ci8]) {
+        let noise = |topic: Topic, index: usize, out: &mut [Ci8]| {
+            let key = [simulation.seed, topic.with(index as u64), block];
+            synthesize(isa, Noise { key, deviation: STREAM_DEVIATION }, &[], out);
+        };
+        match self {
+            Self::Source(index) => noise(Topic::SourceNoise, index, out),
+            Self::Storm => {
+                for (index, period) in out.chunks_exact_mut(BURST_PERIOD).enumerate() {
+                    let (burst, lull) = period.split_at_mut(BURST_PERIOD / 8);
+                    noise(Topic::StormNoise, index, burst);
+                    lull.fill(Ci8::default());
+                }
+            }
+            Self::Tones => {
+                let tones = simulation.tones(block);
+                let period: [Ci8; CHANNELS] = std::array::from_fn(|sample| {
+                    let turns = |channel| (channel as f64 / CHANNELS as f64 - 0.5) * sample as f64;
+                    quantize(tones.iter().map(|tone| phasor(turns(tone.channel))).sum())
+                });
+                out.as_chunks_mut().0.fill(period);
+            }
+            Self::Pulse => {
+                let pulse = simulation.pulses(block..block + 1, 1).next().expect("a pulse is passing");
+                for (index, out) in out.as_chunks_mut().0.iter_mut().enumerate() {
+                    let time = block as f64 * BLOCK_SECONDS + (index * CHIRP_STEP) as f64 / SAMPLE_RATE;
+                    *out = chirps(pulse, time).map(quantize);
+                }
+            }
+        }
+    }
+}
+
+/// A pulse and its echoes, from `time` on. Each is a tone that falls through the band.
+fn chirps(pulse: Pulse, time: f64) -> [Complex64; CHIRP_STEP] {
+    let (top, spread) = (channel_frequency(CHANNELS - 1), DISPERSION * pulse.measure);
+    let turns = |age: f64| {
+        2.0 * spread * ((1.0 / (top * top) + age / spread).sqrt() - 1.0 / top) - CENTRE_FREQUENCY * age
+    };
+    let mut sum = [Complex64::ZERO; CHIRP_STEP];
+    for echo in 0..=pulse.echoes {
+        let age = time - pulse.time - f64::from(echo) * Pulse::ECHO_SECONDS;
+        if (0.0..pulse.sweep_seconds()).contains(&age) {
+            let step =
+                phasor((turns(age + CHIRP_STEP as f64 / SAMPLE_RATE) - turns(age)) / CHIRP_STEP as f64);
+            let mut wave = phasor(turns(age)) * if echo == 0 { 1.0 } else { 0.5f64.sqrt() };
+            for sum in &mut sum {
+                *sum += wave;
+                wave *= step;
+            }
+        }
+    }
+    sum
+}
+
+fn quantize(waves: Complex64) -> Ci8 {
+    // Truncating a positive number is far quicker than `round`, where that has no instruction.
+    let [re, im] = [waves.re, waves.im].map(|part| ((part * WAVE_AMPLITUDE + 128.5) as i32 - 128) as i8);
+    Ci8 { re, im }
+}
