@@ -6,8 +6,11 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use kahn_process::Registry;
+use serde::Deserialize;
+use serde_json::Value;
 use serde_json::value::RawValue;
 use toml::de::DeTable;
+use toml::value::Datetime;
 
 use crate::error::Item;
 use crate::{ByteSize, Graph, Network, NetworkError, did_you_mean, limits};
@@ -42,7 +45,7 @@ impl Network {
     pub fn parse(text: &str, format: Format, registry: &Registry) -> Result<(Network, Graph), NetworkError> {
         let source = Source::new(text, format);
         let network = source.parse()?;
-        let graph = network.resolve(registry).map_err(|error| source.locate(&network, error))?;
+        let graph = network.resolve(registry).map_err(|error| source.locate_in_expanded(error))?;
         Ok((network, graph))
     }
 
@@ -93,6 +96,14 @@ impl<'a> Source<'a> {
     }
 
     fn parse(&self) -> Result<Network, NetworkError> {
+        let mut network = self.as_written()?;
+        if self.format == Format::Toml {
+            adapt_toml_values(&mut network).map_err(|error| self.locate(error))?;
+        }
+        network.expanded().map_err(|error| self.locate(error))
+    }
+
+    fn as_written(&self) -> Result<Network, NetworkError> {
         let parsed = match self.format {
             Format::Toml => toml::from_str(self.text).map_err(|error| {
                 (error.message().to_owned(), error.span().map(|span| self.line_at(span.start)))
@@ -108,8 +119,16 @@ impl<'a> Source<'a> {
         })
     }
 
+    fn locate_in_expanded(&self, error: NetworkError) -> NetworkError {
+        match self.as_written().ok().and_then(|network| network.template_of(error.item)) {
+            Some(item) => self.locate(NetworkError { item, ..error }),
+            None => error,
+        }
+    }
+
     /// Parsing again only when there is a mistake keeps places out of [`Network`].
-    fn locate(&self, network: &Network, error: NetworkError) -> NetworkError {
+    fn locate(&self, error: NetworkError) -> NetworkError {
+        let Ok(network) = self.as_written() else { return error };
         let mut path = match error.item {
             Item::Whole => vec![],
             Item::Process(index) => vec![Step::Key("processes"), Step::Key(&network.processes[index].name)],
@@ -126,6 +145,29 @@ impl<'a> Source<'a> {
     fn line_at(&self, offset: usize) -> usize {
         1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
     }
+}
+
+/// Parameters are JSON values. A TOML date becomes a string; `inf` and `nan`, which arrive as null, are refused.
+fn adapt_toml_values(network: &mut Network) -> Result<(), NetworkError> {
+    fn adapt(value: &mut Value) -> bool {
+        if value.is_object()
+            && let Ok(date) = Datetime::deserialize(value.clone())
+        {
+            *value = date.to_string().into();
+        }
+        match value {
+            Value::Array(items) => items.iter_mut().all(adapt),
+            Value::Object(table) => table.values_mut().all(adapt),
+            _ => !value.is_null(),
+        }
+    }
+    for index in 0..network.processes.len() {
+        let mut params = network.processes[index].params.iter_mut();
+        if let Some(key) = params.find_map(|(key, value)| (!adapt(value)).then(|| key.clone())) {
+            return Err(network.process_error(index, Some(&key), format!("`{key}` must be a finite number")));
+        }
+    }
+    Ok(())
 }
 
 /// Where the value at the end of `path` starts, or the last one on the way that exists.
@@ -164,6 +206,9 @@ pub(crate) fn with_suggestion(message: String) -> String {
             format!("unknown value `{word}`; {}", did_you_mean(word, quoted))
         }
         (Some("missing field"), Some(key)) => format!("`{key}` is missing; add it"),
-        _ => message,
+        _ => message
+            .replace("expected u64", "expected a whole number from 0 to 2^64-1")
+            .replace("expected f64", "expected a number")
+            .replace("expected a sequence", "expected a list in [ ]"),
     }
 }

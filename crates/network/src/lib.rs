@@ -22,6 +22,7 @@
 #![forbid(unsafe_code)]
 
 mod builder;
+pub mod catalog;
 mod error;
 mod file;
 mod graph;
@@ -32,6 +33,9 @@ pub mod placement;
 pub mod reference;
 mod resolve;
 mod size;
+mod stages;
+mod template;
+mod trial;
 
 pub use builder::{Inlet, Outlet, ProcessHandle};
 pub use error::NetworkError;
@@ -40,3 +44,5 @@ pub use graph::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId, SavedOu
 pub use names::{check_name, did_you_mean, stage_of};
 pub use network::{ChannelSpec, Network, ProcessSpec};
 pub use size::ByteSize;
+pub use stages::{Stage, Stages};
+pub use trial::{Outcome, Trial};

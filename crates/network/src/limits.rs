@@ -1,13 +1,13 @@
 //! The largest network that is accepted.
 
-/// Bytes in a network file.
-pub const FILE_BYTES: u64 = 256 << 20;
+/// Bytes in a network file, as it stands and with its templates written out.
+pub const FILE_BYTES: u64 = 64 << 20;
 
 /// Processes in a network.
-pub const PROCESSES: usize = 1_000_000;
+pub const PROCESSES: usize = 250_000;
 
 /// Channels in a network.
-pub const CHANNELS: usize = 4_000_000;
+pub const CHANNELS: usize = 1_000_000;
 
 /// Bytes in a token.
 pub const TOKEN_BYTES: u64 = 1 << 30;

@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use crate::error::Item;
 use crate::names::natural_order;
+use crate::template::Ranges;
 use crate::{ByteSize, NetworkError};
 
 /// Processes, and the channels between them.
@@ -22,6 +23,14 @@ pub struct Network {
     /// The starting capacity of every channel that states none. Without one, the runtime chooses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<ByteSize>,
+    /// The numbers that templates go through. Reading a file writes its templates out, and empties this.
+    #[serde(default, skip_serializing_if = "Ranges::is_empty")]
+    #[schemars(description = "The numbers that a name in braces stands for, as in `antenna{a}`.")]
+    pub(crate) ranges: Ranges,
+    /// Where editors find this schema. It has no effect.
+    #[serde(default, rename = "$schema", skip_serializing)]
+    #[allow(dead_code)]
+    pub(crate) schema: Option<String>,
     /// The processes, by name.
     #[serde(serialize_with = "serialize_processes", deserialize_with = "deserialize_processes")]
     #[schemars(with = "Params")]

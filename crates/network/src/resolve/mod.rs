@@ -2,7 +2,7 @@
 
 mod flow;
 pub(crate) mod params;
-mod ports;
+pub(crate) mod ports;
 mod topology;
 
 use std::fmt::Display;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_process::engine::guarded;
 use kahn_process::{Declaration, KindEntry, Params, PortCounts, Registry, Role, Size};
+use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
 use serde_json::Value;
 
@@ -16,8 +17,11 @@ pub(crate) type Mistake = (Option<String>, String);
 
 /// The JSON Schema of a kind's parameters, with no references unless a type is recursive.
 pub(crate) fn inline_schema(entry: &KindEntry) -> Value {
-    let settings = SchemaSettings::draft07().with(|settings| settings.inline_subschemas = true);
-    (entry.schema)(&mut settings.into_generator()).to_value()
+    (entry.schema)(&mut schema_generator()).to_value()
+}
+
+pub(crate) fn schema_generator() -> SchemaGenerator {
+    SchemaSettings::draft07().with(|settings| settings.inline_subschemas = true).into_generator()
 }
 
 /// Declares processes, working out each kind's keys only once.
@@ -118,7 +122,7 @@ fn check_declaration(declaration: &Declaration) -> Result<(), String> {
 
 /// The keys that a value may have, over all the alternatives of its schema.
 #[derive(Default)]
-struct Shape {
+pub(crate) struct Shape {
     keys: BTreeMap<String, Shape>,
     /// For the items of a list, and the values of a table that takes any key.
     rest: Option<Box<Shape>>,
@@ -127,10 +131,15 @@ struct Shape {
 }
 
 impl Shape {
-    fn of_kind(entry: &KindEntry) -> Self {
+    pub(crate) fn of_kind(entry: &KindEntry) -> Self {
         let mut shape = Self::default();
         shape.include(&inline_schema(entry));
         shape
+    }
+
+    /// The keys, unless any will do.
+    pub(crate) fn keys(&self) -> Option<impl Iterator<Item = &str>> {
+        (!self.is_open && self.rest.is_none()).then(|| self.keys.keys().map(String::as_str))
     }
 
     fn include(&mut self, schema: &Value) {

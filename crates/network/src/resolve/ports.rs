@@ -20,8 +20,9 @@ pub(crate) enum Side {
 /// One declared port, or a row of them.
 pub(crate) struct Row {
     pub(crate) numbers: Range<usize>,
-    name: &'static str,
-    is_single: bool,
+    pub(crate) name: &'static str,
+    pub(crate) element: &'static str,
+    pub(crate) is_single: bool,
 }
 
 /// One end of a channel, with its port as written.
@@ -61,17 +62,18 @@ impl Side {
             Side::Input => (&declaration.inputs[..], &[][..]),
             Side::Output => (&[][..], &declaration.outputs[..]),
         };
-        let inputs = inputs.iter().map(|port| (port.first, port.row, port.name));
-        let outputs = outputs.iter().map(|port| (port.first, port.row, port.name));
-        inputs.chain(outputs).map(|(first, row, name)| Row {
+        let inputs = inputs.iter().map(|port| (port.first, port.row, port.name, port.element));
+        let outputs = outputs.iter().map(|port| (port.first, port.row, port.name, port.element));
+        inputs.chain(outputs).map(|(first, row, name, element)| Row {
             numbers: first..first.saturating_add(row.unwrap_or(1)),
             name,
+            element,
             is_single: row.is_none(),
         })
     }
 
     /// The rows that take channels.
-    fn open_rows(self, declaration: &Declaration) -> impl Iterator<Item = Row> + '_ {
+    pub(crate) fn open_rows(self, declaration: &Declaration) -> impl Iterator<Item = Row> + '_ {
         self.rows(declaration).filter(move |_| !self.has_no_channel(declaration.role))
     }
 }

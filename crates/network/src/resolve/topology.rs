@@ -1,4 +1,4 @@
-//! The cycles of a graph. Nothing here recurses, since a chain may be a million processes long.
+//! The cycles of a graph. Nothing here recurses, since a chain may be very long.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
