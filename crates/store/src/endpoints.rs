@@ -9,14 +9,17 @@ use crate::{Error, Result};
 
 /// How long a server that failed, or was overtaken, is asked last.
 const SUSPICION: Duration = Duration::from_secs(30);
-/// Bounds the load that second opinions add to servers that are all merely slow.
-const MOST_AT_ONCE: usize = 3;
+
+/// Bounds the load that second opinions add to gateways that are all merely slow.
+const MOST_GATEWAYS_AT_ONCE: usize = 3;
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Choice {
-    /// Stay with the server that answered last.
-    Sticky,
-    RoundRobin,
+pub enum Role {
+    /// Calls stay with the server that answered last. During an election every member drops requests
+    /// without a word, so a waiting call keeps asking them in turn.
+    ConsensusMember,
+    /// Calls take turns among the servers, and ask each at most once.
+    Gateway,
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +31,7 @@ pub struct Patience {
 
 pub struct Endpoints<Server> {
     servers: Vec<Server>,
-    choice: Choice,
+    role: Role,
     standing: Mutex<Standing>,
 }
 
@@ -38,12 +41,12 @@ struct Standing {
 }
 
 impl<Server> Endpoints<Server> {
-    pub fn new(servers: Vec<Server>, choice: Choice) -> Self {
+    pub fn new(servers: Vec<Server>, role: Role) -> Self {
         let standing = Standing {
             next: fastrand::usize(..servers.len()),
             suspect_until: vec![Instant::now(); servers.len()],
         };
-        Self { servers, choice, standing: Mutex::new(standing) }
+        Self { servers, role, standing: Mutex::new(standing) }
     }
 
     /// Returns the first definite answer. `attempt` must be safe to run on several servers at once.
@@ -55,33 +58,38 @@ impl<Server> Endpoints<Server> {
     ) -> Result<T> {
         let deadline = Instant::now() + patience.give_up;
         let order = self.order();
-        let mut asked = 0;
+        let server = |position: usize| order[position % order.len()];
+        let (mut asked, mut overdue) = (0, false);
         let mut running = FuturesUnordered::new();
         loop {
-            if asked < order.len() && running.len() < MOST_AT_ONCE {
-                let (position, answer) = (asked, attempt(&self.servers[order[asked]]));
+            let ask = match self.role {
+                Role::ConsensusMember => asked < order.len() || overdue,
+                Role::Gateway => asked < order.len() && running.len() < MOST_GATEWAYS_AT_ONCE,
+            };
+            if ask {
+                let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
                 running.push(async move { (position, answer.await) });
-                asked += 1;
+                (asked, overdue) = (asked + 1, false);
             }
             tokio::select! {
                 biased;
                 Some((position, answer)) = running.next() => match answer {
                     Err(error) if error.is_transient() => {
-                        if running.is_empty() && asked == order.len() {
+                        if running.is_empty() && asked >= order.len() {
                             return Err(error);
                         }
                         tracing::debug!(%error, "trying another server");
                     }
                     answer => {
-                        self.record(&order[..position], order[position]);
+                        self.record(&order[..position % order.len()], server(position));
                         return answer;
                     }
                 },
                 () = sleep_until(deadline) => {
-                    self.record(&order[..asked], order[asked % order.len()]);
+                    self.record(&order[..asked.min(order.len())], server(asked));
                     return Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)));
                 }
-                () = sleep(patience.ask_another) => {}
+                () = sleep(patience.ask_another) => overdue = true,
             }
         }
     }
@@ -91,7 +99,7 @@ impl<Server> Endpoints<Server> {
         let mut standing = self.standing.lock().expect("no holder panics");
         let mut order: Vec<usize> = (0..count).map(|step| (standing.next + step) % count).collect();
         order.sort_by_key(|&server| standing.suspect_until[server] > now);
-        if self.choice == Choice::RoundRobin {
+        if self.role == Role::Gateway {
             standing.next = order[0] + 1;
         }
         order
@@ -103,7 +111,8 @@ impl<Server> Endpoints<Server> {
         for &server in passed_over {
             standing.suspect_until[server] = now + SUSPICION;
         }
-        if self.choice == Choice::Sticky {
+        standing.suspect_until[best] = now;
+        if self.role == Role::ConsensusMember {
             standing.next = best;
         }
     }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::{
     Error, Result,
-    endpoints::{Choice, Endpoints, Patience},
+    endpoints::{Endpoints, Patience, Role},
     error::{Kind, optional},
     files,
     location::Location,
@@ -59,7 +59,7 @@ impl Objects {
                 (s3::clients(&place, bucket, settings)?, prefix, None)
             }
         };
-        Ok(Self { servers: Arc::new(Endpoints::new(servers, Choice::RoundRobin)), prefix, place, directory })
+        Ok(Self { servers: Arc::new(Endpoints::new(servers, Role::Gateway)), prefix, place, directory })
     }
 
     pub fn within(&self, folder: &str) -> Self {

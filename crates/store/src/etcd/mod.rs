@@ -12,7 +12,7 @@ use prost::Message;
 
 use crate::{
     Error, Result,
-    endpoints::{Choice, Endpoints, Patience},
+    endpoints::{Endpoints, Patience, Role},
     error::Kind,
     http,
     settings::Settings,
@@ -59,7 +59,7 @@ impl Client {
         let login = settings.get("KAHN_ETCD_USER").map(|name| Login { name: name.into(), password });
         let members = urls.into_iter().map(|url| Member { url, token: Mutex::default() }).collect();
         let http = builder.build().map_err(refused)?;
-        Ok(Self { http, members: Endpoints::new(members, Choice::Sticky), login, place })
+        Ok(Self { http, members: Endpoints::new(members, Role::ConsensusMember), login, place })
     }
 
     pub fn place(&self) -> &str {

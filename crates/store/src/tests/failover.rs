@@ -5,7 +5,7 @@ use tokio::time::{Instant, sleep};
 use super::{Fixture, noise, relay::Behaviour};
 use crate::{
     Error,
-    endpoints::{Choice, Endpoints, Patience},
+    endpoints::{Endpoints, Patience, Role},
 };
 
 #[tokio::test]
@@ -81,7 +81,7 @@ async fn ask(servers: &Endpoints<u64>) -> (Option<u64>, u64) {
 
 #[tokio::test(start_paused = true)]
 async fn a_silent_server_delays_only_one_call() {
-    let servers = Endpoints::new(vec![0, 1000], Choice::RoundRobin);
+    let servers = Endpoints::new(vec![0, 1000], Role::Gateway);
     let mut waited = 0;
     for _ in 0..10 {
         let (answer, seconds) = ask(&servers).await;
@@ -93,13 +93,27 @@ async fn a_silent_server_delays_only_one_call() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_servers_may_finish_and_silent_ones_are_given_up() {
-    assert_eq!(ask(&Endpoints::new(vec![9; 4], Choice::RoundRobin)).await, (Some(9), 9));
-    assert_eq!(ask(&Endpoints::new(vec![1000; 4], Choice::Sticky)).await, (None, 20));
+    assert_eq!(ask(&Endpoints::new(vec![9; 4], Role::Gateway)).await, (Some(9), 9));
+    assert_eq!(ask(&Endpoints::new(vec![1000; 4], Role::ConsensusMember)).await, (None, 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_outlasts_an_election_that_swallows_requests() {
+    let members = Endpoints::new(vec![(); 3], Role::ConsensusMember);
+    let patience = Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };
+    let started = Instant::now();
+    let swallow_early = async |_| {
+        if started.elapsed() < Duration::from_millis(1800) {
+            std::future::pending::<()>().await;
+        }
+        Ok(started.elapsed().as_secs())
+    };
+    assert_eq!(members.call("test", patience, swallow_early).await.unwrap(), 2);
 }
 
 #[tokio::test]
 async fn calls_are_spread_and_a_definite_answer_is_final() {
-    let (servers, asked) = (Endpoints::new(vec![0, 1, 2], Choice::RoundRobin), RefCell::new(Vec::new()));
+    let (servers, asked) = (Endpoints::new(vec![0, 1, 2], Role::Gateway), RefCell::new(Vec::new()));
     let patience = Patience { ask_another: Duration::from_secs(60), give_up: Duration::from_secs(60) };
     for _ in 0..3 {
         let refuse = async |&server: &i32| {

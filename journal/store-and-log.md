@@ -1,0 +1,72 @@
+# The store and the log
+
+All figures are from one shared 32-core AMD EPYC virtual machine with one ext4 disk, mostly from single runs.
+Nothing was measured between machines.
+
+## Trimming without letting a paused writer in
+
+An append is "create record N if it is absent". Trimming makes N absent again, so a leader that slept through
+a compaction could win an index for the second time.
+
+| option | verdict |
+| --- | --- |
+| keep a tombstone for each record | space grows all night |
+| lock the directory | a paused holder stops everybody, which is the very case to survive |
+| check the trim point before creating | the pause can fall between the check and the create |
+| **check it afterwards** (directory) | a snapshot is durable before anything under it is deleted, so whoever sees a ghost record also sees the snapshot that disowns it |
+| **compare and swap a `last` counter** (etcd) | one transaction, and it refuses gaps too |
+
+The first three were rejected by argument, not built. The price of the fourth is that an append which won,
+and was trimmed before its check, says false. The caller has to read the snapshot then anyway.
+
+A file's name is visible before its directory is synced, so a reader syncs the directory before it returns
+any record. An empty read syncs nothing. Five simulated power cuts (ext4 on a loop device, shut down without
+flushing, during puts, appends and compactions) lost none of 1,989 acknowledged records or their objects.
+
+In etcd only `init` makes the counters. Creating them on demand would have made a wiped etcd look like a new log.
+
+## Talking to etcd
+
+The `etcd-client` crate needs protoc, and the JSON gateway adds base64 and a second hop inside the server.
+Unary gRPC is a five-byte prefix over the HTTP client that S3 needs anyway, so the messages are declared by
+hand with prost. The other two were not built. TLS, client certificates, passwords and expired tokens were
+checked against etcd 3.4.16 in a one-off run, and are not in the test suite.
+
+With 20 KB records and a compaction every 500, the database measured 11 MB after 60, 124 and 189 MB of appends.
+
+## Failing over
+
+A short timeout makes a dead server cheap, but under overload it cancels every call just before it would have
+finished. So a late call is not cancelled: another server is asked as well, and the first answer wins. Every
+call is idempotent, which makes that safe.
+
+The first version (c548d5b) asked each server once, and I expected an election to cost a second or two. But
+followers forward a write to the dead leader and then just wait, so all three copies were swallowed. A waiting
+call now asks another member every 0.5 s until it gives up.
+
+| longest append when etcd's leader is paused or killed | runs |
+| --- | --- |
+| each member asked once | 5.05, 5.05, 1.02, 5.05 s |
+| members asked in turn | 1.51, 1.50, 1.51, 1.47, 1.51 s |
+
+With four MinIO nodes and three etcd members in network namespaces, cutting one node off made the longest 1 MB
+put 3.5 and 4.1 s, and the longest append 0.5 and 1.5 s, in two runs. Killing a MinIO node made it 69 ms. No
+call failed.
+
+## Speed
+
+`cargo run --release -p kahn-store --example store_speed STORE [ETCD]`, on one client thread. Gets come from
+the page cache, and this virtual disk syncs faster than most real ones.
+
+| | directory | one MinIO, three etcd, on loopback | four MinIO on `dirsync` loop devices, three etcd |
+| --- | --- | --- | --- |
+| 1 KB append, p50 / p99 | 0.7 / 8.2 ms | 1.4 / 11 ms | 1.3 / 2.9 ms |
+| empty read, p50 | 31 µs | 0.72 ms | 0.63 ms |
+| 8 MiB puts, eight at once | 3,080 MB/s | 1,014 MB/s | 340 MB/s |
+| 8 MiB gets, eight at once | 19,400 MB/s | 1,950 MB/s | 1,170 MB/s |
+| the client's resident memory, before the puts | 6.4 MB | 9.4 MB | 9.4 MB |
+
+1,000 processes raced to open one new directory in 0.4 s, and all got the same cluster.
+
+S3 payloads are unsigned, since object_store would hash them on the runtime's thread. Callers keep their
+objects' checksums in the log.
