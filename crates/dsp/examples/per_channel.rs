@@ -16,24 +16,26 @@ const ANTENNAS: usize = 1200;
 const BEAMS: usize = 32;
 const CHANNELS: usize = 8;
 
-/// Seconds for each call of `work`, which is given a channel.
+/// The median seconds for a call of `work`, which is given a channel.
 fn time(start: &Barrier, mut work: impl FnMut(usize)) -> f64 {
     (0..CHANNELS).for_each(&mut work);
     start.wait();
-    let (began, mut calls) = (Instant::now(), 0);
-    while began.elapsed() < Duration::from_millis(700) {
-        work(calls % CHANNELS);
-        calls += 1;
+    let (began, mut calls) = (Instant::now(), Vec::new());
+    while began.elapsed() < Duration::from_millis(400) {
+        let call = Instant::now();
+        work(calls.len() % CHANNELS);
+        calls.push(call.elapsed());
     }
-    began.elapsed().as_secs_f64() / calls as f64
+    calls.sort();
+    calls[calls.len() / 2].as_secs_f64()
 }
 
 /// Seconds for a block in the correlator, a block in the beamformer, and a read-out.
 fn measure(isa: Isa, rms: f32, start: &Barrier) -> [f64; 3] {
     let mut noise = Noise(1);
-    let mut block = || if rms > 0.0 { noise.gaussian(ANTENNAS, rms) } else { noise.uniform(ANTENNAS) };
-    let blocks = [(); CHANNELS].map(|()| block());
-    let blocks = blocks.each_ref().map(|block| slices(block));
+    let block = if rms > 0.0 { noise.gaussian(ANTENNAS, rms) } else { noise.uniform(ANTENNAS) };
+    let blocks = vec![block; CHANNELS];
+    let blocks: Vec<_> = blocks.iter().map(|block| slices(block)).collect();
     let weights = noise.weights(ANTENNAS * BEAMS);
     let len = correlate::sums_len(ANTENNAS);
     let mut memory = vec![0; CHANNELS * len + 15];
