@@ -39,6 +39,8 @@ fn measure(isa: Isa, rms: f32, start: &Barrier) -> [f64; 3] {
     let weights = noise.weights(ANTENNAS * BEAMS);
     let len = correlate::sums_len(ANTENNAS);
     let mut memory = vec![0; CHANNELS * len + 15];
+    // Pages that are first read are mapped twice, which interrupts every thread.
+    std::hint::black_box(&mut memory).fill(0);
     let aligned = memory.as_ptr().align_offset(64);
     let mut states: Vec<_> = memory[aligned..].chunks_exact_mut(len).map(|sums| (sums, Vec::new())).collect();
     let mut powers = [0.0; BEAMS * beamform::POWERS];

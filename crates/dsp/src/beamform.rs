@@ -38,12 +38,12 @@ pub fn form_beams(isa: Isa, antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [
     assert!(antennas.iter().all(|samples| samples.len() == SPECTRA), "a block has {SPECTRA} samples");
     let powers: &mut [[f32; POWERS]] = bytemuck::cast_slice_mut(powers);
     assert_eq!(weights.len(), powers.len() * antennas.len(), "one weight for each beam and antenna");
-    assert!(weights.iter().fold(0, |least, weight| weight.im.min(least)) > i8::MIN, "weights are within 127");
     match isa.0 {
         _ if powers.is_empty() => {}
         Level::Portable => form_portably(antennas, weights, powers),
         #[cfg(target_arch = "x86_64")]
-        Level::Avx2 | Level::Avx512 => form_by_product(isa, antennas, weights, powers),
+        // SAFETY: both instruction sets include AVX2.
+        Level::Avx2 | Level::Avx512 => unsafe { form_by_product(isa, antennas, weights, powers) },
     }
 }
 
@@ -68,28 +68,21 @@ fn form_portably(antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWER
     }
 }
 
-/// Sums `conj(weight) * conj(sample)`, which has the same power. A row of a tile is one power's voltages.
+/// Sums `weight * conj(i conj(sample))`, which has the same power. A row of a tile is one power's voltages.
 #[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
 fn form_by_product(isa: Isa, antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWERS]]) {
     use crate::tile::{GROUP, Tile};
     const { assert!(GROUP == SPECTRA_PER_POWER) };
 
-    let conjugates: Vec<_> =
-        weights.iter().map(|weight| Ci8 { re: weight.re, im: weight.im.wrapping_neg() }).collect();
-    let beams: Vec<_> = conjugates.chunks(antennas.len()).collect();
+    let beams: Vec<_> = weights.chunks(antennas.len()).collect();
     let mut tiles = vec![Tile::default(); beams.len().div_ceil(GROUP) * POWERS];
     SCRATCH.with_borrow_mut(|scratch| {
-        // SAFETY: both instruction sets include AVX2.
-        unsafe { scratch.rows.fill_from_rows(&beams) };
-        let span = SPECTRA;
-        for first in (0..SPECTRA).step_by(span) {
-            // SAFETY: as above.
-            unsafe { scratch.columns.fill_from_columns(antennas, first..SPECTRA.min(first + span)) };
-            let place = |row, column| row * POWERS + first / GROUP + column;
-            let product =
-                Product { rows: &scratch.rows, columns: &scratch.columns, shape: Shape::Full, place };
-            product.add_to(isa, &mut tiles, &mut scratch.packed);
-        }
+        scratch.rows.fill_from_rows(&beams);
+        scratch.columns.fill_from_swapped_columns(antennas);
+        let place = |row, column| row * POWERS + column;
+        let product = Product { rows: &scratch.rows, columns: &scratch.columns, shape: Shape::Full, place };
+        product.add_to(isa, &mut tiles, &mut scratch.packed);
     });
     for (beam, powers) in powers.iter_mut().enumerate() {
         for (to, tile) in powers.iter_mut().zip(&tiles[beam / GROUP * POWERS..]) {

@@ -145,7 +145,7 @@ fn samples_and_weights_at_the_limits_are_exact() {
         for hold in [1, SPECTRA] {
             let (case, block) = (format!("{limit:?} held for {hold}"), corners(&mut noise, 51, limit, hold));
             check_correlator(&case, &block, 1);
-            for weight_limit in [[52, 23], [38, 37], [127, 127]] {
+            for weight_limit in [[52, 23], [38, 37], [127, 127], [-128, -128]] {
                 let weights = corners(&mut noise, 1, weight_limit, if hold == 1 { 1 } else { 51 });
                 check_beams(&case, &block, &weights[0][..51 * 9]);
             }

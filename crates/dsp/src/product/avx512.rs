@@ -9,6 +9,7 @@
 //! *triple* is one such pair of quads and one plain quad, which fills all the pipes exactly.
 
 use std::arch::x86_64::*;
+use std::mem::MaybeUninit;
 use std::sync::LazyLock;
 
 use bytemuck::{cast, cast_slice, cast_slice_mut};
@@ -177,88 +178,78 @@ impl Kernel for Plan {
     }
 }
 
+/// A slot of a group of rows, as two halves.
+type RowSlot = [[i32; ROWS]; GROUP / ROWS];
+
+/// How far ahead of the kernel operands are brought from the second-level cache, in slots.
+const AHEAD: usize = 6;
+
 impl Plan {
     #[target_feature(enable = "avx512bw,avx512vnni")]
     fn multiply_strip<const WIDTH: usize>(
         &self,
-        rows: &[[[i32; ROWS]; GROUP / ROWS]],
+        rows: &[RowSlot],
         strip: &[[__m512i; STRIP]],
         tiles: &mut [Tile],
         places: [usize; WIDTH],
         upcoming: &[Quad],
     ) {
-        let mut upcoming = upcoming.as_ptr().cast::<i8>();
-        let mut shared = [[_mm512_setzero_si512(); WIDTH]; ROWS];
-        for half in 0..GROUP / ROWS {
-            for product in 0..3 {
-                let slots = self.slots(product);
-                let ahead = [upcoming, tiles[places[product.min(WIDTH - 1)]].as_ptr().cast()];
-                let ahead = [ahead[0], ahead[1].wrapping_add(half * 1024)];
-                upcoming = upcoming.wrapping_add(1366);
-                let sums = dot::<WIDTH>(&rows[slots.clone()], half, &strip[slots], self.triples.len(), ahead);
-                if product == 0 {
-                    shared = sums;
-                    continue;
-                }
-                let part = product - 1;
-                for column in 0..WIDTH {
-                    let tile = &mut tiles[places[column]][half * ROWS..][..ROWS];
-                    for row in 0..ROWS {
-                        let bias =
-                            _mm512_add_epi32(strip[part][column], _mm512_set1_epi32(rows[part][half][row]));
-                        let sum =
-                            _mm512_sub_epi32(_mm512_add_epi32(sums[row][column], shared[row][column]), bias);
-                        tile[row][part] = cast(_mm512_add_epi32(cast(tile[row][part]), sum));
-                    }
+        let mut ahead = [upcoming.as_ptr().cast(), tiles[places[0]].as_ptr().cast()];
+        let mut sums = [[MaybeUninit::<[[__m512i; WIDTH]; ROWS]>::uninit(); GROUP / ROWS]; 3];
+        for (product, sums) in sums.iter_mut().enumerate() {
+            let slots = self.slots(product);
+            for (half, sums) in sums.iter_mut().enumerate() {
+                dot(&rows[slots.clone()], half, &strip[slots.clone()], self.triples.len(), &mut ahead, sums);
+            }
+        }
+        for (column, place) in places.into_iter().enumerate() {
+            for (row, parts) in tiles[place].iter_mut().enumerate() {
+                // SAFETY: `dot` has filled every one of `sums`.
+                let sum = |product: usize| unsafe { sums[product][row / ROWS].assume_init_ref() }[row % ROWS][column];
+                for (part, total) in parts.iter_mut().enumerate() {
+                    let bias = _mm512_add_epi32(
+                        strip[part][column],
+                        _mm512_set1_epi32(rows[part][row / ROWS][row % ROWS]),
+                    );
+                    let sum = _mm512_sub_epi32(_mm512_add_epi32(sum(0), sum(1 + part)), bias);
+                    *total = cast(_mm512_add_epi32(cast(*total), sum));
                 }
             }
         }
     }
 }
 
-/// One real product of half a group of rows with a strip, biases included.
+/// One real product of half a group of rows with a strip, biases included. It prefetches 16 bytes more of
+/// each of `ahead` for every three slots.
+///
+/// This is assembly because all 32 registers are in use, and the compiler's schedule spills.
 #[inline(never)]
 #[target_feature(enable = "avx512bw,avx512vnni")]
 fn dot<const WIDTH: usize>(
-    rows: &[[[i32; ROWS]; GROUP / ROWS]],
+    rows: &[RowSlot],
     half: usize,
     strip: &[[__m512i; STRIP]],
     triples: usize,
-    mut ahead: [*const i8; 2],
-) -> [[__m512i; WIDTH]; ROWS] {
-    let mut sums = [[_mm512_setzero_si512(); WIDTH]; ROWS];
-    let plain = |sums: &mut [[__m512i; WIDTH]; ROWS], x: &[i32; ROWS], y: &[__m512i; STRIP]| {
-        for row in 0..ROWS {
-            for column in 0..WIDTH {
-                sums[row][column] =
-                    _mm512_dpbusd_epi32(sums[row][column], y[column], _mm512_set1_epi32(x[row]));
-            }
-        }
-    };
-    let ((paired_rows, rows), (paired_strip, strip)) =
-        (rows.split_at(3 * triples), strip.split_at(3 * triples));
-    for (x, y) in paired_rows.as_chunks::<3>().0.iter().zip(paired_strip.as_chunks::<3>().0) {
-        for pointer in &mut ahead {
-            _mm_prefetch::<_MM_HINT_T0>(*pointer);
-            *pointer = pointer.wrapping_add(16);
-        }
-        for row in 0..ROWS {
-            let (mut unsigned, mut signed) =
-                (_mm512_set1_epi32(x[0][half][row]), _mm512_set1_epi32(x[1][half][row]));
-            for column in 0..WIDTH {
-                unsigned = _mm512_add_epi8(unsigned, y[1][column]);
-                signed = _mm512_add_epi8(signed, y[0][column]);
-                sums[row][column] = _mm512_dpbusd_epi32(sums[row][column], unsigned, signed);
-            }
-        }
-        plain(&mut sums, &x[2][half], &y[2]);
+    ahead: &mut [*const i8; 2],
+    sums: &mut MaybeUninit<[[__m512i; WIDTH]; ROWS]>,
+) {
+    assert!(rows.len() == strip.len() && 3 * triples <= rows.len() && half < GROUP / ROWS);
+    // SAFETY: it reads each of the `rows.len()` slots of `rows` and `strip`, at most, and writes `sums`.
+    // Prefetches don't fault. All vector registers are declared clobbered.
+    unsafe {
+        std::arch::asm!(
+            include_str!("dot512.s"),
+            width = const WIDTH,
+            ahead = const AHEAD,
+            inout("rsi") rows.as_ptr().cast::<[i32; ROWS]>().wrapping_add(half) => _,
+            inout("rdi") strip.as_ptr() => _,
+            inout("rcx") triples => _,
+            inout("rdx") rows.len() - 3 * triples => _,
+            inout("r8") ahead[0],
+            inout("r9") ahead[1],
+            in("rax") sums.as_mut_ptr(),
+            clobber_abi("C"),
+            options(nostack),
+        );
     }
-    for (x, y) in rows.iter().zip(strip) {
-        for pointer in &mut ahead {
-            _mm_prefetch::<_MM_HINT_T0>(*pointer);
-            *pointer = pointer.wrapping_add(5);
-        }
-        plain(&mut sums, &x[half], y);
-    }
-    sums
 }

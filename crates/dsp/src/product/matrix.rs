@@ -109,18 +109,18 @@ impl Matrix {
         }
     }
 
-    /// Takes `span` of each slice as a column; it starts and ends at whole groups. The rows within a group
-    /// come in no particular order.
+    /// Takes each slice as a column, with real and imaginary parts swapped. They are equally long, and the rows
+    /// within a group change places.
     #[target_feature(enable = "avx2")]
-    pub fn fill_from_columns(&mut self, columns: &[&[Ci8]], span: std::ops::Range<usize>) {
-        self.reset(span.len(), columns.len().next_multiple_of(16));
+    pub fn fill_from_swapped_columns(&mut self, columns: &[&[Ci8]]) {
+        self.reset(columns[0].len(), columns.len().next_multiple_of(16));
         let part_order = cast([0u8, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15]);
         let part_order = _mm256_broadcastsi128_si256(part_order);
         let quads_in_group = self.sizes.len();
         for (index, greatest) in self.sizes.iter_mut().enumerate() {
             let [these, next]: [[&[Ci8]; 4]; 2] = [index, index + 2]
                 .map(|quad| from_fn(|term| columns.get(quad * 4 + term).copied().unwrap_or(&[])));
-            for (group, at) in span.clone().step_by(GROUP).enumerate() {
+            for (group, at) in (0..columns[0].len()).step_by(GROUP).enumerate() {
                 let mut x = [_mm256_setzero_si256(); 4];
                 for term in 0..4 {
                     _mm_prefetch::<_MM_HINT_T0>(next[term].as_ptr().wrapping_add(at).cast());
@@ -130,7 +130,7 @@ impl Matrix {
                 let im = [_mm256_unpackhi_epi8(x[0], x[1]), _mm256_unpackhi_epi8(x[2], x[3])];
                 let re = [_mm256_unpacklo_epi16(re[0], re[1]), _mm256_unpackhi_epi16(re[0], re[1])];
                 let im = [_mm256_unpacklo_epi16(im[0], im[1]), _mm256_unpackhi_epi16(im[0], im[1])];
-                self.quads[group * quads_in_group + index] = [Line(re), Line(im)];
+                self.quads[group * quads_in_group + index] = [Line(im), Line(re)];
                 *greatest =
                     _mm256_max_epu8(*greatest, _mm256_max_epu8(size(re[0], im[0]), size(re[1], im[1])));
             }
