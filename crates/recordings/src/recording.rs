@@ -128,7 +128,8 @@ impl Kind for Recording {
     }
 
     fn due(&self, position: &Position) -> Option<Duration> {
-        let seconds = position.sample() as f64 / self.rate() / self.pace?;
+        // A block is due when its last sample would have arrived.
+        let seconds = (position.sample() + BLOCK_SAMPLES as u64) as f64 / self.rate() / self.pace?;
         Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
     }
 

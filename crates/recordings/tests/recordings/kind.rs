@@ -67,10 +67,10 @@ fn blocks_are_paced_and_checkpoints_wait_for_a_multiple() {
     let folder = Folder::new();
     let path = folder.recording("a.dada", &noise(3 * BLOCK_SAMPLES));
     let process = &mut *start(&json!({ "path": path, "pace": 2, "checkpoint_blocks": 2 })).unwrap();
-    assert!(fire(process, Duration::ZERO).is_ok() && !process.is_cheap_to_save());
     let half_a_block = Duration::from_nanos(52_428_800);
     assert_eq!(fire(process, Duration::ZERO).err(), Some(Blocked::Until(half_a_block)));
-    assert!(fire(process, half_a_block).is_ok() && process.is_cheap_to_save());
+    assert!(fire(process, half_a_block).is_ok() && !process.is_cheap_to_save());
+    assert!(fire(process, 2 * half_a_block).is_ok() && process.is_cheap_to_save());
 }
 
 #[test]
