@@ -138,3 +138,32 @@ fn add_row(baselines: &[Terms], gain: Complex32, columns: &[Terms], sums: &mut [
     }
     own
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_finds_gains_of_any_phase_from_baselines_of_uneven_weight() {
+        const ANTENNAS: usize = 45;
+        let scattered = |step: f32| (0..ANTENNAS).map(move |n| Complex32::cis(step * (n * n) as f32));
+        let model =
+            [scattered(0.7).map(|v| v * 3.0).collect(), scattered(1.9).map(|v| v * 1.5).collect::<Vec<_>>()];
+        let gains: Vec<_> =
+            scattered(2.3).enumerate().map(|(n, gain)| gain * (0.5 + n as f32 / 40.0)).collect();
+        // Antenna 0 has no block at all, and the others have more patterns than `weigh` remembers.
+        let presence: Vec<_> = (0..ANTENNAS as u64).map(|n| Presence([n % 20 * 37, n])).collect();
+        let pairs = (0..ANTENNAS).flat_map(|i| (0..=i).map(move |j| (i, j)));
+        let measured = pairs.map(|(i, j)| {
+            let sky: Complex32 = model.iter().map(|source| source[i] * source[j].conj()).sum();
+            gains[i] * gains[j].conj() * sky * presence[i].shared_with(presence[j]) as f32
+        });
+
+        let solved = solve(&measured.collect::<Vec<_>>(), &presence, &model);
+        assert_eq!(solved[0], Complex32::ZERO);
+        let turn = Complex32::cis((gains[1] / solved[1]).arg());
+        for (solved, gain) in solved.iter().zip(&gains).skip(1) {
+            assert!((solved * turn - gain).norm() < 0.01, "{} for {gain}", solved * turn);
+        }
+    }
+}

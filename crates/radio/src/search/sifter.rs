@@ -116,3 +116,41 @@ impl Kind for Sifter {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kahn_network::Trial;
+
+    use super::*;
+
+    /// Sifts 80 blocks with these detections (block, strength, trial). Gives the dumped blocks and the candidates.
+    fn sift(detections: &[(u64, f32, u8)]) -> (Vec<usize>, Vec<Candidate>) {
+        let peaks = (0..80).map(|block| {
+            let (_, snr, trial) =
+                detections.iter().copied().find(|found| found.0 == block).unwrap_or_default();
+            [Peak { start: block * POWERS as u64, snr, trial, ..Peak::default() }]
+        });
+        let outcome = Trial::new(Sifter {}).feed(PEAKS, peaks).check().unwrap();
+        let verdicts = outcome.tokens(VERDICTS).concat();
+        assert_eq!(verdicts.len(), 80);
+        ((0..80).filter(|&block| verdicts[block] == 1).collect(), outcome.tokens(CANDIDATES).concat())
+    }
+
+    #[test]
+    fn a_candidate_without_dispersion_is_logged_and_not_dumped() {
+        let (dumped, candidates) = sift(&[(5, 9.0, 20), (6, 30.0, 0)]);
+        assert_eq!((dumped, candidates.len(), candidates[0].confirmed), (vec![], 1, 0));
+    }
+
+    #[test]
+    fn a_peak_at_the_deadline_still_has_two_blocks_dumped() {
+        let rising: Vec<_> = (0..38).map(|block| (block, 10.0 + block as f32, 20)).collect();
+        let (dumped, candidates) = sift(&rising);
+        assert_eq!((dumped, u64::from(candidates[0].verdict_blocks)), (vec![37, 38], LONGEST_VERDICT));
+    }
+
+    #[test]
+    fn the_end_closes_a_candidate() {
+        assert_eq!(sift(&[(77, 9.0, 20)]).0, [77, 78]);
+    }
+}

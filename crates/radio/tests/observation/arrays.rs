@@ -1,0 +1,118 @@
+//! Array files, live inputs and bad requests.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use kahn_dsp::CHANNELS;
+use kahn_radio::elements::{BLOCK_BYTES, Candidate, RfiEvent};
+use kahn_radio::{Observation, RecordingFormat};
+use num_complex::Complex32;
+
+use crate::{Night, seconds};
+
+const SITE: &str = "
+latitude = -26.7
+longitude = 116.67
+start = 2025-01-05T14:00:00Z
+wideband = false
+sources = [{ ra = 83.63, dec = 22.01, flux = 0.2 }, { ra = 50.67, dec = -37.21, flux = 0.05 }]
+beams = [{ ra = 69.32, dec = -47.25 }]
+";
+
+/// Four antennas so far apart that their fringes turn by a radian in 3 s. The first has `input`.
+fn array(directory: &Path, input: &str) -> Observation {
+    let others =
+        ["[900, 40, 3]", "[-700, 500, 0]", "[100, -800, -2]"].map(|at| format!("{{ position = {at} }}"));
+    let text =
+        format!("{SITE}antennas = [{{ position = [0, 0, 0], input = {input} }}, {}]", others.join(", "));
+    let path = directory.join("array.toml");
+    std::fs::write(&path, text).unwrap();
+    Observation { array: Some(path), integration: 4, ..Observation::default() }
+}
+
+const GENERATOR: &str = "{ kind = 'generator' }";
+
+#[test]
+fn directions_agree_with_astropy() {
+    let directory = tempfile::tempdir().unwrap();
+    let catalogue = array(directory.path(), GENERATOR).truth().unwrap().manifest.catalogue;
+    for (seconds, expected) in
+        [(0.0, [0.191548, 0.742594, 0.641766]), (3600.0, [-0.050391, 0.750967, 0.658414])]
+    {
+        let direction = catalogue.turned(catalogue.sources[0].direction, seconds);
+        assert!((0..3).all(|axis| (direction[axis] - expected[axis]).abs() < 2e-4), "{direction:?}");
+    }
+}
+
+#[test]
+fn gains_and_beams_track_the_turning_sky() {
+    let directory = tempfile::tempdir().unwrap();
+    let night = Night::of(&Observation { seconds: seconds(60), ..array(directory.path(), GENERATOR) });
+    let errors = night.gain_errors(14);
+    assert!(errors.iter().all(|&error| error < 0.03), "{errors:?}");
+    let (found, pulse) = (night.saved::<Candidate>("candidates")[0], night.truth.pulses[0]);
+    assert!((found.time - pulse.time).abs() < 0.025 && found.snr > 30.0, "{found:?} for {pulse:?}");
+}
+
+#[test]
+fn a_recording_is_found_beside_the_array_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let short = |input| Observation { seconds: seconds(3), ..array(directory.path(), input) };
+    short(GENERATOR).record(&directory.path().join("night"), RecordingFormat::Vdif).unwrap();
+    let generated = Night::of(&short(GENERATOR));
+    Night::of(&short("{ kind = 'recording', path = 'night/antenna_0.vdif' }")).assert_saved(&generated.sinks);
+}
+
+#[test]
+fn gaps_in_a_live_feed_have_no_weight_and_its_end_ends_the_observation() {
+    let directory = tempfile::tempdir().unwrap();
+    let generated = Observation { seconds: seconds(14), ..array(directory.path(), GENERATOR) };
+    generated.record(directory.path(), RecordingFormat::Dada).unwrap();
+    let recording = std::fs::read(directory.path().join("antenna_0.dada")).unwrap();
+    let mut feed = recording[recording.len() - 14 * BLOCK_BYTES..].to_vec();
+    // One lost packet in block 1, all of integration 2, and half of the last block.
+    feed[BLOCK_BYTES + 8000..][..8000].fill(0);
+    feed[8 * BLOCK_BYTES..12 * BLOCK_BYTES].fill(0);
+    feed.truncate(13 * BLOCK_BYTES + BLOCK_BYTES / 2);
+
+    let feeds = BTreeMap::from([("antenna_0".to_owned(), feed)]);
+    let night = Night::fed(
+        &Observation { seconds: seconds(20), ..array(directory.path(), "{ kind = 'live' }") },
+        &feeds,
+    );
+    let is_empty = |&block: &u64| (0..CHANNELS).all(|channel| night.weight(block, 0, channel) == 0);
+    assert_eq!((0..14).filter(is_empty).collect::<Vec<_>>(), [1, 8, 9, 10, 11, 13]);
+    let gaps = night.saved::<RfiEvent>("rfi_log").into_iter().filter(|event| event.class == RfiEvent::GAP);
+    assert_eq!(gaps.map(|gap| (gap.end_block, gap.blocks)).collect::<Vec<_>>(), [(2, 1), (12, 4), (14, 1)]);
+    assert_eq!(night.sinks["verdicts"].len(), 14);
+
+    assert!(night.gain_errors(0).iter().all(|&error| error < 0.04), "{:?}", night.gain_errors(0));
+    let gains: Vec<Complex32> = night.saved("gains");
+    let first_antenna: Vec<_> = gains.chunks(4 * CHANNELS).map(|table| &table[..CHANNELS]).collect();
+    assert_eq!(first_antenna.len(), 4);
+    assert_eq!(first_antenna[2], first_antenna[0], "a silent antenna keeps the gains that were applied");
+}
+
+#[test]
+fn bad_requests_are_refused_with_their_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let assert_refused = |observation: Observation, cause: &str| {
+        let message = format!("{:#}", observation.network().unwrap_err());
+        assert!(message.contains(cause), "{message}");
+    };
+    let default = Observation::default;
+    assert_refused(Observation { antennas: Some(0), ..default() }, "1 to 4096 antennas");
+    assert_refused(Observation { beams: Some(1 << 40), ..default() }, "1 to 256 beams");
+    assert_refused(Observation { seconds: Some(f64::NAN), ..default() }, "--seconds");
+    assert_refused(Observation { pace: Some(0.0), ..default() }, "--pace");
+    assert_refused(Observation { integration: 97, ..default() }, "1 to 96 blocks");
+    assert_refused(array(directory.path(), "{ path = 'a.vdif' }"), "antenna 0: `input` needs a `kind`");
+    assert_refused(array(directory.path(), "{ kind = 'live', size = 8 }"), "unknown field `size`");
+
+    let played = || Observation { input: Some(directory.path().to_owned()), ..default() };
+    assert_refused(played(), "has no antenna_0.vdif");
+    std::fs::write(directory.path().join("antenna_0.vdif"), []).unwrap();
+    assert_refused(Observation { antennas: Some(2), ..played() }, "1 recordings, for 2 antennas");
+    std::fs::write(directory.path().join("antenna_2.vdif"), []).unwrap();
+    assert_refused(played(), "antenna_2.vdif would not be played");
+}
