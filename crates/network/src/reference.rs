@@ -2,7 +2,7 @@
 //!
 //! A process runs only when a sink waits for it, so endless sources do no harm. Pacing is ignored.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::slice::Chunks;
 use std::time::Duration;
 
@@ -18,7 +18,11 @@ use crate::{Graph, ProcessId};
 const QUANTUM: Quantum = Quantum { firings: 256, bytes: 64 << 10, elapsed: Duration::MAX };
 
 /// Sinks take turns of about this many bursts, so that one that never gets a token holds up no other.
-const BURSTS_PER_TURN: usize = 16;
+const BURSTS_PER_TURN: usize = 1024;
+
+/// A turn also ends at a source that has had this many bursts in the round. Otherwise some sinks would
+/// draw the sources far ahead, and fill the queues of the rest.
+const SOURCE_BURSTS_PER_ROUND: u32 = 2;
 
 /// The result of a run.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,16 +74,16 @@ pub fn stream(
     mut save: impl FnMut(ProcessId, &[u8]) -> Result<()>,
 ) -> Result<Meaning> {
     let mut executor = Executor::new(graph, registry, feeds, most_firings.unwrap_or(u64::MAX))?;
-    let mut turns: VecDeque<_> = graph.sinks().collect();
-    while executor.firings_left > 0
-        && let Some(sink) = turns.pop_front()
-    {
-        executor.take_turn(sink)?;
-        let node = &executor.nodes[sink as usize];
-        let saved = &mut executor.queues[node.ports.outputs[0].queue];
-        saved.runs().try_for_each(|run| save(sink, run.bytes()))?;
-        saved.drop_below(saved.pushed());
-        turns.extend(node.ending.is_none().then_some(sink));
+    let mut running: Vec<_> = graph.sinks().collect();
+    while executor.firings_left > 0 && !running.is_empty() {
+        executor.round += 1;
+        for &sink in &running {
+            executor.take_turn(sink)?;
+            let saved = &mut executor.queues[executor.nodes[sink as usize].ports.outputs[0].queue];
+            saved.runs().try_for_each(|run| save(sink, run.bytes()))?;
+            saved.drop_below(saved.pushed());
+        }
+        running.retain(|&sink| executor.nodes[sink as usize].ending.is_none());
     }
     let sinks = graph.sinks().map(|sink| {
         let ending = executor.nodes[sink as usize].ending;
@@ -97,6 +101,8 @@ struct Node<'a> {
     /// Outputs whose readers have not stopped.
     readers: usize,
     is_wanted: bool,
+    /// For a source: the last round in which it ran, and its bursts in that round.
+    bursts: (u64, u32),
     ending: Option<Ending>,
 }
 
@@ -107,6 +113,7 @@ struct Executor<'a> {
     queues: Vec<Queue>,
     cycles: Vec<Vec<String>>,
     firings_left: u64,
+    round: u64,
 }
 
 impl<'a> Executor<'a> {
@@ -163,10 +170,11 @@ impl<'a> Executor<'a> {
                 ports,
                 feed,
                 is_wanted: false,
+                bursts: (0, 0),
                 ending: None,
             });
         }
-        Ok(Self { graph, nodes, queues, cycles: Vec::new(), firings_left })
+        Ok(Self { graph, nodes, queues, cycles: Vec::new(), firings_left, round: 0 })
     }
 
     /// Follows the waits from a sink, and runs the process at the far end.
@@ -185,6 +193,12 @@ impl<'a> Executor<'a> {
                 node.is_wanted = false;
                 waits.pop();
                 continue;
+            }
+            if self.graph.process(id).inputs.is_empty() {
+                node.bursts = (self.round, if node.bursts.0 == self.round { node.bursts.1 + 1 } else { 1 });
+                if node.bursts.1 > SOURCE_BURSTS_PER_ROUND {
+                    break;
+                }
             }
             let firings_left = self.firings_left;
             let blocked = self.burst(id).with_context(|| format!("process `{}` failed", self.name(id)))?;

@@ -7,6 +7,8 @@ use super::spread::{Link, Task};
 /// The reasons to join two clusters, strongest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Bond {
+    /// One task does nearly all of their cluster's work, so a cut would add traffic and spread nothing.
+    Solid,
     /// A link is most of what one writes and most of what the other reads.
     Series,
     /// It is a good part of the traffic of both.
@@ -83,7 +85,7 @@ fn choose(bond: Bond, links: &[Link], clusters: usize) -> Vec<Link> {
         Bond::Mutual => {
             links.filter(|link| link.work > MUTUAL_PART * traffic(link.from).max(traffic(link.to))).collect()
         }
-        Bond::Spoke | Bond::None => {
+        _ => {
             let mut heaviest = vec![None::<Link>; clusters];
             for link in links.flat_map(|link| [link, Link { from: link.to, to: link.from, ..link }]) {
                 if link.work > heaviest[link.from].map_or(SPOKE_PART * traffic(link.from), |best| best.work) {

@@ -38,6 +38,9 @@ const SMALLEST_PIECE: f64 = 0.05;
 const FEWEST_SLICED: usize = 8;
 const LEAST_SLICED_PART: f64 = 0.1;
 
+/// A sliced cluster is kept whole if one task does this part of its work.
+const SOLID_PART: f64 = 0.8;
+
 /// Returns each task's bin.
 pub(super) fn spread(tasks: &[Task], links: &[Link], speeds: &[f64]) -> Vec<usize> {
     if speeds.len() == 1 || tasks.is_empty() {
@@ -145,13 +148,17 @@ impl<'a> Bins<'a> {
             target += amount;
             let first = before.partition_point(|&work| work < target - slack).saturating_sub(1).max(start);
             let last = before.partition_point(|&work| work <= target + slack).clamp(first, line.len());
+            let bond_at = |at: usize| line.get(at).map_or(Bond::None, |bead| bead.bond);
+            let can_cut = |&at: &usize| bond_at(at) != Bond::Solid;
+            let (first, last) =
+                ((start..=first).rfind(can_cut).unwrap_or(start), (last..).find(can_cut).unwrap_or(last));
             let merit = |&at: &usize| {
                 let distance = (before[at] - target).abs();
-                let bond = line.get(at).map_or(Bond::None, |bead| bead.bond);
+                let bond = bond_at(at);
                 let spares_strands = distance <= slack && bond >= Bond::Spoke;
                 (spares_strands, (distance <= tolerance).then_some(bond), !distance.to_bits())
             };
-            let end = (first..=last).max_by_key(merit).expect("the range is not empty");
+            let end = (first..=last).filter(can_cut).max_by_key(merit).expect("the range is not empty");
             parts.push(&line[start..end]);
             start = end;
         }
@@ -187,7 +194,12 @@ impl<'a> Bins<'a> {
     }
 
     fn slice_all(&mut self, families: Vec<Vec<Cluster>>, share: f64) {
-        let line_of = |family: Vec<Cluster>| {
+        let line_of = |mut family: Vec<Cluster>| {
+            for Cluster { line, work, .. } in &mut family {
+                if line.iter().any(|bead| self.tasks[bead.task].work >= SOLID_PART * *work) {
+                    line[1..].iter_mut().for_each(|bead| bead.bond = Bond::Solid);
+                }
+            }
             let line: Vec<Bead> = family.into_iter().flat_map(|cluster| cluster.line).collect();
             (strands(&line).map(|strand| self.work_in(strand)).fold(0.0, f64::max), line)
         };

@@ -56,7 +56,8 @@ pub(super) fn mark_cycles(graph: &mut Graph) {
 }
 
 /// Sets `feedback`. Each strongly connected component is put in topological order; when every process left
-/// waits for another, the one whose awaited inputs are lightest goes next, and those inputs are feedback.
+/// waits for another, the next is the one whose awaited inputs are lightest beside what it writes to the
+/// loop, and those inputs are feedback. The lightest inputs alone would not do: they may break few loops.
 pub(super) fn mark_feedback(graph: &mut Graph) {
     let Graph { processes, channels, .. } = graph;
     let edges = channels.iter().map(|channel| (channel.writer, channel.reader));
@@ -74,12 +75,17 @@ pub(super) fn mark_feedback(graph: &mut Graph) {
         u128::from((channel.traffic * 1024.0) as u64) + 1 + u128::from(channel.initial.is_empty())
     };
 
-    let mut awaited = vec![0; processes.len()];
+    let (mut awaited, mut written) = (vec![0; processes.len()], vec![0; processes.len()]);
     for channel in channels.iter().filter(|channel| is_in_loop(channel)) {
         awaited[channel.reader as usize] += weight(channel);
+        written[channel.writer as usize] += weight(channel);
     }
-    let mut next: BinaryHeap<_> =
-        awaited.iter().copied().zip(0..).filter(|entry| entry.0 > 0).map(Reverse).collect();
+    // The bits of floats that aren't negative are ordered as the floats are.
+    let entry = |process: usize, awaited: u128| {
+        Reverse(((awaited as f64 / written[process] as f64).to_bits(), process))
+    };
+    let in_loops = (0..processes.len()).filter(|&process| awaited[process] > 0);
+    let mut next: BinaryHeap<_> = in_loops.map(|process| entry(process, awaited[process])).collect();
     let mut is_ordered = vec![false; processes.len()];
     while let Some(Reverse((_, process))) = next.pop() {
         if std::mem::replace(&mut is_ordered[process], true) {
@@ -91,7 +97,7 @@ pub(super) fn mark_feedback(graph: &mut Graph) {
                 let reader = channel.reader as usize;
                 channel.feedback = is_ordered[reader];
                 awaited[reader] -= weight(channel);
-                next.push(Reverse((awaited[reader], reader)));
+                next.push(entry(reader, awaited[reader]));
             }
         }
     }
