@@ -15,6 +15,9 @@ use toml::value::Datetime;
 use crate::error::Item;
 use crate::{ByteSize, Graph, Network, NetworkError, did_you_mean, limits};
 
+/// Characters of a line that an error quotes.
+const LONGEST_QUOTE: usize = 120;
+
 /// The syntax of a network file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -113,9 +116,16 @@ impl<'a> Source<'a> {
                 (error.to_string().trim_end_matches(&place).to_owned(), Some(error.line().max(1)))
             }),
         };
-        parsed.map_err(|(message, line)| NetworkError {
-            line,
-            ..NetworkError::new(Item::Whole, None, with_suggestion(message))
+        parsed.map_err(|(message, line)| {
+            // Quoting the line shows up what a parser's message hides, such as a no-break space.
+            let text = line.and_then(|line| self.text.lines().nth(line - 1)).map_or("", str::trim_ascii);
+            let shown: String = text
+                .chars()
+                .map(|c| if c.is_ascii_graphic() { c.into() } else { c.escape_debug().to_string() })
+                .take(LONGEST_QUOTE)
+                .collect();
+            let quote = if shown.is_empty() { shown } else { format!("\n    {shown}") };
+            NetworkError { line, ..NetworkError::new(Item::Whole, None, with_suggestion(message) + &quote) }
         })
     }
 

@@ -41,7 +41,9 @@ pub fn did_you_mean<'a>(word: &str, known: impl IntoIterator<Item = &'a str>) ->
     let distances = known.iter().map(|&name| (strsim::osa_distance(&typed, &name.to_lowercase()), name));
     match distances.min() {
         None => "there are none".into(),
-        Some((distance, name)) if distance <= typed.len().div_ceil(3) => format!("did you mean `{name}`?"),
+        Some((distance, name)) if distance <= typed.chars().count().div_ceil(3) => {
+            format!("did you mean `{name}`?")
+        }
         Some((_, name)) if known.len() > MOST_LISTED => format!("the nearest is `{name}`"),
         Some(_) => format!("choose from `{}`", known.join("`, `")),
     }

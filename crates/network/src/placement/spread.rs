@@ -216,7 +216,11 @@ impl<'a> Bins<'a> {
                 self.fill(levelled).into_iter().map(|room| room * work / levelled).collect();
             left -= work;
             let tolerance = (TOLERANCE * share).min(SLICE_TOLERANCE * work / bins);
-            let slack = (TOLERANCE * share).max(LATER_SLACK * left / bins).min(work / bins / 2.0);
+            // If a task too large to cut has overloaded some bin, the others can take more for free.
+            let busiest = (0..self.speeds.len()).map(|bin| self.busy(bin)).fold(0.0, f64::max);
+            let headroom = busiest * self.total_speed / bins - share;
+            let slack =
+                (TOLERANCE * share).max(LATER_SLACK * left / bins).max(headroom).min(work / bins / 2.0);
             for (bin, part) in self.cut(&line, &amounts, tolerance, slack).into_iter().enumerate() {
                 self.assign(part, bin);
             }

@@ -74,6 +74,7 @@ fn syntax_and_order_change_nothing() {
 #[test]
 fn a_mistake_in_toml_gets_its_line_and_a_fix() {
     for (right, wrong, line, expected) in [
+        ("name =", "name =\u{a0}", 1, r#"name =\u{a0} "uneven""#),
         ("uneven", "../up", 1, "a name cannot hold '.'"),
         ("capacity = \"4KiB\"", "capacty = 4", 2, "unknown key `capacty`; did you mean `capacity`?"),
         ("4KiB", "4 lots", 2, "\"4 lots\" is not a size"),
