@@ -1,8 +1,12 @@
 //! Tied-array power beams of one frequency channel.
 
+use bytemuck::{cast, cast_slice};
+use wide::{i16x8, i32x4};
+
 use crate::isa::Level;
 #[cfg(target_arch = "x86_64")]
 use crate::product::{Product, SCRATCH, Shape};
+use crate::tile::widen;
 use crate::{Ci8, Isa, SPECTRA};
 
 /// Spectra summed in one value of a beam.
@@ -53,18 +57,22 @@ fn power(voltages: &[i32]) -> f32 {
 }
 
 fn form_portably(antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWERS]]) {
-    for (weights, powers) in weights.chunks(antennas.len()).zip(powers) {
-        let mut voltages = [[0i32; 2]; SPECTRA];
-        for (weight, samples) in weights.iter().zip(antennas) {
-            let times = |weight: i8, sample: i8| i32::from(i16::from(weight) * i16::from(sample));
-            for ([re, im], x) in voltages.iter_mut().zip(*samples) {
-                *re += times(weight.re, x.re) - times(weight.im, x.im);
-                *im += times(weight.re, x.im) + times(weight.im, x.re);
+    let mut voltages = vec![[[i32x4::ZERO; 2]; SPECTRA / 4]; powers.len()];
+    for (antenna, samples) in antennas.iter().enumerate() {
+        let samples = widen(samples);
+        for (weights, voltages) in weights.chunks(antennas.len()).zip(&mut voltages) {
+            let (re, im) = (i16::from(weights[antenna].re), i16::from(weights[antenna].im));
+            let factors: [i16x8; 2] = cast([[[re, -im]; 4], [[im, re]; 4]]);
+            for (voltage, samples) in voltages.iter_mut().zip(&samples) {
+                voltage[0] += samples.dot(factors[0]);
+                voltage[1] += samples.dot(factors[1]);
             }
         }
-        for (to, voltages) in powers.iter_mut().zip(voltages.chunks(SPECTRA_PER_POWER)) {
-            *to = power(voltages.as_flattened());
-        }
+    }
+    for (to, voltages) in
+        powers.as_flattened_mut().iter_mut().zip(cast_slice(&voltages).chunks(2 * SPECTRA_PER_POWER))
+    {
+        *to = power(voltages);
     }
 }
 

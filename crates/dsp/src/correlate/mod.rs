@@ -4,10 +4,13 @@ mod sums;
 
 pub use sums::{MAX_BLOCKS, baseline_count, baseline_index, carries_len, read_out, sums_len};
 
+use bytemuck::cast;
+use wide::{i16x8, i32x4};
+
 use crate::isa::Level;
 #[cfg(target_arch = "x86_64")]
 use crate::product::{Product, SCRATCH, Shape};
-use crate::tile::{GROUP, Tile};
+use crate::tile::{GROUP, Tile, widen};
 use crate::{Ci8, Isa, SPECTRA};
 
 /// The most that [`accumulate`] keeps allocated in each thread that calls it.
@@ -39,20 +42,22 @@ pub fn accumulate(isa: Isa, antennas: &[&[Ci8]], sums: &mut [i32], carries: &mut
     }
 }
 
-/// Dot products of 16-bit values, which compilers vectorize for any target.
+/// Dot products of 16-bit values, two at a time.
 fn accumulate_portably(antennas: &[&[Ci8]], tiles: &mut [Tile]) {
-    let widen = |samples: &[Ci8], turn: fn([i16; 2]) -> [i16; 2]| -> Vec<i16> {
-        samples.iter().flat_map(|x| turn([x.re.into(), x.im.into()])).collect()
-    };
     for (row_group, rows) in antennas.chunks(GROUP).enumerate() {
-        let rows: Vec<_> = rows.iter().map(|x| [widen(x, |x| x), widen(x, |[re, im]| [im, -re])]).collect();
+        let turned = |x| i16x8::from_array(cast(cast::<_, [[i16; 2]; 4]>(x).map(|[re, im]| [im, -re])));
+        let rows: Vec<Vec<_>> =
+            rows.iter().map(|x| widen(x).into_iter().map(|x| [x, turned(x)]).collect()).collect();
         for (j, y) in antennas.iter().take((row_group + 1) * GROUP).enumerate() {
-            let y = widen(y, |y| y);
+            let y = widen(y);
             for (row, sums) in rows.iter().zip(&mut tiles[baseline_index(row_group, j / GROUP)]) {
-                for (x, sums) in row.iter().zip(sums) {
-                    let products = x.iter().zip(&y).map(|(&x, &y)| i32::from(x).wrapping_mul(y.into()));
-                    sums[j % GROUP] += products.fold(0, i32::wrapping_add);
+                let (mut re, mut im) = (i32x4::ZERO, i32x4::ZERO);
+                for (x, &y) in row.iter().zip(&y) {
+                    re += x[0].dot(y);
+                    im += x[1].dot(y);
                 }
+                sums[0][j % GROUP] += re.reduce_add();
+                sums[1][j % GROUP] += im.reduce_add();
             }
         }
     }
