@@ -6,7 +6,7 @@ use wide::{i16x8, i32x4};
 use crate::isa::Level;
 #[cfg(target_arch = "x86_64")]
 use crate::product::{Product, SCRATCH, Shape};
-use crate::tile::widen;
+use crate::tile::{GROUP, product_bytes, widen};
 use crate::{Ci8, Isa, SPECTRA};
 
 /// Spectra summed in one value of a beam.
@@ -27,9 +27,9 @@ pub fn quantize_weight(re: f32, im: f32) -> Ci8 {
     Ci8 { re, im }
 }
 
-/// The most that [`form_beams`] keeps allocated in each thread that calls it.
+/// The most memory that [`form_beams`] uses, and mostly keeps, in each thread that calls it.
 pub fn scratch_bytes(antennas: usize, beams: usize) -> usize {
-    (antennas + 64) * (beams + 64) * 8
+    product_bytes(SPECTRA + beams, antennas) + beams.next_multiple_of(GROUP) * SPECTRA * size_of::<[i32; 2]>()
 }
 
 /// Forms the beams of one block, given as [`SPECTRA`] samples for each antenna.
@@ -80,7 +80,7 @@ fn form_portably(antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWER
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx2")]
 fn form_by_product(isa: Isa, antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut [[f32; POWERS]]) {
-    use crate::tile::{GROUP, Tile};
+    use crate::tile::Tile;
     const { assert!(GROUP == SPECTRA_PER_POWER) };
 
     let beams: Vec<_> = weights.chunks(antennas.len()).collect();

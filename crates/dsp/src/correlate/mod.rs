@@ -10,19 +10,20 @@ use wide::{i16x8, i32x4};
 use crate::isa::Level;
 #[cfg(target_arch = "x86_64")]
 use crate::product::{Product, SCRATCH, Shape};
-use crate::tile::{GROUP, Tile, widen};
+use crate::tile::{GROUP, Tile, product_bytes, widen};
 use crate::{Ci8, Isa, SPECTRA};
 
-/// The most that [`accumulate`] keeps allocated in each thread that calls it.
+/// The most memory that [`accumulate`] uses, and keeps, in each thread that calls it.
 pub fn scratch_bytes(antennas: usize) -> usize {
-    (antennas + 64) * SPECTRA * 8
+    product_bytes(antennas, SPECTRA)
 }
 
 /// Adds one block, given as [`SPECTRA`] samples for each antenna, to an integration.
 ///
 /// An integration is `sums`, which starts as [`sums_len`] zeros and is fastest when aligned to 64 bytes, and
 /// `carries`, which starts empty and stays so until a sum nears the range of `i32` (65 blocks at full scale).
-/// Both hold the same values on every instruction set. It is exact for up to [`MAX_BLOCKS`] blocks.
+/// Both hold the same values on every instruction set. It is exact for any samples and up to [`MAX_BLOCKS`]
+/// blocks, and fastest when no antenna has an RMS above 11 in each part.
 pub fn accumulate(isa: Isa, antennas: &[&[Ci8]], sums: &mut [i32], carries: &mut Vec<i16>) {
     assert!(!antennas.is_empty(), "there is an antenna");
     assert!(antennas.iter().all(|samples| samples.len() == SPECTRA), "a block has {SPECTRA} samples");

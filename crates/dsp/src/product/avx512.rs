@@ -234,6 +234,7 @@ fn dot<const WIDTH: usize>(
     sums: &mut MaybeUninit<[[__m512i; WIDTH]; ROWS]>,
 ) {
     assert!(rows.len() == strip.len() && 3 * triples <= rows.len() && half < GROUP / ROWS);
+    // `rsi` and `rdi` walk the operands, `rcx` counts triples and `rdx` single slots.
     // SAFETY: it reads each of the `rows.len()` slots of `rows` and `strip`, at most, and writes `sums`.
     // Prefetches don't fault. All vector registers are declared clobbered.
     unsafe {

@@ -22,10 +22,7 @@ use matrix::{Line, Quad, Terms};
 
 use crate::Isa;
 use crate::isa::Level;
-use crate::tile::{GROUP, Tile};
-
-/// Packed columns are reused from the second-level cache, so this many bytes of them are worked on at once.
-const COLUMN_BYTES: usize = 600 << 10;
+use crate::tile::{COLUMN_BYTES, GROUP, Tile};
 
 /// Which tiles of the product are wanted.
 #[derive(Clone, Copy, PartialEq)]
