@@ -1,0 +1,200 @@
+"""Every sink of small observations against the NumPy model, from the same recorded samples.
+
+The *exact* model takes the filter bank's fixed-point steps, and applies the gains that the product saved
+once it has checked them against its own. That leaves rounding in the solver and the search alone. The
+*ideal* model has a filter bank in f64 and follows its own gains, so it shows what fixed point costs.
+"""
+
+import shutil
+import subprocess
+from dataclasses import dataclass
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+from model import filter_bank, rfi, saved, search
+from model.observation import Results, channelize, observe
+from model.units import BLOCK_SAMPLES, BLOCK_SECONDS
+
+DADA_HEADER_BYTES = 4096
+
+
+@dataclass
+class Scene:
+    antennas: list[np.memmap]
+    manifest: dict
+    product: Results
+    exact: Results
+
+
+def run(kahn, folder, arguments):
+    subprocess.run([kahn, *arguments.split()], cwd=folder, check=True, timeout=120)
+
+
+def record(kahn, folder, blocks, flags):
+    """Records simulated antennas in `in`, and maps the files so that a test can change them."""
+    run(kahn, folder, f"observe {flags} --seconds={blocks * BLOCK_SECONDS} --record=in --format=dada")
+    paths = [folder / f"in/antenna_{index}.dada" for index in range(len(list(folder.glob("in/*"))))]
+    return [np.memmap(path, np.int8, "r+", DADA_HEADER_BYTES, (blocks, BLOCK_SAMPLES, 2)) for path in paths]
+
+
+def play(kahn, folder, antennas, flags):
+    """Gives the recordings to the product and to the exact model, and then deletes them."""
+    run(kahn, folder, f"observe {flags} --store=store")
+    run(kahn, folder, "export observation out --store=store")
+    manifest, product = saved.load(folder / "out")
+    yield Scene(
+        antennas, manifest, product, observe(antennas, manifest, filter_bank.fixed_point, product.gains)
+    )
+    shutil.rmtree(folder)
+
+
+def amplify(samples, factor):
+    samples[:] = np.rint(samples * factor).clip(-128, 127)
+
+
+def add_troubles(antennas):
+    amplify(antennas[1][5:8, :20_000], 6.0)  # A storm, which also clips.
+    antennas[2][9, 5000:5600] = 0  # A lost packet.
+    antennas[3][70:97] = 0  # Dead for a whole integration.
+    for samples in antennas:
+        # Undispersed flashes, too faint to be flagged. The observation ends before the second has a verdict.
+        amplify(samples[75::25, : BLOCK_SAMPLES // 2], 1.07)
+
+
+@pytest.fixture(scope="module")
+def troubled(kahn, tmp_path_factory):
+    """Long enough for a full-length verdict, and for a quiet spell to be cut."""
+    folder, flags = tmp_path_factory.mktemp("troubled"), "--seed=1 --integration=16 --beams=2"
+    antennas = record(kahn, folder, 105, f"--antennas=5 {flags}")
+    add_troubles(antennas)
+    yield from play(kahn, folder, antennas, f"--input=in {flags}")
+
+
+@pytest.fixture(scope="module")
+def two_stations(kahn, tmp_path_factory):
+    folder, flags = tmp_path_factory.mktemp("two_stations"), "--seed=2 --integration=3 --beams=3"
+    yield from play(kahn, folder, record(kahn, folder, 14, f"--antennas=12 {flags}"), f"--input=in {flags}")
+
+
+SITE = """
+latitude = 52
+longitude = 0
+start = 2026-03-21T00:00:00Z
+sources = [
+    { ra = 170, dec = 60, flux = 0.2 },
+    { ra = 230, dec = 20, flux = 0.05 },
+    { ra = 180, dec = -70, flux = 0.5 },  # Never rises.
+]
+beams = [{ ra = 170, dec = 60 }, { ra = 120, dec = 10 }]
+"""
+POSITIONS = [[0, 0, 0], [31, -4, 0.5], [-12, 40, -1], [-27, -33, 2], [8, 19, 0], [45, 26, 1]]
+
+
+@pytest.fixture(scope="module")
+def turning_sky(kahn, tmp_path_factory):
+    """An array file, whose phases change with the channel and the time."""
+    folder = tmp_path_factory.mktemp("turning_sky")
+    simulated = recorded = SITE
+    for index, position in enumerate(POSITIONS):
+        antenna = f"[[antennas]]\nposition = {position}\n"
+        simulated += antenna
+        recorded += antenna + f'input = {{ kind = "recording", path = "in/antenna_{index}.dada" }}\n'
+    (folder / "simulated.toml").write_text(simulated)
+    (folder / "recorded.toml").write_text(recorded)
+    antennas = record(kahn, folder, 20, "--array=simulated.toml")
+    yield from play(kahn, folder, antennas, "--array=recorded.toml --integration=6")
+
+
+@pytest.fixture(params=["troubled", "two_stations", "turning_sky"])
+def scene(request):
+    return request.getfixturevalue(request.param)
+
+
+def test_the_troubled_scene_reaches_every_rule(troubled):
+    events, candidates = troubled.exact.rfi_log, troubled.exact.candidates
+    assert set(events["class"]) == set(rfi.Class)
+    assert events["blocks"].max() == rfi.LONGEST_EVENT
+    assert set(candidates["confirmed"]) == {0, 1}
+    assert candidates["verdict_blocks"].max() == search.LONGEST_CANDIDATE + search.PEAK_LAG
+    assert troubled.exact.dumps.size > 0
+
+
+def test_the_sky_of_an_array_file_turns(turning_sky):
+    manifest = turning_sky.manifest
+    assert manifest["wideband"]
+    assert_allclose(manifest["pole"], [0, np.cos(np.radians(52)), np.sin(np.radians(52))], atol=1e-12)
+    assert [source["direction"][2] > 0 for source in manifest["sources"]] == [True, True, False]
+
+
+@pytest.mark.parametrize("sink", ["weights", "rfi_log", "visibilities", "beams", "verdicts"])
+def test_sinks_of_exact_arithmetic_are_equal(scene, sink):
+    assert_array_equal(getattr(scene.product, sink), getattr(scene.exact, sink))
+
+
+def test_dumps_are_equal(scene):
+    assert np.array_equal(scene.product.dumps, scene.exact.dumps)
+
+
+def test_gains_agree_to_f32_rounding(scene):
+    # A round sums a dozen terms in f32 (6e-8 each), and later rounds damp the errors of earlier ones.
+    assert_allclose(scene.product.gains, scene.exact.gains, rtol=5e-6)
+
+
+def test_candidates_agree_to_f32_rounding(scene):
+    product, exact = scene.product.candidates, scene.exact.candidates
+    # A boxcar sums up to 8,192 terms in f32, whose errors grow as the root of that: 90 times 6e-8.
+    assert_allclose(product["snr"], exact["snr"], rtol=1e-5)
+    assert_allclose(product["time"], exact["time"], rtol=1e-14)
+    rest = [field for field in search.CANDIDATE.names if field not in ("snr", "time")]
+    assert product[rest].tolist() == exact[rest].tolist()
+
+
+def test_the_manifest_states_the_documented_constants(scene):
+    constants = {
+        "version": 1,
+        "sample_rate": 2.5e6,
+        "centre_frequency": 150e6,
+        "channels": 256,
+        "block_spectra": 1024,
+        "beam_spectra": 16,
+        "station_antennas": 10,
+        "block_flux": 2 * 9**2 * 1024,
+    }
+    assert {key: scene.manifest[key] for key in constants} == constants
+    assert_allclose(scene.manifest["trial_measures"], search.MEASURES, rtol=1e-15)
+
+
+def root_mean_square(values):
+    return np.sqrt(np.mean(abs(values) ** 2))
+
+
+def test_the_fixed_point_filter_bank_is_within_its_stated_error(scene):
+    for samples in scene.antennas:
+        error = channelize(samples, 1, filter_bank.fixed_point) - channelize(samples, 1, filter_bank.ideal)
+        assert max(root_mean_square(error.real), root_mean_square(error.imag)) < 1.7
+
+
+def test_the_ideal_model_agrees_within_the_noise_of_fixed_point(two_stations):
+    """The filter bank's error is 0.6% of the noise. It moves 4% of the 8-bit parts by a step, which is 2.3%
+    of their deviation of 9, and a product of two by 3.3%. Each limit is about twice what follows from that.
+    """
+    product = two_stations.product
+    ideal = observe(two_stations.antennas, two_stations.manifest, filter_bank.ideal)
+
+    # A kurtosis moves by about 0.001, which flips a weight only right at a threshold. Such a channel
+    # then differs for good, through its gains.
+    is_flipped = product.weights != ideal.weights
+    assert is_flipped.mean() < 2e-4
+    alike = ~is_flipped.any(axis=(0, 1))
+
+    # Products average down over the 3,072 spectra of an integration, to 0.06% of an autocorrelation. In the
+    # gains that is 0.2%, as the sources are fainter than the noise, and it comes back two integrations later.
+    error = (product.visibilities - ideal.visibilities)[:, alike]
+    autocorrelation = ideal.visibilities[:, alike, 0].real.mean()
+    assert root_mean_square(error) < 2e-3 * autocorrelation
+    assert root_mean_square((product.gains / ideal.gains - 1)[..., alike]) < 4e-3
+
+    # A beam's value averages 16 products, to 0.8%.
+    assert root_mean_square((product.beams - ideal.beams)[..., alike]) < 0.016 * ideal.beams.mean()
