@@ -1,0 +1,58 @@
+# Placement
+
+## The problem
+
+A full observation has about 14,000 processes and 53,000 channels. It is placed at the start and again at each
+recovery, so placement has about 150 ms. Two things rule out plain graph partitioning:
+
+- Declared costs are estimates. A partition that gives one worker antennas and another correlators is only as
+  balanced as the ratio of those estimates is right.
+- Much of the memory is not declared at all: each antenna's dump queue grows to about 30 MB at run time.
+
+Both call for giving every worker an equal share of every stage, which a minimum cut works against.
+
+## The choice
+
+Cluster by traffic in rounds that treat all clusters at once, so that like parts of the graph give like
+clusters. Lay like clusters end to end, and cut that line into one slice for each worker, at its weakest
+bonds. Place what is left greedily, pricing a crossing in CPU time. Repeat inside each worker for threads.
+Memory is a last pass that moves what overflows.
+
+Multilevel partitioning with refinement was not built or measured. It would need one balance constraint for each
+stage, and the corner turn is all-to-all, so little traffic is left for a better cut to save: on 32 workers,
+5.8 of the 6.3 GB/s that cross are the corner turn.
+
+## Figures
+
+The real observation at 1,200 antennas (14,235 processes), on one core of an AMD EPYC, at 4be88cf. Costs are the
+declared ones. `cargo bench -p kahn-network --bench scale` prints the like for a stand-in whose correlators are
+split into tiles.
+
+| Workers × threads | Time | Busiest thread / mean | Antennas on a worker | Correlators on a worker |
+| --- | --- | --- | --- | --- |
+| 32 × 1 | 15 ms | 1.002 | 37 to 38 | 8 |
+| 31 × 1 | 15 ms | 1.005 | 14 to 48 | 8 to 9 |
+| 8 × 4 | 22 ms | 1.002 | 150 | 32 |
+| 2 × 16 | 24 ms | 1.002 | 600 | 128 |
+| 400 × 1 | 16 ms | 1.40 | 0 to 10 | 0 to 1 |
+| 1,000 × 1 | 17 ms | 3.44 | 0 to 3 | 0 to 1 |
+
+Where 256 correlators do not divide evenly, antennas make up the difference, and that does rest on the declared
+costs. Past about 285 threads one frequency channel is more than a thread's share, and only splitting the
+correlator can help.
+
+## What went wrong on the way
+
+| First attempt | What it gave | Now |
+| --- | --- | --- |
+| A cut took the weakest bond anywhere within its slack (not committed) | Whole stations: 30 or 40 antennas on each of 32 workers | It moves far only to spare an antenna. 37 or 38, and 88 antennas are apart from their packer |
+| Heavy lone processes always went first (not committed) | One shared `zip` made it cut 15 of 16 chains on 16 threads | Chains that divide evenly go first, whole |
+| Any cluster could be cut (63d8dc7) | On 400 workers, 4.6 GB/s crossed between beamformers and their own correlators | A cluster that is mostly one process stays whole: none crosses, and the balance is the same 1.40 |
+| The last stage sliced had no slack (54b2f49) | On 400 workers, 0.8 GB/s crossed inside antennas | It may use the room below the busiest worker, which keeps antennas whole |
+
+## Feedback channels
+
+Entering each loop at the process whose awaited inputs are lightest (ba63255) looked enough, but that ignores how
+many loops a cut breaks. At 64 antennas it marked 444 channels from correlators to solvers, and 34 more behind
+them, so checkpoints would have held visibilities. Dividing by what the process writes to the loop picks the
+calibrators instead: one small gain channel for each antenna, at 16, 64 and 1,200 antennas.
