@@ -12,7 +12,7 @@ use crate::{
     files::{self, Staged, off_thread},
     http,
     location::Location,
-    log::{DirectoryLog, EtcdLog},
+    log::{DirectoryLog, EtcdLog, NamedLogs},
     objects::Objects,
     settings::Settings,
     store::Parts,
@@ -20,6 +20,7 @@ use crate::{
 
 const OBJECTS: &str = "objects";
 const LOG: &str = "log";
+const NAMED_LOGS: &str = "logs";
 
 /// A place where a store is, or may be made.
 #[derive(Clone)]
@@ -133,17 +134,23 @@ impl Site {
 
     async fn assemble(&self, descriptor: Descriptor) -> Result<Store> {
         let root = self.objects().await?;
-        let log = match &self.location {
+        let (log, named_logs) = match &self.location {
             _ if !descriptor.etcd.is_empty() => {
-                EtcdLog::new(self.etcd(&descriptor).await?, &descriptor.cluster, root.within(LOG)).into()
+                let etcd = Arc::new(self.etcd(&descriptor).await?);
+                let log = EtcdLog::new(etcd.clone(), &descriptor.cluster, root.within(LOG));
+                let prefix = format!("{}/{NAMED_LOGS}", descriptor.cluster);
+                (log.into(), NamedLogs::Etcd { etcd, prefix, large: root.within(NAMED_LOGS) })
             }
-            Location::Directory(directory) => DirectoryLog::new(&directory.join(LOG)).into(),
+            Location::Directory(directory) => (
+                DirectoryLog::new(&directory.join(LOG)).into(),
+                NamedLogs::Directory(directory.join(NAMED_LOGS)),
+            ),
             Location::S3 { .. } => {
                 return Err(Error::corrupt(&self.location, "the descriptor names no etcd server"));
             }
         };
         let objects = root.within(OBJECTS);
-        Ok(Store(Arc::new(Parts { location: self.location.clone(), descriptor, objects, log })))
+        Ok(Store(Arc::new(Parts { location: self.location.clone(), descriptor, objects, log, named_logs })))
     }
 }
 

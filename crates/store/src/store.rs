@@ -6,7 +6,8 @@ use bytes::Bytes;
 use kahn_transport::Credentials;
 
 use crate::{
-    Log, Result, descriptor::Descriptor, location::Location, objects::Objects, settings::Settings, site::Site,
+    Log, Result, descriptor::Descriptor, location::Location, log::NamedLogs, objects::Objects,
+    settings::Settings, site::Site,
 };
 
 /// How to set a store up.
@@ -25,6 +26,7 @@ pub(crate) struct Parts {
     pub descriptor: Descriptor,
     pub objects: Objects,
     pub log: Log,
+    pub named_logs: NamedLogs,
 }
 
 impl Store {
@@ -82,6 +84,17 @@ impl Store {
     /// The cluster's log.
     pub fn log(&self) -> Log {
         self.0.log.clone()
+    }
+
+    /// Another log, with the guarantees of the cluster's, which is made if need be. A name is a path
+    /// such as `jobs/x/index`, and must not be the folder of another log's.
+    pub async fn named_log(&self, name: &str) -> Result<Log> {
+        self.0.named_logs.open(name).await
+    }
+
+    /// Deletes the named logs in a folder, at any depth. Their handles fail from then on.
+    pub async fn remove_named_logs(&self, folder: &str) -> Result<()> {
+        self.0.named_logs.remove(folder).await
     }
 
     /// The key with which the cluster's members recognize each other.

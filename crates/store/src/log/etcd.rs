@@ -6,6 +6,8 @@
 //! | `trimmed` | the index of the snapshot, or 0 |
 //! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
 
+use std::sync::Arc;
+
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 
@@ -24,7 +26,7 @@ const INLINE: u8 = 0;
 const POINTER: u8 = 1;
 
 pub struct EtcdLog {
-    etcd: Client,
+    etcd: Arc<Client>,
     keys: Keys,
     large: Objects,
 }
@@ -63,7 +65,14 @@ impl EtcdLog {
         etcd.transact(Transaction { compare, success, failure: Vec::new() }).await.map(drop)
     }
 
-    pub fn new(etcd: Client, cluster: &str, large: Objects) -> Self {
+    /// Deletes every log whose keys start with `kahn/FOLDER/`.
+    pub async fn remove_all(etcd: &Client, folder: &str) -> Result<()> {
+        // '0' is the byte after '/'.
+        let success = vec![Operation::delete(&format!("kahn/{folder}/"), &format!("kahn/{folder}0"))];
+        etcd.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
+    }
+
+    pub fn new(etcd: Arc<Client>, cluster: &str, large: Objects) -> Self {
         Self { etcd, keys: Keys::new(cluster), large }
     }
 

@@ -3,12 +3,14 @@
 mod directory;
 mod etcd;
 mod frame;
+mod named;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 pub(crate) use directory::DirectoryLog;
 pub(crate) use etcd::EtcdLog;
+pub(crate) use named::NamedLogs;
 
 use crate::{Error, Result, files::off_thread};
 

@@ -7,6 +7,7 @@ use crate::{Log, Tail, etcd::Operation};
 on_every_back_end!(
     records_come_back_in_order,
     gaps_are_refused,
+    named_logs_stand_apart_and_can_be_removed,
     one_racer_wins_each_index,
     trimming_shuts_a_paused_writer_out,
     racers_agree_while_the_log_is_trimmed,
@@ -42,6 +43,19 @@ async fn records_come_back_in_order(fixture: Fixture) {
     assert!(!log.append(7, record(8)).await.unwrap());
     assert!(log.append(131, Bytes::new()).await.unwrap());
     assert_eq!(reader.read(131).await.unwrap().records, [""]);
+}
+
+async fn named_logs_stand_apart_and_can_be_removed(fixture: Fixture) {
+    let store = &fixture.store;
+    let (removed, kept) = (store.named_log("x/a").await.unwrap(), store.named_log("xy/a").await.unwrap());
+    let large = noise(LARGE);
+    assert!(removed.append(1, noise(LARGE)).await.unwrap() && kept.append(1, large.clone()).await.unwrap());
+    assert_eq!(store.log().read(1).await.unwrap(), Tail::default());
+    store.remove_named_logs("x").await.unwrap();
+    assert!(removed.read(1).await.is_err() && removed.append(1, record(1)).await.is_err());
+    let reopened = fixture.reopen().await.named_log("xy/a").await.unwrap();
+    assert_eq!(reopened.read(1).await.unwrap().records, [large]);
+    assert!(store.remove_named_logs("..").await.is_err() && store.named_log("").await.is_err());
 }
 
 async fn gaps_are_refused(fixture: Fixture) {
