@@ -1,0 +1,100 @@
+//! Journalling a stream of bytes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::BufMut;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use crate::lane::{Content, Piece, beyond, persist};
+use crate::{Journal, Progress};
+
+const BATCH_BYTES: usize = 8 << 20;
+/// The least time between two batches that aren't full.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// Lets input that has queued up behind a slow store fill a batch.
+const GATHER_FOR: Duration = Duration::from_millis(10);
+const UPLOADS_AT_ONCE: usize = 4;
+
+/// How to send a stream of bytes to a live source.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Feed {
+    /// The offset of the input's first byte. Bytes that the source already has are skipped.
+    pub offset: u64,
+    /// Whether to leave the stream open at the end of the input.
+    pub keep_open: bool,
+}
+
+impl Feed {
+    /// Returns once all of the input is durable. Reports the source's progress at the start and as it advances.
+    pub async fn run(
+        self,
+        journal: &Journal,
+        folder: &str,
+        source: &str,
+        mut input: impl AsyncRead + Unpin,
+        mut acknowledge: impl FnMut(Progress),
+    ) -> Result<()> {
+        let names = [source.to_owned()];
+        let seat = persist(|| journal.seat(folder, &names)).await?[0];
+        let writer = persist(|| journal.writer(folder, seat.lane)).await?;
+        let progress = || writer.lane.progress(seat.source);
+        let mut acknowledged = progress();
+        if self.offset > acknowledged.durable {
+            bail!(beyond(self.offset, acknowledged.durable));
+        }
+        acknowledge(acknowledged);
+
+        let (uploading, mut uploads) = mpsc::channel(UPLOADS_AT_ONCE - 1);
+        let upload = async {
+            let uploading = uploading;
+            let (mut offset, mut due) = (self.offset, Instant::now());
+            loop {
+                let room = uploading.reserve().await?;
+                let (bytes, is_last) = read_batch(&mut input, due).await.context("cannot read the input")?;
+                due = Instant::now() + BATCH_INTERVAL;
+                let piece = |offset, content| Piece { source: seat.source, offset, content };
+                let end = offset + bytes.len() as u64;
+                let mut pieces = Vec::new();
+                if end > progress().durable.max(offset) {
+                    pieces.push(piece(offset, Content::Bytes(bytes.into())));
+                }
+                if is_last && !self.keep_open {
+                    pieces.push(piece(end, Content::End));
+                }
+                let writer = writer.clone();
+                room.send(tokio::spawn(async move { writer.stage(pieces).await }));
+                offset = end;
+                if is_last {
+                    return anyhow::Ok(());
+                }
+            }
+        };
+        let commit = async {
+            while let Some(staged) = uploads.recv().await {
+                writer.commit(staged.await??).await?;
+                let now = progress();
+                if (now.durable, now.ended) != (acknowledged.durable, acknowledged.ended) {
+                    acknowledged = now;
+                    acknowledge(now);
+                }
+            }
+            Ok(())
+        };
+        tokio::try_join!(upload, commit).map(drop)
+    }
+}
+
+/// Waits for some input, then takes what more comes until `due`. Also returns whether the input has ended.
+async fn read_batch(input: &mut (impl AsyncRead + Unpin), due: Instant) -> std::io::Result<(Vec<u8>, bool)> {
+    let mut batch = Vec::with_capacity(BATCH_BYTES).limit(BATCH_BYTES);
+    let mut is_last = input.read_buf(&mut batch).await? == 0;
+    let due = due.max(Instant::now() + GATHER_FOR);
+    while !is_last && batch.has_remaining_mut() {
+        let Ok(read) = timeout_at(due, input.read_buf(&mut batch)).await else { break };
+        is_last = read? == 0;
+    }
+    Ok((batch.into_inner(), is_last))
+}

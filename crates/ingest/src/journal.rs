@@ -1,0 +1,152 @@
+//! The handle to every job's journal in a store.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kahn_store::Store;
+use tokio::sync::OnceCell;
+
+use crate::catalog::{Catalog, Entry, Seat};
+use crate::lane::{Lane, Progress, Writer};
+use crate::replica::Replica;
+
+/// Keeps records, and what a reader holds of them, small.
+const SOURCES_PER_LANE: usize = 64;
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// The journals of a store's jobs, each named by its job's folder. It runs nothing in the background,
+/// and clones share what they have read.
+///
+/// A journal's objects are under `FOLDER/journal/`, which nothing else may collect.
+#[derive(Clone)]
+pub struct Journal {
+    store: Store,
+    catalogs: Arc<Opened<Replica<Catalog>>>,
+    lanes: Arc<Opened<Lane>>,
+}
+
+impl Journal {
+    /// Does no I/O.
+    pub fn new(store: Store) -> Self {
+        Self {
+            store,
+            catalogs: Arc::new(Opened(Mutex::default())),
+            lanes: Arc::new(Opened(Mutex::default())),
+        }
+    }
+
+    /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
+    /// of them, and whether they reach the stream's end.
+    ///
+    /// An offset gives the same bytes to every reader, or an error. The call may be cancelled and repeated.
+    pub async fn read(
+        &self,
+        folder: &str,
+        source: &str,
+        offset: u64,
+        least: u64,
+        most: u64,
+    ) -> Result<(Bytes, bool)> {
+        let read = async {
+            let seat =
+                self.catalog(folder).await?.wait_for(|catalog| catalog.seats.get(source).copied()).await?;
+            self.lane(folder, seat.lane).await?.read(seat.source, offset, least, most).await
+        };
+        read.await.with_context(|| format!("cannot read the journal of `{source}`"))
+    }
+
+    /// How far each source that was ever written to has come.
+    pub async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        let mut progress = BTreeMap::new();
+        for (lane, names) in self.all_lanes(folder).await? {
+            lane.contents.refresh().await?;
+            progress.extend(names.into_iter().map(|(source, name)| (name, lane.progress(source))));
+        }
+        Ok(progress)
+    }
+
+    /// Frees the space of bytes below the offset from which each source is `needed`. Only a committed
+    /// checkpoint can tell that. It is cheap when there is nothing to free.
+    pub async fn trim(&self, folder: &str, needed: impl Fn(&str) -> u64) -> Result<()> {
+        for (lane, names) in self.all_lanes(folder).await? {
+            lane.trim(|source| needed(&names[&source])).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the logs of a job that is being removed. The objects go with the rest of its folder.
+    pub async fn remove(&self, folder: &str) -> Result<()> {
+        Ok(self.store.remove_named_logs(folder).await?)
+    }
+
+    /// The sources' seats. Those that have none yet share new lanes.
+    pub(crate) async fn seat(&self, folder: &str, sources: &[String]) -> Result<Vec<Seat>> {
+        let catalog = self.catalog(folder).await?;
+        let new_lane = |catalog: &Catalog| {
+            let unseated = sources.iter().filter(|name| !catalog.seats.contains_key(*name));
+            let names: Vec<_> = unseated.take(SOURCES_PER_LANE).cloned().collect();
+            Ok((!names.is_empty()).then_some(Entry::Lane(names)))
+        };
+        loop {
+            catalog.change(new_lane).await?;
+            let seats = &catalog.view().state.seats;
+            if let Some(seats) = sources.iter().map(|name| seats.get(name).copied()).collect() {
+                return Ok(seats);
+            }
+        }
+    }
+
+    pub(crate) async fn writer(&self, folder: &str, lane: usize) -> Result<Writer> {
+        let lane = self.lane(folder, lane).await?;
+        lane.contents.refresh().await?;
+        Ok(Writer { lane, id: crate::unique() })
+    }
+
+    pub(crate) async fn catalog(&self, folder: &str) -> Result<Arc<Replica<Catalog>>> {
+        let name = format!("{folder}/journal/catalog");
+        self.catalogs.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
+    }
+
+    async fn lane(&self, folder: &str, lane: usize) -> Result<Arc<Lane>> {
+        let name = format!("{folder}/journal/lane-{lane}");
+        self.lanes.get(&name, Lane::open(&self.store, name.clone())).await
+    }
+
+    /// Each lane, with the names of its sources.
+    async fn all_lanes(&self, folder: &str) -> Result<Vec<(Arc<Lane>, BTreeMap<usize, String>)>> {
+        let catalog = self.catalog(folder).await?;
+        catalog.refresh().await?;
+        let mut names = BTreeMap::<usize, BTreeMap<_, _>>::new();
+        for (name, seat) in &catalog.view().state.seats {
+            names.entry(seat.lane).or_default().insert(seat.source, name.clone());
+        }
+        let mut lanes = Vec::new();
+        for (lane, names) in names {
+            lanes.push((self.lane(folder, lane).await?, names));
+        }
+        Ok(lanes)
+    }
+}
+
+/// What was opened under each name, and when it was last asked for.
+struct Opened<T>(Mutex<HashMap<String, (Instant, Slot<T>)>>);
+
+type Slot<T> = Arc<OnceCell<Arc<T>>>;
+
+impl<T> Opened<T> {
+    async fn get(&self, name: &str, open: impl Future<Output = Result<Arc<T>>>) -> Result<Arc<T>> {
+        let slot = {
+            let mut opened = self.0.lock().expect("no holder panics");
+            if !opened.contains_key(name) {
+                opened.retain(|_, (used, _)| used.elapsed() < FORGET_AFTER);
+            }
+            let (used, slot) = opened.entry(name.into()).or_insert_with(|| (Instant::now(), Slot::default()));
+            *used = Instant::now();
+            slot.clone()
+        };
+        slot.get_or_try_init(|| open).await.cloned()
+    }
+}

@@ -1,0 +1,75 @@
+//! A lane: the sources that one feeder or one pair of captures writes, with a log of their own.
+//!
+//! Writers of different lanes never contend, and a worker follows only the lanes that it reads.
+
+mod contents;
+mod reading;
+mod writing;
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kahn_store::Store;
+
+use self::contents::{Batch, Contents, ObjectId};
+pub use self::contents::{Progress, beyond};
+pub use self::writing::{Content, Piece, Writer, persist};
+use crate::replica::Replica;
+
+const DELETES_AT_ONCE: usize = 16;
+
+pub struct Lane {
+    store: Store,
+    /// The name of its log, and the folder of its objects.
+    name: String,
+    pub contents: Arc<Replica<Contents>>,
+    /// The page that was read last.
+    page: Mutex<Option<(ObjectId, Arc<[Batch]>)>>,
+    /// The horizon below which this process has collected objects.
+    collected: Mutex<u64>,
+}
+
+impl Lane {
+    pub async fn open(store: &Store, name: String) -> Result<Arc<Self>> {
+        let contents = Replica::open(store.named_log(&name).await?).await?;
+        Ok(Arc::new(Self {
+            store: store.clone(),
+            name,
+            contents,
+            page: Mutex::default(),
+            collected: 0.into(),
+        }))
+    }
+
+    /// As of the last look at the log.
+    pub fn progress(&self, source: usize) -> Progress {
+        self.contents.view().state.progress(source)
+    }
+
+    /// Drops what lies below the offset from which each source is `needed`, and deletes the objects that
+    /// are then of no use, those of writers that crashed or lost a race included.
+    pub async fn trim(&self, needed: impl Fn(usize) -> u64) -> Result<()> {
+        self.contents.change(|contents| Ok(contents.trim(&needed))).await?;
+        let horizon = self.contents.view().state.horizon();
+        if horizon <= *self.collected.lock().expect("no holder panics") {
+            return Ok(());
+        }
+        let mut names = self.store.list(&self.name).await?;
+        let first_kept = self.object_name(ObjectId { born: horizon, random: 0 });
+        names.retain(|name| *name < first_kept);
+        let delete = |name: String| async move { self.store.delete(&name).await };
+        stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+        *self.collected.lock().expect("no holder panics") = horizon;
+        Ok(())
+    }
+
+    fn new_object(&self) -> ObjectId {
+        ObjectId { born: self.contents.view().index, random: crate::unique() }
+    }
+
+    /// Names sort by birth.
+    fn object_name(&self, ObjectId { born, random }: ObjectId) -> String {
+        format!("{}/{born:016x}-{random:016x}", self.name)
+    }
+}

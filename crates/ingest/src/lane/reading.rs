@@ -1,0 +1,116 @@
+//! Reading a source's bytes back.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::Lane;
+use super::contents::{Batch, CHECKED_BYTES, ObjectId, Page, Part};
+use crate::replica::decode;
+
+const FETCHES_AT_ONCE: usize = 8;
+/// A read that has its least stops after this many parts, so a backlog of tiny ones starts to flow at once.
+const ENOUGH_PARTS: usize = 64;
+
+/// A part, with what it takes to fetch it.
+struct Found {
+    object: ObjectId,
+    part: Part,
+}
+
+impl Lane {
+    /// See [`Journal::read`](crate::Journal::read).
+    pub async fn read(&self, source: usize, offset: u64, least: u64, most: u64) -> Result<(Bytes, bool)> {
+        let enough = offset.saturating_add(least.min(most));
+        let ready = |contents: &super::Contents| {
+            Some(contents.progress(source)).filter(|progress| progress.ended || progress.durable >= enough)
+        };
+        let progress = self.contents.wait_for(ready).await?;
+        ensure!(
+            offset <= progress.durable,
+            "the stream ended at offset {}, before {offset}",
+            progress.durable
+        );
+        let end = progress.durable.min(offset.saturating_add(most));
+        let bytes = self.gather(source, offset..end, enough).await;
+        if bytes.is_err() {
+            // They may have been trimmed, which the next try will then say.
+            self.contents.refresh().await?;
+        }
+        let bytes = bytes?;
+        let is_last = progress.ended && offset + bytes.len() as u64 == progress.durable;
+        Ok((bytes, is_last))
+    }
+
+    async fn gather(&self, source: usize, wanted: Range<u64>, enough: u64) -> Result<Bytes> {
+        let (mut next, mut bytes) = (wanted.start, Vec::new());
+        while next < wanted.end && (next < enough || bytes.is_empty()) {
+            let found = self.find(source, next..wanted.end).await?;
+            let is_next = found.first().is_some_and(|first| first.part.offsets.contains(&next));
+            ensure!(is_next, "the bytes at offset {next} have been trimmed from the journal");
+            let end = found.last().map_or(next, |last| last.part.offsets.end.min(wanted.end));
+            bytes.reserve((end - next) as usize);
+            let mut fetches =
+                stream::iter(found).map(move |found| self.fetch(found, next..end)).buffered(FETCHES_AT_ONCE);
+            while let Some(fetched) = fetches.try_next().await? {
+                bytes.extend_from_slice(&fetched);
+            }
+            next = end;
+        }
+        Ok(bytes.into())
+    }
+
+    /// Some of the first parts that hold these offsets.
+    async fn find(&self, source: usize, offsets: Range<u64>) -> Result<Vec<Found>> {
+        let search = |batches: &mut dyn Iterator<Item = &Batch>| {
+            let found = batches.flat_map(|batch| {
+                batch
+                    .parts_in(source, offsets.clone())
+                    .map(|part| Found { object: batch.object, part: part.clone() })
+            });
+            found.take(ENOUGH_PARTS).collect()
+        };
+        let page = {
+            let contents = &self.contents.view().state;
+            let reaches = |page: &&Page| page.ends.get(&source).is_some_and(|&end| end > offsets.start);
+            match contents.pages.iter().find(reaches) {
+                Some(page) => page.clone(),
+                None => return Ok(search(&mut contents.recent.iter())),
+            }
+        };
+        Ok(search(&mut self.batches_of(&page).await?.iter()))
+    }
+
+    async fn batches_of(&self, page: &Page) -> Result<Arc<[Batch]>> {
+        let cached = self.page.lock().expect("no holder panics").clone();
+        if let Some((_, batches)) = cached.filter(|(object, _)| *object == page.object) {
+            return Ok(batches);
+        }
+        let name = self.object_name(page.object);
+        let bytes = self.store.get(&name).await?;
+        ensure!(crc32fast::hash(&bytes) == page.checksum, "the journal's object {name} is corrupt");
+        let batches: Arc<[Batch]> = decode(&bytes).context(name)?;
+        *self.page.lock().expect("no holder panics") = Some((page.object, batches.clone()));
+        Ok(batches)
+    }
+
+    /// The bytes of a part that lie within `wanted`.
+    async fn fetch(&self, Found { object, part }: Found, wanted: Range<u64>) -> Result<Bytes> {
+        let (start, end) = (wanted.start.max(part.offsets.start), wanted.end.min(part.offsets.end));
+        let length = (end - start) as usize;
+        let Some(stored) = part.stored else { return Ok(vec![0; length].into()) };
+        let first_block = (start - stored.offset) / CHECKED_BYTES;
+        let from = first_block * CHECKED_BYTES;
+        let to = (end - stored.offset).next_multiple_of(CHECKED_BYTES).min(part.offsets.end - stored.offset);
+        let name = self.object_name(object);
+        let bytes = self.store.get_range(&name, stored.at + from..stored.at + to).await?;
+        let mut blocks = bytes.chunks(CHECKED_BYTES as usize).zip(&stored.checksums[first_block as usize..]);
+        let is_intact =
+            bytes.len() as u64 == to - from && blocks.all(|(block, &sum)| crc32fast::hash(block) == sum);
+        ensure!(is_intact, "the journal's object {name} is corrupt");
+        Ok(bytes.slice((start - stored.offset - from) as usize..).slice(..length))
+    }
+}

@@ -1,0 +1,142 @@
+//! Adding to a lane: bytes are first made durable, and then committed.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+
+use super::Lane;
+use super::contents::{Batch, CHECKED_BYTES, Change, Contents, Page, Part, Stored};
+use crate::replica::encode;
+
+const BATCHES_PER_PAGE: usize = 128;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+/// Something for a source's stream at an offset.
+pub struct Piece {
+    pub source: usize,
+    pub offset: u64,
+    pub content: Content,
+}
+
+pub enum Content {
+    Bytes(Bytes),
+    /// This many zeros, which take no space.
+    #[expect(dead_code, reason = "only a capture makes gaps")]
+    Gap(u64),
+    /// The stream ends here, or after what it has if that is more.
+    End,
+}
+
+/// Pieces whose bytes are durable, but not yet part of the journal.
+pub struct Staged {
+    batch: Batch,
+    ending: Vec<usize>,
+    chunks: Vec<Bytes>,
+}
+
+/// Its calls wait for as long as the store is out of reach or full.
+#[derive(Clone)]
+pub struct Writer {
+    pub lane: Arc<Lane>,
+    pub id: u64,
+}
+
+impl Writer {
+    /// Stores pieces, which must be in order of source and then of offset.
+    pub async fn stage(&self, pieces: Vec<Piece>) -> Result<Staged> {
+        let batch = Batch { object: self.lane.new_object(), holders: Vec::new(), parts: Vec::new() };
+        let mut staged = Staged { batch, ending: Vec::new(), chunks: Vec::new() };
+        let mut at = 0;
+        for Piece { source, offset, content } in pieces {
+            let (length, stored) = match content {
+                Content::Bytes(bytes) => {
+                    let checksums = bytes.chunks(CHECKED_BYTES as usize).map(crc32fast::hash).collect();
+                    let (length, stored) = (bytes.len() as u64, Stored { offset, at, checksums });
+                    at += length;
+                    staged.chunks.push(bytes);
+                    (length, Some(stored))
+                }
+                Content::Gap(length) => (length, None),
+                Content::End => {
+                    staged.ending.push(source);
+                    (0, None)
+                }
+            };
+            staged.batch.parts.push(Part { source, offsets: offset..offset + length, stored });
+        }
+        self.upload(&staged).await?;
+        Ok(staged)
+    }
+
+    async fn upload(&self, staged: &Staged) -> Result<()> {
+        if staged.chunks.is_empty() {
+            return Ok(());
+        }
+        let name = self.lane.object_name(staged.batch.object);
+        persist(|| async { Ok(self.lane.store.put(&name, staged.chunks.clone()).await?) }).await
+    }
+
+    /// Makes whatever the journal lacks of these pieces a part of it, for good.
+    pub async fn commit(&self, mut staged: Staged) -> Result<()> {
+        while !persist(|| self.try_commit(&staged)).await? {
+            staged.batch.object = self.lane.new_object();
+            self.upload(&staged).await?;
+        }
+        // The next commit tries again.
+        if let Err(error) = self.fold().await {
+            tracing::warn!("cannot shorten the journal's log: {error:#}");
+        }
+        Ok(())
+    }
+
+    /// Returns false if the object is too old to be committed.
+    async fn try_commit(&self, Staged { batch, ending, .. }: &Staged) -> Result<bool> {
+        let mut is_stale = false;
+        let decide = |contents: &Contents| {
+            let change = contents.admit(self.id, batch, ending)?;
+            is_stale = change.is_some() && batch.object.born < contents.sealed;
+            Ok(change.filter(|_| !is_stale))
+        };
+        self.lane.contents.change(decide).await?;
+        Ok(!is_stale)
+    }
+
+    async fn fold(&self) -> Result<()> {
+        let lane = &self.lane;
+        let batches: Vec<_> = match &lane.contents.view().state.recent {
+            recent if recent.len() < 2 * BATCHES_PER_PAGE => return Ok(()),
+            recent => recent.iter().take(BATCHES_PER_PAGE).cloned().collect(),
+        };
+        let (object, bytes) = (lane.new_object(), encode(&batches));
+        let page = Page::new(object, crc32fast::hash(&bytes), &batches);
+        lane.store.put(&lane.object_name(object), vec![bytes]).await?;
+        // While the first batch is kept, the horizon stays below the page, which was born later.
+        let decide = |contents: &Contents| {
+            let is_unchanged = contents.recent.front().is_some_and(|first| first.object == batches[0].object);
+            Ok(is_unchanged.then(|| Change::Fold { page: page.clone(), batches: batches.len() }))
+        };
+        lane.contents.change(decide).await
+    }
+}
+
+/// Repeats a call for as long as its failure may pass, and says why it waits.
+pub async fn persist<T, Call: Future<Output = Result<T>>>(mut call: impl FnMut() -> Call) -> Result<T> {
+    let mut complained: Option<Instant> = None;
+    loop {
+        match call().await {
+            Err(error) if error.downcast_ref().is_some_and(kahn_store::Error::is_transient) => {
+                if complained.is_none_or(|time| time.elapsed() > COMPLAIN_EVERY) {
+                    tracing::warn!(
+                        "nothing more is acknowledged until the journal can be written: {error:#}"
+                    );
+                    complained = Some(Instant::now());
+                }
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}

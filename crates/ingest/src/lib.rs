@@ -1,0 +1,40 @@
+//! Live input: the [`Journal`] of bytes that cannot be replayed, and what writes it.
+//!
+//! A byte is acknowledged, and can be read, once it is in a durable object that a linearizable log names.
+//! The log gives each offset to one writer, so any number may race or crash.
+//!
+//! ```
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> anyhow::Result<()> {
+//! # let directory = tempfile::tempdir()?;
+//! # let store = kahn_store::Store::open(directory.path().to_str().unwrap()).await?;
+//! use kahn_ingest::{Feed, Journal};
+//!
+//! let journal = Journal::new(store);
+//! Feed::default().run(&journal, "jobs/night", "antenna", &b"samples"[..], |_| {}).await?;
+//! assert_eq!(journal.read("jobs/night", "antenna", 3, 1, 100).await?, ("ples".into(), true));
+//! # Ok(())
+//! # }
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod catalog;
+mod feed;
+mod journal;
+mod lane;
+mod replica;
+
+pub use feed::Feed;
+pub use journal::Journal;
+pub use lane::Progress;
+
+/// A request that the journal can never meet. Trying again is of no use.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(String);
+
+/// A number that no other process draws.
+fn unique() -> u64 {
+    getrandom::u64().expect("the system has a source of randomness")
+}

@@ -1,0 +1,145 @@
+//! A local copy of the state that a log's records add up to.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use kahn_store::Log;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep_until};
+
+/// The first byte of every record, snapshot and page.
+const FORMAT: u8 = 1;
+const RECORDS_PER_SNAPSHOT: u64 = 256;
+const SHORTEST_POLL: Duration = Duration::from_millis(10);
+const LONGEST_POLL: Duration = Duration::from_millis(200);
+/// Polling keeps the log busy for one part in this many, and adds as little to a silence.
+const POLL_SHARE: u32 = 20;
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![FORMAT]).expect("a vector grows").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let [FORMAT, body @ ..] = bytes else { bail!("the journal was written by a newer kahn") };
+    postcard::from_bytes(body).context("the journal's log cannot be read")
+}
+
+/// What a log describes.
+pub trait State: Default + Serialize + DeserializeOwned + Send + 'static {
+    /// One record. Its writer has checked it against the very state to which it is applied.
+    type Change: Serialize + DeserializeOwned;
+
+    fn apply(&mut self, change: Self::Change);
+}
+
+/// The state after record `index`.
+#[derive(Default)]
+pub struct View<S> {
+    pub index: u64,
+    pub state: S,
+}
+
+struct Polling {
+    next: Instant,
+    last_news: Instant,
+}
+
+pub struct Replica<S> {
+    log: Log,
+    view: Mutex<View<S>>,
+    polling: tokio::sync::Mutex<Polling>,
+}
+
+impl<S: State> Replica<S> {
+    pub async fn open(log: Log) -> Result<Arc<Self>> {
+        let polling = Polling { next: Instant::now(), last_news: Instant::now() }.into();
+        let replica = Self { log, view: Mutex::default(), polling };
+        replica.refresh().await?;
+        Ok(Arc::new(replica))
+    }
+
+    /// What was last read, which may be out of date.
+    pub fn view(&self) -> MutexGuard<'_, View<S>> {
+        self.view.lock().expect("no holder panics")
+    }
+
+    /// Takes in everything that was committed before this call.
+    pub async fn refresh(&self) -> Result<()> {
+        let mut index = self.view().index;
+        let tail = self.log.read(index + 1).await?;
+        let mut view = self.view();
+        if let Some((trimmed, snapshot)) = tail.snapshot {
+            index = trimmed;
+            if index > view.index {
+                *view = View { index, state: decode(&snapshot)? };
+            }
+        }
+        for record in tail.records.iter().skip((view.index - index) as usize) {
+            view.state.apply(decode(record)?);
+            view.index += 1;
+        }
+        Ok(())
+    }
+
+    /// Waits until `look` finds something. All who wait share one poll of the log.
+    pub async fn wait_for<T>(&self, mut look: impl FnMut(&S) -> Option<T>) -> Result<T> {
+        loop {
+            let seen = {
+                let view = self.view();
+                match look(&view.state) {
+                    Some(found) => return Ok(found),
+                    None => view.index,
+                }
+            };
+            let mut polling = self.polling.lock().await;
+            if self.view().index > seen {
+                continue;
+            }
+            sleep_until(polling.next).await;
+            let asked = Instant::now();
+            self.refresh().await?;
+            if self.view().index > seen {
+                polling.last_news = asked;
+            }
+            let pause = (asked.elapsed() * POLL_SHARE).max(polling.last_news.elapsed() / POLL_SHARE);
+            polling.next = asked + pause.clamp(SHORTEST_POLL, LONGEST_POLL);
+        }
+    }
+
+    /// Commits the change, if any, that `decide` makes of the latest state. It is asked again whenever
+    /// another writer got in first. After an error the change may still take effect.
+    pub async fn change(&self, mut decide: impl FnMut(&S) -> Result<Option<S::Change>>) -> Result<()> {
+        loop {
+            self.refresh().await?;
+            let (index, record) = {
+                let view = self.view();
+                let Some(change) = decide(&view.state)? else { return Ok(()) };
+                (view.index + 1, encode(&change))
+            };
+            if self.log.append(index, record.clone()).await? {
+                return self.adopt(index, &record);
+            }
+        }
+    }
+
+    fn adopt(&self, index: u64, record: &[u8]) -> Result<()> {
+        let mut view = self.view();
+        if view.index < index {
+            view.state.apply(decode(record)?);
+            view.index = index;
+        }
+        if index.is_multiple_of(RECORDS_PER_SNAPSHOT) {
+            let (log, index, snapshot) = (self.log.clone(), view.index, encode(&view.state));
+            // If this fails, the next snapshot does its work.
+            tokio::spawn(async move {
+                if let Err(error) = log.compact(index, snapshot).await {
+                    tracing::warn!("cannot compact the journal's log: {error}");
+                }
+            });
+        }
+        Ok(())
+    }
+}
