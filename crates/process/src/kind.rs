@@ -18,6 +18,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// The `kind` in a network file.
     const NAME: &'static str;
 
+    /// Raise this when the kind's output or the layout of its state changes. A job runs only on workers
+    /// that have the versions with which it was submitted.
+    const VERSION: u32 = 1;
+
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;
 

@@ -15,6 +15,8 @@ pub type Params = serde_json::Map<String, serde_json::Value>;
 pub struct KindEntry {
     /// Its [`Kind::NAME`].
     pub name: &'static str,
+    /// Its [`Kind::VERSION`].
+    pub version: u32,
     /// Parses and checks parameters, without starting the process.
     pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
     /// Makes a process in its first state.
@@ -37,6 +39,7 @@ impl Registry {
     pub fn add<K: Kind>(&mut self) -> &mut Self {
         let entry = KindEntry {
             name: K::NAME,
+            version: K::VERSION,
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;

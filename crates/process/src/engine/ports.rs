@@ -1,6 +1,6 @@
 //! How a process's ports map to an executor's queues, and which of them it has used.
 
-use super::Queue;
+use super::{Queue, TokenSizes};
 
 /// One input of a process.
 #[derive(Clone, Debug)]
@@ -70,6 +70,25 @@ impl Ports {
     /// An output that has been written to since it was last returned, latest first.
     pub fn pop_written(&mut self) -> Option<usize> {
         self.written.pop().inspect(|&port| self.outputs[port].listed = false)
+    }
+
+    /// Like outputs with queues of their own, for a fire phase that runs apart from the executor.
+    pub fn detached_outputs(&self) -> (Ports, Vec<Queue>) {
+        let port =
+            |(queue, like): (usize, &OutputPort)| OutputPort::new(queue, like.most_tokens, like.largest);
+        let queue = |_| Queue::new(TokenSizes { largest: 0, uniform: false });
+        let outputs = self.outputs.iter().enumerate().map(port).collect();
+        (Ports::new(vec![], outputs), self.outputs.iter().map(queue).collect())
+    }
+
+    /// Writes what was written to [`Ports::detached_outputs`].
+    pub fn take_writes(&mut self, queues: &mut [Queue], detached: &mut Ports, written: &[Queue]) {
+        for port in detached.written.drain(..) {
+            queues[self.outputs[port].queue].append(written[port].runs());
+            if !std::mem::replace(&mut self.outputs[port].listed, true) {
+                self.written.push(port);
+            }
+        }
     }
 
     /// Starts the fire phase: the tokens that were read leave their queues.

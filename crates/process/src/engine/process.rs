@@ -55,6 +55,9 @@ pub trait Process: Send {
     /// Does the fire phase that follows [`Process::read`]. It touches only the outputs' queues.
     fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()>;
 
+    /// Calls [`Kind::due`].
+    fn due(&self) -> Option<Duration>;
+
     /// Calls [`Kind::is_cheap_to_save`].
     fn is_cheap_to_save(&self) -> bool;
 
@@ -138,6 +141,10 @@ impl<K: Kind> Process for Instance<K> {
     fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()> {
         let input = self.input.take().expect("a read phase comes first");
         self.kind.fire(&mut self.state, input, &mut Writes { queues, ports, allowance: 0 })
+    }
+
+    fn due(&self) -> Option<Duration> {
+        self.kind.due(&self.state)
     }
 
     fn is_cheap_to_save(&self) -> bool {

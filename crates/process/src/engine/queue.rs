@@ -215,6 +215,20 @@ impl Queue {
         }
     }
 
+    /// Adds those of a batch's tokens that it lacks, given the index of the first.
+    ///
+    /// # Panics
+    /// If that would leave a gap.
+    pub fn append_from(&mut self, first: u64, batch: &Batch) {
+        let mut known = self.pushed.checked_sub(first).expect("saved tokens leave no gap");
+        self.append(batch.runs().filter_map(|run| {
+            let count = run.shape().1;
+            let skipped = known.min(count as u64) as usize;
+            known -= skipped as u64;
+            (skipped < count).then(|| run.slice(skipped..count))
+        }));
+    }
+
     /// The tokens held, in order.
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         let mut cursor = self.front;

@@ -1,0 +1,162 @@
+//! A worker's memory, shared by its threads and jobs.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use serde::{Deserialize, Serialize};
+
+const MIB: u64 = 1 << 20;
+
+/// Why memory is asked for, which decides how much of it may be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// A sink waits on the deadlock. It may have all the room.
+    Needed,
+    /// A starved or predicted queue. It leaves a quarter of the budget for real deadlocks.
+    Spare,
+    /// No sink is known to wait on the deadlock, so the work may be useless. Grown queues may reach a fifth
+    /// of the budget, which leaves the half that needed backlogs are promised.
+    Unclaimed,
+}
+
+/// The memory that a worker may give to processes and queues, and to bytes on their way to the store.
+#[derive(Debug)]
+pub struct Budget {
+    limit: u64,
+    reserved: AtomicU64,
+    /// The part of `reserved` that queues have gained by growing.
+    grown: AtomicU64,
+    staging_limit: u64,
+    staged: AtomicU64,
+    staging_awaited: AtomicBool,
+}
+
+impl Budget {
+    /// The budget of a worker whose resident size must stay under `memory`.
+    pub fn for_worker(memory: u64, threads: u32) -> Self {
+        let program = 20 * MIB + u64::from(threads) * MIB;
+        let allocator_slack = memory / 16;
+        let staging = (memory / 40).max(2 * MIB);
+        Self::new(
+            memory.saturating_sub(program + allocator_slack + 2 * staging.min(8 * MIB) + staging),
+            staging,
+        )
+    }
+
+    /// A budget with exactly these limits.
+    pub fn new(limit: u64, staging_limit: u64) -> Self {
+        let (reserved, grown, staged) = Default::default();
+        Self { limit, reserved, grown, staging_limit, staged, staging_awaited: AtomicBool::new(false) }
+    }
+
+    /// All that processes and queues may have.
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    /// What they have not been given.
+    pub fn room(&self) -> u64 {
+        self.limit.saturating_sub(self.reserved.load(SeqCst))
+    }
+
+    pub(crate) fn room_for(&self, claim: Claim) -> u64 {
+        match claim {
+            Claim::Needed => self.room(),
+            Claim::Spare => self.room().saturating_sub(self.limit / 4),
+            Claim::Unclaimed => self.room().min((self.limit / 5).saturating_sub(self.grown.load(SeqCst))),
+        }
+    }
+
+    /// How many bytes may be on their way to or from the store. Each thread may pass it by one piece.
+    pub fn staging_limit(&self) -> u64 {
+        self.staging_limit
+    }
+
+    /// Whether more may be staged. After a no, the worker tells its shards when there is room again.
+    pub(crate) fn may_stage(&self) -> bool {
+        let has_room = || self.staged.load(SeqCst) < self.staging_limit;
+        has_room() || {
+            self.staging_awaited.store(true, SeqCst);
+            has_room()
+        }
+    }
+
+    pub(crate) fn take_staging_awaited(&self) -> bool {
+        self.staged.load(SeqCst) < self.staging_limit && self.staging_awaited.swap(false, SeqCst)
+    }
+
+    pub(crate) fn stage(self: &Arc<Self>, bytes: u64) -> Staged {
+        self.staged.fetch_add(bytes, SeqCst);
+        Staged { budget: self.clone(), bytes }
+    }
+}
+
+/// Bytes on their way to or from the store. They count until this is dropped.
+#[derive(Debug)]
+pub struct Staged {
+    budget: Arc<Budget>,
+    bytes: u64,
+}
+
+impl Staged {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+impl Drop for Staged {
+    fn drop(&mut self) {
+        self.budget.staged.fetch_sub(self.bytes, SeqCst);
+    }
+}
+
+/// One holder's part of a budget, which goes back when it is dropped.
+#[derive(Debug)]
+pub struct Account {
+    budget: Arc<Budget>,
+    reserved: u64,
+    grown: u64,
+}
+
+impl Account {
+    pub(crate) fn new(budget: &Arc<Budget>) -> Self {
+        Self { budget: budget.clone(), reserved: 0, grown: 0 }
+    }
+
+    pub(crate) fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
+    #[must_use]
+    pub(crate) fn try_reserve(&mut self, bytes: u64) -> bool {
+        let add = |reserved: u64| reserved.checked_add(bytes).filter(|&sum| sum <= self.budget.limit);
+        let granted = bytes == 0 || self.budget.reserved.fetch_update(SeqCst, SeqCst, add).is_ok();
+        self.reserved += if granted { bytes } else { 0 };
+        granted
+    }
+
+    pub(crate) fn release(&mut self, bytes: u64) {
+        self.reserved -= bytes;
+        self.budget.reserved.fetch_sub(bytes, SeqCst);
+    }
+
+    /// Moves `bytes` of this account into a new one.
+    pub(crate) fn split_off(&mut self, bytes: u64) -> Self {
+        self.reserved -= bytes;
+        Self { budget: self.budget.clone(), reserved: bytes, grown: 0 }
+    }
+
+    /// Notes that the grown part of one queue's grant has changed.
+    pub(crate) fn note_grown(&mut self, before: u64, after: u64) {
+        self.grown = self.grown + after - before;
+        self.budget.grown.fetch_add(after.wrapping_sub(before), SeqCst);
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.note_grown(self.grown, 0);
+        self.release(self.reserved);
+    }
+}

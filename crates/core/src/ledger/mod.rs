@@ -1,0 +1,265 @@
+//! What the log means: its records, and the state that they add up to.
+//!
+//! Records, snapshots and chapters are JSON, each with the version of the format.
+
+mod event;
+mod record;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use kahn_network::ProcessId;
+use kahn_process::engine::Ending;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::event::*;
+pub use self::record::*;
+use crate::plan::Contact;
+use crate::shard::Usage;
+
+/// The version of the format of records, snapshots and chapters.
+pub const LEDGER_VERSION: u32 = 1;
+
+/// Drawn at random at each start of a worker or a client.
+pub type WorkerId = u64;
+
+/// A job's life from one start or recovery to the next. No two in a store have the same number.
+pub type RunId = u64;
+
+/// The end of the log, as read from some index on.
+#[derive(Clone, Debug, Default)]
+pub struct LogTail {
+    /// If that index was trimmed: a later one, and the state after it.
+    pub snapshot: Option<(u64, Bytes)>,
+    /// The records that follow.
+    pub records: Vec<Bytes>,
+}
+
+/// The state of the cluster after some record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The index of that record.
+    pub index: u64,
+    /// The worker that last took the lead.
+    pub leader: Option<Contact>,
+    /// When the leader last wrote, in Unix seconds.
+    pub beat: f64,
+    /// The highest run number used.
+    pub last_run: RunId,
+    /// By name.
+    pub jobs: BTreeMap<String, Job>,
+}
+
+/// What is known of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// What was submitted.
+    pub submission: Submission,
+    /// How it was last asked to run.
+    pub options: JobOptions,
+    /// Where it stands.
+    pub state: JobState,
+    /// Why it is paused or has stopped.
+    pub cause: Option<String>,
+    /// Its latest run, or 0. Nothing from an earlier one is committed.
+    pub run: RunId,
+    /// The workers on which it last ran.
+    pub workers: Vec<Contact>,
+    /// The most workers that it has had since it was last submitted.
+    pub most_workers: u32,
+    /// When it first started, in Unix seconds.
+    pub origin: Option<f64>,
+    /// When it stopped, in Unix seconds.
+    pub stopped_at: Option<f64>,
+    /// Its sinks.
+    pub sinks: BTreeMap<ProcessId, Sink>,
+    /// Its last checkpoint.
+    pub checkpoint: Option<Checkpoint>,
+    /// Its saved output and events since the last chapter was closed.
+    pub recent: Chapter,
+    /// Its last run's counters, once it has stopped.
+    pub usage: Option<Usage>,
+}
+
+/// One sink's saved output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sink {
+    /// The process's name.
+    pub name: String,
+    /// How much is saved.
+    pub position: SinkPosition,
+    /// Set once that is all.
+    pub ending: Option<Ending>,
+}
+
+/// A stretch of a job's history. Old ones are objects in the store, each naming the one before, so that
+/// the log stays small.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chapter {
+    /// The chapter before.
+    pub previous: Option<Extent>,
+    /// How many outputs the earlier chapters hold.
+    pub first_output: u64,
+    /// How many events they hold.
+    pub first_event: u64,
+    /// Saved output, in order.
+    pub outputs: Vec<SavedObject>,
+    /// Events, in order.
+    pub events: Vec<Event>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    body: T,
+}
+
+/// The stored form of a record, a snapshot or a chapter.
+pub fn encode(body: &impl Serialize) -> Bytes {
+    serde_json::to_vec(&Versioned { version: LEDGER_VERSION, body })
+        .expect("the ledger's types are JSON")
+        .into()
+}
+
+/// Reads what [`encode`] wrote.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let Versioned::<&serde_json::value::RawValue> { version, body } = serde_json::from_slice(bytes)?;
+    ensure!(version <= LEDGER_VERSION, "it has format {version}, which needs a newer kahn");
+    Ok(serde_json::from_str(body.get())?)
+}
+
+impl Ledger {
+    /// Applies what was read from index `self.index + 1` on.
+    pub fn catch_up(&mut self, tail: &LogTail) -> Result<()> {
+        if let Some((index, snapshot)) = &tail.snapshot {
+            *self =
+                decode(snapshot).with_context(|| format!("the log's snapshot at {index} cannot be read"))?;
+        }
+        for record in &tail.records {
+            self.apply(
+                &decode(record)
+                    .with_context(|| format!("record {} of the log cannot be read", self.index + 1))?,
+            );
+        }
+        Ok(())
+    }
+
+    /// Applies the next record. A change that no longer makes sense, such as output from a run that has
+    /// been replaced, does nothing.
+    pub fn apply(&mut self, record: &Record) {
+        self.index += 1;
+        for change in &record.changes {
+            match change {
+                Change::Lead(leader) => self.leader = Some(*leader),
+                Change::Submit(name, submission, options) => {
+                    self.jobs.entry(name.clone()).or_insert_with(|| Job::new(submission, *options));
+                }
+                Change::Remove(name) if self.jobs.get(name).is_some_and(|job| job.state.has_stopped()) => {
+                    self.jobs.remove(name);
+                }
+                Change::Remove(_) => {}
+                Change::Job(name, change) => {
+                    if let JobChange::Begin(run) = change {
+                        self.last_run = self.last_run.max(*run);
+                    }
+                    self.jobs.get_mut(name).into_iter().for_each(|job| job.apply(change, record.time));
+                }
+            }
+        }
+        if self.leader.is_some_and(|leader| leader.id == record.author) {
+            self.beat = record.time;
+        }
+    }
+}
+
+impl Job {
+    fn new(submission: &Submission, options: JobOptions) -> Self {
+        let sink =
+            |name: &String| Sink { name: name.clone(), position: SinkPosition::default(), ending: None };
+        Self {
+            sinks: submission.sinks.iter().map(|(id, name)| (*id, sink(name))).collect(),
+            submission: Submission { sinks: vec![], ..submission.clone() },
+            options,
+            state: JobState::Waiting,
+            cause: None,
+            run: 0,
+            workers: vec![],
+            most_workers: 0,
+            origin: None,
+            stopped_at: None,
+            checkpoint: None,
+            recent: Chapter::default(),
+            usage: None,
+        }
+    }
+
+    fn apply(&mut self, change: &JobChange, time: f64) {
+        let is_live = !self.state.has_stopped();
+        match change {
+            JobChange::Resubmit(options) if !self.state.is_final() => {
+                (self.options, self.most_workers) = (*options, 0);
+                if !is_live {
+                    (self.state, self.cause, self.stopped_at, self.run) = (JobState::Waiting, None, None, 0);
+                }
+            }
+            JobChange::Cancel if is_live => {
+                (self.state, self.cause, self.stopped_at) =
+                    (JobState::Cancelled, Some("it was cancelled".into()), Some(time));
+            }
+            JobChange::Begin(run) if is_live => {
+                self.run = *run;
+                if self.state == JobState::Running {
+                    self.state = JobState::Paused;
+                }
+            }
+            JobChange::InRun(run, change) if is_live && *run == self.run => self.apply_in_run(change, time),
+            JobChange::CloseChapter { extent, first_output, first_event, outputs, events }
+                if (*first_output, *first_event) == (self.recent.first_output, self.recent.first_event) =>
+            {
+                let recent = &mut self.recent;
+                recent.previous = Some(extent.clone());
+                recent.first_output += recent.outputs.drain(..*outputs).len() as u64;
+                recent.first_event += recent.events.drain(..*events).len() as u64;
+            }
+            _ => {}
+        }
+    }
+
+    fn apply_in_run(&mut self, change: &RunChange, time: f64) {
+        match change {
+            RunChange::Running { workers, origin } => {
+                (self.state, self.cause, self.origin) = (JobState::Running, None, Some(*origin));
+                self.most_workers = self.most_workers.max(workers.len() as u32);
+                self.workers = workers.clone();
+            }
+            RunChange::Hold(cause) => self.cause = Some(cause.clone()),
+            RunChange::Save(output) => {
+                let follows = |segment: &Segment| {
+                    self.sinks.get(&segment.sink).is_some_and(|sink| sink.position == segment.from)
+                };
+                if output.segments.iter().all(follows) {
+                    for segment in &output.segments {
+                        self.sinks.entry(segment.sink).and_modify(|sink| sink.position = segment.to);
+                    }
+                    self.recent.outputs.push(output.clone());
+                }
+            }
+            RunChange::EndSink { sink, at, ending } => {
+                if let Some(sink) = self.sinks.get_mut(sink).filter(|sink| sink.position == *at) {
+                    sink.ending.get_or_insert(*ending);
+                }
+            }
+            RunChange::Checkpoint(checkpoint) => self.checkpoint = Some(checkpoint.clone()),
+            RunChange::Event(event) => self.recent.events.push(event.clone()),
+            RunChange::Stop { state, cause, usage } => {
+                (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
+                self.usage = Some(usage.clone());
+                if state.is_final() {
+                    self.checkpoint = None;
+                }
+            }
+        }
+    }
+}

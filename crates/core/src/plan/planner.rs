@@ -1,0 +1,364 @@
+//! Turns a graph, a checkpoint and a set of workers into each worker's plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytesize::ByteSize;
+use kahn_network::placement::{self, Host, Seat};
+use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
+use kahn_process::Role;
+use kahn_process::engine::TokenSizes;
+
+use super::footprint::largest_where;
+use super::{Beyond, Contact, EndPlan, Footprint, Place, ProcessPlan, ShardPlan, WorkerPlan};
+use crate::checkpoint::PieceEntry;
+use crate::ledger::Job;
+
+/// The runtime's own memory for a process, for a queue, and for a pair of connections.
+const PROCESS_BYTES: u64 = 1536;
+const END_BYTES: u64 = 768;
+const PEER_BYTES: u64 = 96 << 10;
+/// State that a kind need not declare.
+const FREE_STATE_BYTES: u64 = 1024;
+
+/// Unstated capacities, if memory allows: a burst that stays in cache, and enough to cover a round trip.
+const LOCAL_CAPACITY: u64 = 32 << 10;
+const REMOTE_CAPACITY: u64 = 512 << 10;
+
+/// Why a job cannot be placed.
+#[derive(Debug)]
+pub(crate) struct Unfit(pub String);
+
+/// Where a run's processes are.
+#[derive(Debug)]
+pub(crate) struct Layout {
+    /// The shard and index of each process.
+    pub places: Vec<Place>,
+    /// The memory that each worker reserves.
+    pub reserved: Vec<u64>,
+}
+
+pub(crate) struct Planner<'a> {
+    pub job: &'a Job,
+    pub graph: &'a Graph,
+    pub classes: &'a [u32],
+    pub pieces: &'a [PieceEntry],
+    pub workers: &'a [Contact],
+    pub hosts: &'a [Host],
+}
+
+impl Planner<'_> {
+    /// Numbers the channels by the kinds and ports at their ends. The ports of a wide row count as one.
+    pub fn classes(graph: &Graph) -> Vec<u32> {
+        let mut numbers = BTreeMap::new();
+        let end =
+            |process: ProcessId, port: u32| (graph.processes[process as usize].kind.as_str(), port.min(2));
+        let number = |channel: &GraphChannel| {
+            let key = (end(channel.writer, channel.writer_port), end(channel.reader, channel.reader_port));
+            let next = numbers.len() as u32;
+            *numbers.entry(key).or_insert(next)
+        };
+        graph.channels.iter().map(number).collect()
+    }
+
+    /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that
+    /// doesn't fit it assumes the best, and the result is checked.
+    pub fn plan(&self) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        self.plan_assuming(true).or_else(|_| self.plan_assuming(false))
+    }
+
+    fn plan_assuming(&self, remote: bool) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        let restored = self.restored_weights();
+        let mut memory: Vec<u64> = self.graph.processes.iter().map(process_bytes).collect();
+        for channel in &self.graph.channels {
+            let (writer, reader) = (channel.writer as usize, channel.reader as usize);
+            memory[writer] += footprint(channel, true, false).least() + END_BYTES;
+            memory[reader] += footprint(channel, false, true).least();
+            if remote {
+                memory[writer] += footprint(channel, true, false).memory(channel.sizes.heaviest());
+                memory[reader] += END_BYTES;
+            }
+        }
+        for (&(channel, process), &weight) in &restored {
+            memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
+        }
+        let seats =
+            placement::place(self.graph, &memory, self.hosts).map_err(|error| Unfit(error.to_string()))?;
+
+        let (mut shards, places) = self.shards(&seats, &restored);
+        let mut plans = self.worker_plans(&places, &shards);
+        for (plan, host) in plans.iter().zip(self.hosts) {
+            let needed =
+                plan.overhead + on_worker(&mut shards, plan.index).map(|shard| shard.reserved).sum::<u64>();
+            let Some(room) = host.memory.checked_sub(needed) else {
+                let (needed, has) = (ByteSize(needed), ByteSize(host.memory));
+                return Err(Unfit(format!(
+                    "worker {} would need {needed} for processes and queues, but has {has}",
+                    plan.index
+                )));
+            };
+            self.size_queues(on_worker(&mut shards, plan.index).collect(), room);
+        }
+        agree_on_windows(&mut shards);
+        for shard in shards.into_values() {
+            plans[shard.seat.worker as usize].shards.push(shard);
+        }
+        let lasting = |shard: &ShardPlan| shard.reserved - shard.restored;
+        let reserved = plans.iter().map(|plan| plan.overhead + plan.shards.iter().map(lasting).sum::<u64>());
+        Ok((Layout { places, reserved: reserved.collect() }, plans))
+    }
+
+    fn channel(&self, id: ChannelId) -> &GraphChannel {
+        &self.graph.channels[id as usize]
+    }
+
+    /// The weight of the tokens that each process starts with, on each of its channels.
+    fn restored_weights(&self) -> BTreeMap<(ChannelId, ProcessId), u64> {
+        let mut weights = BTreeMap::new();
+        for piece in self.pieces {
+            if let Some(tokens) = &piece.tokens {
+                *weights.entry((tokens.channel, piece.process)).or_default() += tokens.weight;
+            }
+        }
+        let channels = (0..).zip(&self.graph.channels);
+        for (id, channel) in
+            channels.filter(|(_, channel)| self.pieces.is_empty() && !channel.initial.is_empty())
+        {
+            weights
+                .insert((id, channel.reader), channel.initial.len() as u64 * channel.sizes.lightest().max(8));
+        }
+        weights
+    }
+
+    fn shards(
+        &self,
+        seats: &[Seat],
+        restored: &BTreeMap<(ChannelId, ProcessId), u64>,
+    ) -> (BTreeMap<Seat, ShardPlan>, Vec<Place>) {
+        let detect = self.job.options.detect;
+        let empty =
+            |seat| ShardPlan { seat, processes: vec![], ends: vec![], reserved: 0, restored: 0, detect };
+        let mut shards: BTreeMap<Seat, ShardPlan> =
+            BTreeSet::from_iter(seats).into_iter().map(|&seat| (seat, empty(seat))).collect();
+        let channel_ends = self.add_channels(&mut shards, seats, restored);
+        let mut passing = BTreeMap::<Seat, u64>::new();
+        let mut places = Vec::with_capacity(seats.len());
+        for ((id, process), &seat) in (0..).zip(&self.graph.processes).zip(seats) {
+            let shard = shards.get_mut(&seat).expect("every seat has a shard");
+            let mut inputs: Vec<u32> =
+                process.inputs.iter().map(|&input| channel_ends[input as usize].1).collect();
+            let mut outputs: Vec<u32> =
+                process.outputs.iter().map(|&output| channel_ends[output as usize].0).collect();
+            if let Some(end) = self.outside_end(id, process) {
+                if process.role == Role::Sink { &mut outputs } else { &mut inputs }
+                    .push(shard.ends.len() as u32);
+                shard.reserved += end.footprint.grant(end.share);
+                shard.ends.push(end);
+            }
+            let most = passing.entry(seat).or_default();
+            *most = passing_bytes(process, &inputs, &outputs, &shard.ends).max(*most);
+            shard.reserved += process_bytes(process);
+            places.push(Place { seat, index: shard.processes.len() as u32 });
+            shard.processes.push(ProcessPlan {
+                id,
+                kind: process.kind.clone(),
+                params: serde_json::to_string(&process.params).expect("parameters are JSON"),
+                state_bytes: process.state_bytes + FREE_STATE_BYTES,
+                inputs,
+                outputs,
+            });
+        }
+        shards.values_mut().for_each(|shard| shard.reserved += passing[&shard.seat]);
+        (shards, places)
+    }
+
+    /// Returns the index of each channel's end at its writer and at its reader.
+    fn add_channels(
+        &self,
+        shards: &mut BTreeMap<Seat, ShardPlan>,
+        seats: &[Seat],
+        restored: &BTreeMap<(ChannelId, ProcessId), u64>,
+    ) -> Vec<(u32, u32)> {
+        let mut alike = BTreeMap::<(u32, u32), u32>::new();
+        for (channel, &class) in self.graph.channels.iter().zip(self.classes) {
+            *alike.entry((seats[channel.writer as usize].worker, class)).or_default() += 1;
+        }
+        let add = |(id, channel): (ChannelId, &GraphChannel)| {
+            let next = |process: ProcessId| {
+                let seat = seats[process as usize];
+                Place { seat, index: shards[&seat].ends.len() as u32 }
+            };
+            let (writer, reader) = (next(channel.writer), next(channel.reader));
+            let class = self.classes[id as usize];
+            let mut add_end = |seat: Seat, beyond, writes: bool, reads: bool| {
+                let footprint = footprint(channel, writes, reads);
+                let owners =
+                    BTreeSet::from_iter([writes.then_some(channel.writer), reads.then_some(channel.reader)]);
+                let weight = owners.into_iter().filter_map(|owner| restored.get(&(id, owner?))).sum();
+                let in_flight = if reads { 0 } else { footprint.memory(channel.sizes.heaviest()) };
+                let shard = shards.get_mut(&seat).expect("every seat has a shard");
+                shard.restored += footprint.grant_to_hold(weight);
+                shard.reserved += footprint.least() + footprint.grant_to_hold(weight) + in_flight + END_BYTES;
+                shard.ends.push(EndPlan {
+                    channel: id,
+                    beyond,
+                    footprint,
+                    share: 0,
+                    initial: if reads && self.pieces.is_empty() { channel.initial.clone() } else { vec![] },
+                    feedback: channel.feedback,
+                    on_cycle: channel.on_cycle,
+                    class,
+                    alike: alike.get(&(seat.worker, class)).copied().unwrap_or(1),
+                });
+            };
+            if writer.seat == reader.seat {
+                add_end(writer.seat, Beyond::Nothing, true, true);
+            } else {
+                add_end(writer.seat, Beyond::Reader(reader), true, false);
+                add_end(reader.seat, Beyond::Writer { end: writer, window: 0 }, false, true);
+            }
+            (writer.index, reader.index)
+        };
+        (0..).zip(&self.graph.channels).map(add).collect()
+    }
+
+    /// A sink's queue to the store, or a live source's from the journal.
+    fn outside_end(&self, id: ProcessId, process: &GraphProcess) -> Option<EndPlan> {
+        let (beyond, share) = match process.role {
+            Role::Stage => return None,
+            Role::Sink => {
+                let sink = &self.job.sinks[&id];
+                (Beyond::Store { saved: sink.position, ending: sink.ending }, 16 << 10)
+            }
+            Role::Live { .. } => (Beyond::Journal { source: process.name.clone() }, 256 << 10),
+        };
+        Some(EndPlan {
+            channel: ChannelId::MAX,
+            beyond,
+            footprint: outside_footprint(process)?,
+            share,
+            initial: vec![],
+            feedback: false,
+            on_cycle: false,
+            class: u32::MAX,
+            alike: 1,
+        })
+    }
+
+    fn worker_plans(&self, places: &[Place], shards: &BTreeMap<Seat, ShardPlan>) -> Vec<WorkerPlan> {
+        let mut peers = vec![BTreeSet::new(); self.workers.len()];
+        for shard in shards.values() {
+            peers[shard.seat.worker as usize].extend(shard.ends.iter().filter_map(|end| match end.beyond {
+                Beyond::Reader(far) | Beyond::Writer { end: far, .. } => Some(far.seat.worker),
+                _ => None,
+            }));
+        }
+        let plan = |(index, peers): (u32, &BTreeSet<u32>)| WorkerPlan {
+            folder: self.job.submission.folder.clone(),
+            run: self.job.run,
+            index,
+            workers: self.workers.to_vec(),
+            shards: vec![],
+            overhead: (peers.len() - usize::from(peers.contains(&index))) as u64 * PEER_BYTES,
+            restore: vec![],
+        };
+        let mut plans: Vec<WorkerPlan> = (0..).zip(&peers).map(plan).collect();
+        for piece in self.pieces {
+            let Place { seat, index } = places[piece.process as usize];
+            plans[seat.worker as usize].restore.push((seat.thread, index, piece.clone()));
+        }
+        plans
+    }
+
+    /// Shares out one worker's room: an eighth for speed, and up to three quarters for stated capacities.
+    /// Where that is too little the largest are cut down first; growth restores any that prove needed.
+    /// A writer's end is given its window as a share, until [`agree_on_windows`].
+    fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, room: u64) {
+        let wish = |end: &EndPlan| {
+            let heaviest = end.footprint.sizes.heaviest();
+            match end.beyond {
+                Beyond::Store { .. } | Beyond::Journal { .. } => None,
+                Beyond::Reader(_) => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
+                _ if let Some(stated) = self.channel(end.channel).capacity => Some((true, stated)),
+                Beyond::Writer { .. } => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
+                Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
+            }
+        };
+        for (stated, allowed) in [(false, room / 8), (true, room / 4 * 3)] {
+            let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
+            let mut ends: Vec<_> =
+                ends.filter_map(|end| Some((wish(end).filter(|wish| wish.0 == stated)?.1, end))).collect();
+            let cost = |level: u64| {
+                ends.iter()
+                    .map(|(wish, end)| end.footprint.grant(level.min(*wish)))
+                    .fold(0, u64::saturating_add)
+            };
+            let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(1 << 50);
+            let level = largest_where(highest, |level| cost(level) <= allowed);
+            ends.iter_mut().for_each(|(wish, end)| end.share = level.min(*wish));
+        }
+    }
+}
+
+/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
+fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
+    let mut windows = vec![];
+    for shard in shards.values_mut() {
+        for end in &mut shard.ends {
+            if let Beyond::Reader(reader) = end.beyond {
+                let heaviest = end.footprint.sizes.heaviest();
+                let window = std::mem::take(&mut end.share).max(heaviest);
+                shard.reserved += end.footprint.grant(window - heaviest);
+                windows.push((reader, window));
+            }
+        }
+    }
+    for (reader, agreed) in windows {
+        let end =
+            &mut shards.get_mut(&reader.seat).expect("every seat has a shard").ends[reader.index as usize];
+        if let Beyond::Writer { window, .. } = &mut end.beyond {
+            *window = agreed;
+        }
+    }
+}
+
+fn on_worker(shards: &mut BTreeMap<Seat, ShardPlan>, worker: u32) -> impl Iterator<Item = &mut ShardPlan> {
+    shards.range_mut(Seat { worker, thread: 0 }..=Seat { worker, thread: u32::MAX }).map(|(_, shard)| shard)
+}
+
+fn footprint(channel: &GraphChannel, writes: bool, reads: bool) -> Footprint {
+    Footprint {
+        sizes: channel.sizes,
+        read_tokens: if reads { channel.read_tokens } else { 0 },
+        write_tokens: if writes { channel.write_tokens } else { 0 },
+    }
+}
+
+fn outside_footprint(process: &GraphProcess) -> Option<Footprint> {
+    match process.role {
+        Role::Live { token_bytes } => {
+            let sizes = TokenSizes { largest: token_bytes as u32, uniform: true };
+            Some(Footprint { sizes, read_tokens: 1, write_tokens: 1 })
+        }
+        _ => process.saved.map(|saved| Footprint {
+            sizes: saved.sizes,
+            read_tokens: 0,
+            write_tokens: saved.write_tokens,
+        }),
+    }
+}
+
+fn process_bytes(process: &GraphProcess) -> u64 {
+    let outside = outside_footprint(process).map_or(0, |footprint| footprint.least() + END_BYTES);
+    PROCESS_BYTES + process.state_bytes + process.table_bytes + outside
+}
+
+/// Memory that a process needs only while its thread attends to it: scratch, tokens whose credit has gone
+/// back before they are used, and the piece by which saving or restoring it can pass the staging limit.
+fn passing_bytes(process: &GraphProcess, inputs: &[u32], outputs: &[u32], ends: &[EndPlan]) -> u64 {
+    let end = |&index: &u32| &ends[index as usize];
+    let inbound = inputs.iter().map(end).filter(|end| !matches!(end.beyond, Beyond::Nothing));
+    let largest_token = inputs.iter().chain(outputs).map(|index| end(index).footprint.sizes.heaviest()).max();
+    process.scratch_bytes
+        + inbound.map(|end| end.footprint.read_weight()).sum::<u64>()
+        + process.state_bytes.max(largest_token.unwrap_or(0))
+}

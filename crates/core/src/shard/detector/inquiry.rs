@@ -1,0 +1,195 @@
+//! A waiting sink asks where its chain of waits ends, and acts on the answer.
+//!
+//! | the chain ends at | the sink |
+//! | --- | --- |
+//! | a cycle | has it proven, as one that matters |
+//! | a quiet or busy process, or a parked cycle | has a full queue on the way grown, once that has stopped moving |
+//! | the store, a long firing, no answer | waits: that is backpressure |
+//!
+//! If whatever it waits on stays still, it reports a stall.
+
+use kahn_network::{ChannelId, ProcessId};
+
+use super::message::*;
+use super::policy;
+use super::probe::signature;
+use super::watch::PERIOD;
+use crate::budget::Claim;
+use crate::ledger::GrowthReason;
+use crate::shard::{Shard, Wait};
+use crate::time::{MILLISECOND, NEVER, SECOND, Time};
+
+const FIRST_INQUIRY: Time = 100 * MILLISECOND;
+/// A full queue from which nothing is taken for this long is starving the sink.
+const STARVED_AFTER: Time = 2 * SECOND;
+/// For this long after a starved queue has grown, the sink asks again almost at once.
+const STARVING_FOR: Time = SECOND;
+const STARVING_INQUIRY: Time = 5 * MILLISECOND;
+/// Just under 5 s, to leave time for the report.
+const STALL_AFTER: Time = 4900 * MILLISECOND;
+
+/// What a sink remembers of its inquiries.
+#[derive(Default)]
+pub(super) struct SinkWatch {
+    starving_until: Time,
+    /// The wait to which `current` belongs.
+    wait_number: u32,
+    current: Findings,
+}
+
+#[derive(Default)]
+struct Findings {
+    asked_at: Option<Time>,
+    answered_at: Time,
+    /// The full queues in the last answer, with how much had been read from each.
+    full: Vec<(ChannelId, u64)>,
+    is_behind_parked: bool,
+    /// Of the last growth that it asked for.
+    signature: u64,
+    lacks_memory: bool,
+    has_reported_stall: bool,
+}
+
+impl Shard {
+    #[inline]
+    pub(super) fn inquiry_due(&self, index: usize) -> Time {
+        let slot = &self.slots[index];
+        let (Some(sink), Wait::Read(_)) = (&slot.watch.sink, slot.wait) else { return NEVER };
+        let asked_at = sink.current.asked_at.filter(|_| sink.wait_number == slot.wait_number);
+        let (last, stall) = (asked_at.unwrap_or(slot.since), slot.since + STALL_AFTER);
+        let delay = match asked_at {
+            _ if last < sink.starving_until => STARVING_INQUIRY,
+            _ if self.detector.allowance.is_left() => (last - slot.since).clamp(FIRST_INQUIRY, PERIOD),
+            Some(_) => PERIOD,
+            None => SECOND,
+        };
+        if last < stall { stall.min(last + delay) } else { last + delay }
+    }
+
+    pub(super) fn inquire(&mut self, index: usize) {
+        let (now, wait_number) = (self.now, self.slots[index].wait_number);
+        let sink = self.sink(index);
+        if std::mem::replace(&mut sink.wait_number, wait_number) != wait_number {
+            sink.current = Findings { answered_at: now, ..Findings::default() };
+        }
+        sink.current.asked_at = Some(now);
+        if now >= sink.current.answered_at + STALL_AFTER - SECOND {
+            self.report_stall(index, Chain { hops: vec![], end: ChainEnd::Unknown });
+        }
+        let asker = Asker { place: self.place(index), wait_number, question: None };
+        self.walk(index, Errand::Inquiry { asker, hops: vec![] });
+    }
+
+    pub(in crate::shard) fn explain(&mut self, process: ProcessId, question: u64) {
+        if let Some(slot) = self.slot_of(process) {
+            let asker = Asker { place: self.place(slot), wait_number: 0, question: Some(question) };
+            self.walk(slot, Errand::Inquiry { asker, hops: vec![] });
+        }
+    }
+
+    fn sink(&mut self, slot: usize) -> &mut SinkWatch {
+        self.slots[slot].watch.sink.as_mut().expect("only sinks inquire")
+    }
+
+    /// The asker's slot, if it is still in the wait about which it asked.
+    fn still_waiting(&self, asker: Asker) -> Option<usize> {
+        let slot = &self.slots[asker.place.index as usize];
+        (matches!(slot.wait, Wait::Read(_)) && slot.wait_number == asker.wait_number)
+            .then_some(asker.place.index as usize)
+    }
+
+    pub(super) fn take_answer(&mut self, asker: Asker, chain: Chain) {
+        if let Some(question) = asker.question {
+            return self.report(Finding::Why(question, chain));
+        }
+        let Some(slot) = self.still_waiting(asker) else { return };
+        let now = self.now;
+        let findings = &mut self.sink(slot).current;
+        findings.answered_at = now;
+        let (is_behind_parked, lacks_memory) = (findings.is_behind_parked, findings.lacks_memory);
+        let is_still = match chain.end {
+            ChainEnd::Cycle(start) => {
+                let (way, cycle) = chain.hops.split_at(start as usize);
+                // Behind a full queue the sink may only need that queue to grow, and the cycle not at all.
+                let is_wanted = lacks_memory || way.iter().all(|hop| hop.full.is_none());
+                if !is_wanted && is_behind_parked {
+                    self.relieve_starvation(slot, way, cycle[0].process);
+                }
+                let (length, signature, first) = (cycle.len() as u32, signature(cycle), cycle[0].place);
+                let proof =
+                    Proof { length, signature, is_wanted, asker: Some(asker), began: 0, hops: vec![] };
+                self.tell(first.seat, Body::Prove { slot: first.index, proof });
+                is_behind_parked
+            }
+            ChainEnd::Process(last, activity, idle) => {
+                if matches!(activity, Activity::Running | Activity::Quiet) {
+                    self.relieve_starvation(slot, &chain.hops, last);
+                }
+                lacks_memory
+                    || (idle >= STALL_AFTER - PERIOD
+                        && !matches!(activity, Activity::Running | Activity::Over))
+            }
+            ChainEnd::InFlight | ChainEnd::Unknown => {
+                if let Some((last, way)) = chain.hops.split_last() {
+                    self.relieve_starvation(slot, way, last.process);
+                }
+                lacks_memory
+            }
+        };
+        if is_still {
+            self.report_stall(slot, chain);
+        }
+    }
+
+    fn relieve_starvation(&mut self, slot: usize, way: &[Hop], last: ProcessId) {
+        let (now, place) = (self.now, self.place(slot));
+        let sink = self.sink(slot);
+        let full = way.iter().filter_map(|hop| Some((hop.channel, hop.full.as_ref()?.consumed))).collect();
+        let before = std::mem::replace(&mut sink.current.full, full);
+        // One sighting is not enough at first: a worker that wakes from a pause sees every queue as old.
+        let is_confirmed =
+            now < sink.starving_until || sink.current.full.iter().any(|full| before.contains(full));
+        let candidates = policy::candidates(way, 0, |full| is_confirmed && full.unmoved >= STARVED_AFTER);
+        if candidates.is_empty() {
+            return;
+        }
+        if !sink.current.lacks_memory {
+            sink.starving_until = now + STARVING_FOR;
+        }
+        sink.current.signature = signature(way);
+        let mut growth =
+            Growth::new(candidates, Claim::Spare, GrowthReason::Starvation, way, place, signature(way));
+        growth.cycle.push(last);
+        self.pass_on(growth);
+        self.set_watch(slot);
+    }
+
+    pub(super) fn take_no_room(&mut self, slot: usize, signature: u64) {
+        if let Some(sink) =
+            self.slots[slot].watch.sink.as_mut().filter(|sink| sink.current.signature == signature)
+        {
+            (sink.current.lacks_memory, sink.starving_until) = (true, 0);
+        }
+    }
+
+    pub(super) fn take_parked(&mut self, asker: Asker, signature: u64, cycle: Vec<Hop>, claim: Claim) {
+        let Some(slot) = self.still_waiting(asker) else { return };
+        let findings = &mut self.sink(slot).current;
+        findings.is_behind_parked = true;
+        let could_grow_on_the_way = !findings.full.is_empty() && !findings.lacks_memory;
+        if claim == Claim::Needed && !could_grow_on_the_way {
+            let sink = self.slots[slot].id;
+            let signature = signature.wrapping_add(wait_signature(sink, asker.wait_number));
+            self.report(Finding::Held { sink, signature, cycle });
+        }
+    }
+
+    fn report_stall(&mut self, slot: usize, chain: Chain) {
+        let (sink, has_waited) = (self.slots[slot].id, self.now >= self.slots[slot].since + STALL_AFTER);
+        let findings = &mut self.sink(slot).current;
+        if has_waited && !std::mem::replace(&mut findings.has_reported_stall, true) {
+            let lacks_memory = findings.lacks_memory || findings.is_behind_parked;
+            self.report(Finding::Stall { sink, chain, lacks_memory });
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! Which process runs next, and for how long.
+//!
+//! A reader that has just been given tokens runs next, so data passes many stages while it is in cache.
+//! Everything else takes turns, and so does a chain of readers that goes on too long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::Result;
+use kahn_network::ProcessId;
+use kahn_process::engine::{Blocked, Ending, Ports, Process, Quantum, Queue, guarded};
+
+use super::{Alarm, Shard, Wait};
+use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
+
+/// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
+const QUANTUM: Time = 100 * MICROSECOND;
+const QUANTUM_FIRINGS: u64 = 4096;
+/// A source's burst is what travels down a chain together. It fits the first-level cache.
+const SOURCE_BURST_BYTES: u32 = 16 << 10;
+const STAGE_BURST_BYTES: u32 = 128 << 10;
+/// [`Shard::run`] returns after this long or this many quanta, for messages to be sent and taken.
+const SLICE: Time = 200 * MICROSECOND;
+const SLICE_QUANTA: u32 = 256;
+/// The longest that woken readers may keep the others waiting.
+const STREAK: Time = 20 * MILLISECOND;
+const STREAK_QUANTA: u32 = 512;
+
+/// The processes that can run. An entry is stale if its process has blocked since.
+#[derive(Default)]
+pub(super) struct Agenda {
+    next: Vec<usize>,
+    later: VecDeque<usize>,
+    streak_began: Time,
+    streak_quanta: u32,
+    /// The process in a long firing.
+    pub firing: Option<usize>,
+}
+
+/// The scheduler's notes on a process.
+pub(super) struct Pace {
+    /// About the longest that its recent firings took.
+    firing_time: Time,
+    in_next: bool,
+    in_later: bool,
+    /// It became useless during a long firing.
+    pub stick_after_firing: bool,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { firing_time: QUANTUM, in_next: false, in_later: false, stick_after_firing: false }
+    }
+}
+
+/// What [`Shard::run`] leaves to its driver.
+pub enum Turn {
+    /// Nothing can run until a message or the next alarm.
+    Idle,
+    /// There is more to run.
+    Busy,
+    /// A firing that may be long. Call [`Firing::fire`], during which other threads may attend to the
+    /// shard, and then [`Shard::complete`].
+    Fire(Firing),
+}
+
+/// A fire phase, with all that it needs from the shard.
+pub struct Firing {
+    slot: usize,
+    id: ProcessId,
+    process: Box<dyn Process>,
+    ports: Ports,
+    queues: Vec<Queue>,
+    result: Result<()>,
+}
+
+impl Firing {
+    /// The process that fires.
+    pub fn process(&self) -> ProcessId {
+        self.id
+    }
+
+    /// Runs the kind's code.
+    pub fn fire(&mut self) {
+        self.result = guarded(|| self.process.fire(&mut self.queues, &mut self.ports));
+    }
+}
+
+impl Shard {
+    /// Runs processes for a short while. `entering` is told of each process before its code runs, so that
+    /// one that never returns can be named.
+    pub fn run(&mut self, clock: &impl Clock, entering: impl Fn(ProcessId)) -> Turn {
+        self.attend(clock);
+        self.report_growths();
+        let until = self.now + SLICE;
+        let mut turn = Turn::Busy;
+        for _ in 0..SLICE_QUANTA {
+            let Some(slot) = self.started.and_then(|_| self.choose()) else {
+                turn = Turn::Idle;
+                break;
+            };
+            entering(self.slots[slot].id);
+            if !self.may_fire(slot) {
+                continue;
+            }
+            if self.slots[slot].pace.firing_time < QUANTUM {
+                self.run_burst(slot, clock);
+            } else if let Some(firing) = self.begin_firing(slot) {
+                turn = Turn::Fire(firing);
+                break;
+            }
+            if self.now >= until {
+                break;
+            }
+        }
+        self.send_credit();
+        turn
+    }
+
+    /// Takes back a firing, with what it wrote.
+    pub fn complete(&mut self, now: Time, mut firing: Firing) {
+        let (index, began) = (firing.slot, self.slots[firing.slot].since);
+        self.now = now;
+        self.agenda.firing = None;
+        if let Err(error) = &firing.result {
+            return self.fail(index, error);
+        }
+        let slot = &mut self.slots[index];
+        (slot.process, slot.wait) = (Some(firing.process), Wait::Ready);
+        slot.ports.take_writes(&mut self.queues, &mut firing.ports, &firing.queues);
+        drop(firing.queues);
+        self.note_firings(index, 1, began);
+        self.settle(index, None);
+        if self.slots[index].pace.stick_after_firing {
+            self.finish(vec![(index, Ending::Stuck)]);
+        }
+    }
+
+    /// Makes a process the next to run.
+    pub(super) fn wake(&mut self, index: usize) {
+        self.make_ready(index);
+        if !std::mem::replace(&mut self.slots[index].pace.in_next, true) {
+            self.agenda.next.push(index);
+        }
+    }
+
+    /// Lets a process run when the others have had their turn.
+    pub(super) fn wake_later(&mut self, index: usize) {
+        self.make_ready(index);
+        if !std::mem::replace(&mut self.slots[index].pace.in_later, true) {
+            self.agenda.later.push_back(index);
+        }
+    }
+
+    fn make_ready(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        (slot.wait, slot.since) = (Wait::Ready, self.now);
+    }
+
+    pub(super) fn block(&mut self, index: usize, wait: Wait) {
+        let slot = &mut self.slots[index];
+        (slot.wait, slot.since, slot.wait_number) = (wait, self.now, slot.wait_number.wrapping_add(1));
+        self.watch(index);
+    }
+
+    pub(super) fn job_age(&self) -> Duration {
+        Duration::from_nanos(self.started.map_or(0, |(age, at)| age + (self.now - at)))
+    }
+
+    fn choose(&mut self) -> Option<usize> {
+        let agenda = &mut self.agenda;
+        if agenda.streak_quanta >= STREAK_QUANTA || self.now >= agenda.streak_began + STREAK {
+            for index in agenda.next.drain(..).rev() {
+                let pace = &mut self.slots[index].pace;
+                pace.in_next = false;
+                if !std::mem::replace(&mut pace.in_later, true) {
+                    agenda.later.push_back(index);
+                }
+            }
+        }
+        while let Some(index) = agenda.next.pop() {
+            self.slots[index].pace.in_next = false;
+            if self.slots[index].wait == Wait::Ready {
+                agenda.streak_quanta += 1;
+                return Some(index);
+            }
+        }
+        (agenda.streak_began, agenda.streak_quanta) = (self.now, 0);
+        while let Some(index) = agenda.later.pop_front() {
+            self.slots[index].pace.in_later = false;
+            if self.slots[index].wait == Wait::Ready {
+                return Some(index);
+            }
+        }
+        None
+    }
+
+    fn may_fire(&mut self, slot: usize) -> bool {
+        if self.block_if_overfull(slot) {
+            return false;
+        }
+        let is_held = self.is_held_by_checkpoint(slot);
+        if is_held {
+            self.block(slot, Wait::Saving);
+        }
+        !is_held && self.started.is_some()
+    }
+
+    pub(super) fn block_if_overfull(&mut self, slot: usize) -> bool {
+        while let Some(&end) = self.slots[slot].overfull.last() {
+            if self.is_overfull(end) {
+                self.block(slot, Wait::Write(end));
+                return true;
+            }
+            self.slots[slot].overfull.pop();
+        }
+        false
+    }
+
+    fn run_burst(&mut self, index: usize, clock: &impl Clock) {
+        let (began, elapsed) = (self.now, self.job_age());
+        let slot = &mut self.slots[index];
+        let most = if slot.cut.is_logging() { 1 } else { QUANTUM_FIRINGS };
+        let quantum = Quantum {
+            firings: (QUANTUM / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
+            bytes: if slot.ports.inputs.is_empty() { SOURCE_BURST_BYTES } else { STAGE_BURST_BYTES },
+            elapsed,
+        };
+        let process = slot.process.as_mut().expect("a ready process is in its slot");
+        let burst = guarded(|| process.run(&mut self.queues, &mut slot.ports, quantum));
+        self.now = clock.now();
+        match burst {
+            Ok(burst) => {
+                self.note_firings(index, burst.firings, began);
+                self.settle(index, burst.blocked);
+            }
+            Err(error) => self.fail(index, &error),
+        }
+    }
+
+    fn begin_firing(&mut self, index: usize) -> Option<Firing> {
+        let elapsed = self.job_age();
+        let slot = &mut self.slots[index];
+        let process = slot.process.as_mut().expect("a ready process is in its slot");
+        match guarded(|| Ok(process.read(&mut self.queues, &mut slot.ports, elapsed))) {
+            Ok(None) => {
+                let (id, process) = (slot.id, slot.process.take()?);
+                let (ports, queues) = slot.ports.detached_outputs();
+                (slot.wait, slot.since) = (Wait::Firing, self.now);
+                self.agenda.firing = Some(index);
+                self.settle_inputs(index);
+                return Some(Firing { slot: index, id, process, ports, queues, result: Ok(()) });
+            }
+            Ok(blocked) => self.settle(index, blocked),
+            Err(error) => self.fail(index, &error),
+        }
+        None
+    }
+
+    fn note_firings(&mut self, index: usize, firings: u32, began: Time) {
+        let (slot, took) = (&mut self.slots[index], self.now - began);
+        let usage = &mut self.kinds[slot.kind].1;
+        usage.firings += u64::from(firings);
+        usage.nanoseconds += took;
+        if let Some(each) = took.checked_div(firings.into()) {
+            // Quick to rise, so that a process with occasional long firings stays out of the shard.
+            slot.pace.firing_time = each.max(slot.pace.firing_time / 4 * 3);
+        }
+    }
+
+    fn settle_inputs(&mut self, slot: usize) {
+        while let Some(port) = self.slots[slot].ports.pop_consumed() {
+            let end = self.slots[slot].ports.inputs[port].queue;
+            self.ends[end].moved_at = self.now;
+            self.note_room(end);
+        }
+    }
+
+    /// Tells a process's neighbours what it read and wrote, and decides what it waits for next.
+    fn settle(&mut self, slot: usize, blocked: Option<Blocked>) {
+        self.settle_inputs(slot);
+        while let Some(port) = self.slots[slot].ports.pop_written() {
+            let end = self.slots[slot].ports.outputs[port].queue;
+            self.note_tokens(end);
+            if self.is_overfull(end) {
+                self.slots[slot].overfull.push(end);
+            }
+        }
+        if let Some(Blocked::Reading(port)) = blocked {
+            // A blocked reader has room for the token that it wants, whatever the capacity.
+            self.note_room(self.slots[slot].ports.inputs[port].queue);
+        }
+        match blocked {
+            Some(Blocked::Ended) => self.finish(vec![(slot, Ending::Ended)]),
+            Some(Blocked::Stuck) => self.finish(vec![(slot, Ending::Stuck)]),
+            _ if self.block_if_overfull(slot) => {}
+            Some(Blocked::Reading(port)) => {
+                self.block(slot, Wait::Read(self.slots[slot].ports.inputs[port].queue))
+            }
+            Some(Blocked::Until(due)) => {
+                let delay = u64::try_from(due.saturating_sub(self.job_age()).as_nanos()).unwrap_or(Time::MAX);
+                self.block(slot, Wait::Timer);
+                // Fast paced sources are woken for several tokens at a time.
+                self.set_alarm(self.now.saturating_add(delay.max(MILLISECOND / 2)), Alarm::Due(slot));
+            }
+            None => self.wake_later(slot),
+        }
+        self.try_cut(slot);
+    }
+}

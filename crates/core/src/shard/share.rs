@@ -1,0 +1,190 @@
+//! One end's share of a channel's capacity: how it is granted, raised and taken back.
+
+use kahn_network::ChannelId;
+
+use super::channel::Far;
+use super::{Report, Shard};
+use crate::budget::Claim;
+use crate::plan::Footprint;
+use crate::time::{MILLISECOND, SECOND, Time};
+
+/// A grown queue is reviewed this often, and half as often after each time that shrinking it was a mistake.
+const DECAY_PERIOD: Time = 10 * SECOND;
+/// Even when memory is short, a queue keeps this much of the share that it started with.
+const KEPT_SHARE: u64 = 64 << 10;
+const RECLAIM_GAP: Time = 10 * MILLISECOND;
+
+pub(super) struct Share {
+    /// The weight above which the queue is full.
+    pub limit: u64,
+    /// The share for which memory is reserved. After a shrink it follows the queue down to `limit`.
+    pub granted: u64,
+    base: u64,
+    /// The limit before the last shrink, to go straight back to if the need returns.
+    remembered: u64,
+    peak: u64,
+    reviewed_at: Time,
+    regrowths: u32,
+}
+
+impl Share {
+    pub fn new(base: u64) -> Self {
+        Self { limit: 0, granted: 0, base, remembered: 0, peak: 0, reviewed_at: 0, regrowths: 0 }
+    }
+
+    #[inline]
+    pub fn note_fill(&mut self, weight: u64) {
+        self.peak = self.peak.max(weight);
+    }
+
+    pub fn grown_limit(&self) -> u64 {
+        if self.limit > self.base { self.limit } else { 0 }
+    }
+
+    /// Takes over the memory that placement reserved for restored tokens, and returns how much that is.
+    pub fn hold_restored(&mut self, footprint: Footprint, weight: u64) -> u64 {
+        self.granted = weight.saturating_sub(footprint.write_weight());
+        footprint.grant(self.granted)
+    }
+
+    fn grown_bytes(&self, footprint: Footprint) -> u64 {
+        footprint.grant(self.granted).saturating_sub(footprint.grant(self.base))
+    }
+}
+
+impl Shard {
+    /// Gives a queue the share that it was planned or had grown to have, as far as memory allows.
+    pub(super) fn grant_first_share(&mut self, index: usize, grown: u64) {
+        let end = &mut self.ends[index];
+        let (base, footprint) = (end.share.base, end.footprint);
+        if !end.is_channel() {
+            (end.share.limit, end.share.granted, self.queues[index].pause_above) = (base, base, base);
+            return;
+        }
+        self.account.note_grown(0, end.share.grown_bytes(footprint));
+        let (held, budget) = (footprint.grant(end.share.granted), self.account.budget());
+        let share = footprint.affordable(base, held + budget.room());
+        let share = share.max(footprint.affordable(grown, held + budget.room_for(Claim::Spare) / 2));
+        self.ends[index].share.remembered = if share < grown { grown } else { 0 };
+        if !self.set_limit(index, share) {
+            self.set_limit(index, 0);
+        }
+    }
+
+    /// Raises a share to at least `least`, and by `step` more if memory is plentiful. Returns the new
+    /// share, or `None` if there is no room. When room is short, queues other than `spared` give some back.
+    pub(super) fn raise(
+        &mut self,
+        index: usize,
+        least: u64,
+        step: u64,
+        claim: Claim,
+        spared: &[ChannelId],
+    ) -> Option<u64> {
+        let (footprint, alike) = (self.ends[index].footprint, u64::from(self.ends[index].alike));
+        let budget = self.account.budget().clone();
+        let cost = |shard: &Self, share| {
+            footprint.grant(share).saturating_sub(footprint.grant(shard.ends[index].share.granted))
+        };
+        if 2 * cost(self, least.saturating_add(step)) > budget.room() {
+            self.reclaim_everywhere(claim == Claim::Needed && budget.room() < budget.limit() / 4, spared);
+        }
+        // Bold only if every like queue could take the same step, and never for more than half the room.
+        let room = budget.room_for(claim);
+        let step =
+            if step.saturating_mul(alike) <= room / 2 { step } else { (step / 6).max(room / 2 / alike) };
+        let wish = least.saturating_add(step).max(self.ends[index].share.remembered);
+        let spend = if room < budget.limit() / 64 { room } else { room / 2 };
+        let share =
+            footprint.affordable(wish, footprint.grant(self.ends[index].share.granted) + spend).max(least);
+        self.raise_to(index, share, claim).then_some(share)
+    }
+
+    /// Raises a share to exactly this, if there is room.
+    pub(super) fn raise_to(&mut self, index: usize, share: u64, claim: Claim) -> bool {
+        let end = &self.ends[index];
+        let cost = end.footprint.grant(share).saturating_sub(end.footprint.grant(end.share.granted));
+        if cost > self.account.budget().room_for(claim) || !self.set_limit(index, share) {
+            return false;
+        }
+        let share = &mut self.ends[index].share;
+        share.regrowths += u32::from(std::mem::take(&mut share.remembered) > 0);
+        share.reviewed_at = self.now;
+        self.note_room(index);
+        true
+    }
+
+    /// Lowers a share. The writer is held back until the queue has drained to it; no credit is revoked.
+    pub(super) fn shrink(&mut self, index: usize, limit: u64) {
+        let end = &mut self.ends[index];
+        if !end.is_channel() {
+            return;
+        }
+        if limit < end.share.limit {
+            end.share.remembered = end.share.remembered.max(end.share.limit);
+        }
+        let limit = limit.min(end.share.limit);
+        self.set_limit(index, limit);
+    }
+
+    fn set_limit(&mut self, index: usize, limit: u64) -> bool {
+        let (end, queue) = (&mut self.ends[index], &mut self.queues[index]);
+        let granted = limit.max(end.share.granted.min(end.occupancy(queue)));
+        let (before, after) = (end.footprint.grant(end.share.granted), end.footprint.grant(granted));
+        if after < before {
+            self.account.release(before - after);
+        } else if !self.account.try_reserve(after - before) {
+            return false;
+        }
+        let grown = end.share.grown_bytes(end.footprint);
+        (end.share.limit, end.share.granted, queue.pause_above) = (limit, granted, limit);
+        self.account.note_grown(grown, end.share.grown_bytes(end.footprint));
+        true
+    }
+
+    fn reclaim_everywhere(&mut self, squeeze: bool, spared: &[ChannelId]) {
+        if self.now >= self.detector.reclaimed_at + RECLAIM_GAP {
+            self.detector.reclaimed_at = self.now;
+            self.reclaim(squeeze, spared);
+            self.outbox.reports.push(Report::ShortOfMemory { squeeze });
+        }
+    }
+
+    pub(super) fn reclaim(&mut self, squeeze: bool, spared: &[ChannelId]) {
+        for index in 0..self.ends.len() {
+            let end = &self.ends[index];
+            let kept = end.share.base.min(KEPT_SHARE);
+            if end.share.granted <= kept || spared.contains(&end.channel) {
+                continue;
+            }
+            // A queue that has just grown is plainly needed, and would only have to grow again.
+            let is_needed =
+                end.share.limit > end.share.base && self.now < end.share.reviewed_at + 100 * MILLISECOND;
+            let in_use = if squeeze && !is_needed { 0 } else { end.occupancy(&self.queues[index]) };
+            self.shrink(index, kept.max(in_use));
+        }
+    }
+
+    /// Shrinks grown queues that have stayed nearly empty, or that are full only because their writer is
+    /// the faster. If the capacity was needed after all, a deadlock brings it back in one step.
+    pub(super) fn decay(&mut self) {
+        for index in 0..self.ends.len() {
+            let (end, weight) = (&mut self.ends[index], self.queues[index].weight());
+            let share = &mut end.share;
+            if share.granted <= share.base {
+                continue;
+            }
+            let mut limit = share.limit;
+            if self.now >= share.reviewed_at + (DECAY_PERIOD << share.regrowths.min(10)) {
+                let is_moving = matches!(end.far, Far::Reader(_)) || end.moved_at + SECOND > self.now;
+                if share.peak <= limit / 4 {
+                    limit = share.base.max(2 * share.peak);
+                } else if is_moving && share.peak + end.footprint.sizes.heaviest() > limit {
+                    limit = share.base.max(limit / 2);
+                }
+                (share.reviewed_at, share.peak) = (self.now, weight);
+            }
+            self.shrink(index, limit);
+        }
+    }
+}
