@@ -1,0 +1,120 @@
+//! Following the log, and appending to it.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kahn_core::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
+use kahn_network::did_you_mean;
+use kahn_store::Store;
+
+use crate::patience::Patience;
+use crate::{bad_input, opening_error};
+
+const SHORTEST_POLL: Duration = Duration::from_millis(10);
+const LONGEST_POLL: Duration = Duration::from_millis(100);
+
+/// A store, and the state of its cluster when the log was last read.
+pub struct Client {
+    pub(crate) store: Store,
+    pub(crate) patience: Patience,
+    ledger: Ledger,
+    changed_at: Instant,
+}
+
+impl Client {
+    /// Opens a store that exists.
+    pub async fn open(location: &str) -> Result<Self> {
+        Self::opened(Patience::BRIEF.retry(|| Store::open_existing(location)).await).await
+    }
+
+    /// Opens a store, and sets it up if it is a new directory.
+    pub async fn open_or_create(location: &str) -> Result<Self> {
+        Self::opened(Patience::BRIEF.retry(|| Store::open(location)).await).await
+    }
+
+    async fn opened(store: kahn_store::Result<Store>) -> Result<Self> {
+        let store = store.map_err(opening_error)?;
+        let mut client =
+            Self { store, patience: Patience::BRIEF, ledger: Ledger::default(), changed_at: Instant::now() };
+        client.refresh().await?;
+        Ok(client)
+    }
+
+    /// The store.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// The state of the cluster, as last read.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// A job, as last read.
+    pub fn job(&self, name: &str) -> Result<&Job> {
+        self.ledger.jobs.get(name).ok_or_else(|| {
+            let names = self.ledger.jobs.keys().map(String::as_str);
+            let hint = if names.len() == 0 { "it has none".into() } else { did_you_mean(name, names) };
+            bad_input(format!("the store {} has no job `{name}`; {hint}", self.store))
+        })
+    }
+
+    /// Reads what is new in the log.
+    pub async fn refresh(&mut self) -> Result<()> {
+        let (log, index) = (self.store.log(), self.ledger.index);
+        let tail = self.patience.retry(|| log.read(index + 1)).await?;
+        self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
+        if self.ledger.index != index {
+            self.changed_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Waits a moment, which is longer while the log is quiet, and reads the job again. From now on the
+    /// client rides out an unavailable store for as long as it takes.
+    pub async fn poll(&mut self, name: &str) -> Result<&Job> {
+        self.patience = Patience::ENDLESS;
+        let folder = self.job(name)?.submission.folder.clone();
+        tokio::time::sleep((self.changed_at.elapsed() / 8).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+        self.refresh().await?;
+        let job = self.ledger.jobs.get(name).filter(|job| job.submission.folder == folder);
+        job.with_context(|| format!("job `{name}` was removed"))
+    }
+
+    /// Returns once the job has stopped.
+    pub async fn wait(&mut self, name: &str) -> Result<&Job> {
+        while !self.job(name)?.state.has_stopped() {
+            self.poll(name).await?;
+        }
+        self.job(name)
+    }
+
+    /// Appends the change that `decide` asks for, if any. Whenever somebody else appends first, it is asked
+    /// again, so the change is applied to exactly the state that it saw.
+    pub async fn commit(&mut self, decide: impl Fn(&Self) -> Result<Option<Change>>) -> Result<()> {
+        let log = self.store.log();
+        loop {
+            self.refresh().await?;
+            let Some(change) = decide(self)? else { return Ok(()) };
+            let record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
+            let bytes = ledger::encode(&record);
+            if self.patience.retry(|| log.append(self.ledger.index + 1, bytes.clone())).await? {
+                self.ledger.apply(&record);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Reads bytes that the log names, and checks them.
+    pub async fn read_extent(&self, extent: &Extent) -> Result<Bytes> {
+        let bytes = self.patience.retry(|| self.store.get_range(&extent.object, extent.range.clone())).await;
+        let bytes = bytes.with_context(|| format!("the object {} cannot be read", extent.object))?;
+        extent.verify(&bytes)?;
+        Ok(bytes)
+    }
+}
+
+pub(crate) fn unix_time() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}

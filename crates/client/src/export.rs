@@ -1,0 +1,81 @@
+//! Writing sinks' bytes to files.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use kahn_core::ledger::Job;
+use kahn_network::{ProcessId, check_name};
+
+use crate::{Client, Cursor, Selection, bad_input};
+
+/// Small appends are gathered, since a file is open only while it is written.
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// A file `NAME.bin` for each of any number of sinks. Until [`SinkFiles::finish`] they are called
+/// `NAME.bin.partial`, so a failed export neither looks whole nor spoils an earlier one.
+pub struct SinkFiles(BTreeMap<ProcessId, SinkFile>);
+
+struct SinkFile {
+    partial: PathBuf,
+    buffer: Vec<u8>,
+}
+
+impl SinkFile {
+    fn write_after_buffer(&mut self, bytes: &[u8]) -> Result<()> {
+        let buffer = std::mem::take(&mut self.buffer);
+        let file = File::options().append(true).open(&self.partial);
+        file.and_then(|mut file| file.write_all(&buffer).and_then(|()| file.write_all(bytes)))
+            .with_context(|| self.partial.display().to_string())
+    }
+}
+
+impl SinkFiles {
+    /// Makes the directory if need be, and an empty file for each sink.
+    pub fn create<'a>(
+        directory: &Path,
+        sinks: impl IntoIterator<Item = (ProcessId, &'a str)>,
+    ) -> Result<Self> {
+        fs::create_dir_all(directory)
+            .map_err(|error| bad_input(format!("{}: {error}", directory.display())))?;
+        let create = |(id, name)| {
+            check_name(name).map_err(anyhow::Error::msg)?;
+            let partial = directory.join(format!("{name}.bin.partial"));
+            File::create(&partial).with_context(|| partial.display().to_string())?;
+            Ok((id, SinkFile { partial, buffer: Vec::new() }))
+        };
+        sinks.into_iter().map(create).collect::<Result<_>>().map(Self)
+    }
+
+    /// Adds bytes to a sink's file.
+    pub fn append(&mut self, sink: ProcessId, bytes: &[u8]) -> Result<()> {
+        let file = self.0.get_mut(&sink).context("no file was made for the sink")?;
+        if file.buffer.len() + bytes.len() > BUFFER_BYTES {
+            return file.write_after_buffer(bytes);
+        }
+        file.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Gives the files their names.
+    pub fn finish(self) -> Result<()> {
+        self.0.into_values().try_for_each(|mut file| {
+            file.write_after_buffer(&[])?;
+            let whole = file.partial.with_extension("");
+            fs::rename(&file.partial, &whole).with_context(|| whole.display().to_string())
+        })
+    }
+}
+
+impl Client {
+    /// Writes the selected bytes of each sink to `NAME.bin` in a directory.
+    pub async fn export(&self, job: &Job, selection: &Selection, directory: &Path) -> Result<()> {
+        let sinks = selection.sinks.iter().map(|id| (*id, job.sinks[id].name.as_str()));
+        let mut files = SinkFiles::create(directory, sinks)?;
+        self.read_output(job, selection, &mut Cursor::default(), |sink, bytes| files.append(sink, bytes))
+            .await?;
+        files.finish()
+    }
+}

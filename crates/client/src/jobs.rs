@@ -1,0 +1,147 @@
+//! Submitting, cancelling and removing jobs.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kahn_core::ledger::{Change, Extent, Job, JobChange, JobOptions, Submission};
+use kahn_network::{ChannelSpec, Graph, Network, ProcessId, ProcessSpec};
+use kahn_process::{Registry, Role};
+
+use crate::{Client, bad_input};
+
+const CONCURRENT_DELETES: usize = 32;
+
+impl Client {
+    /// Records a job; `graph` is `network`, resolved against `registry`. If the name is in use for the same
+    /// network, that job takes the new options, and resumes if it had stopped before its end.
+    pub async fn submit(
+        &mut self,
+        network: &Network,
+        graph: &Graph,
+        registry: &Registry,
+        options: JobOptions,
+    ) -> Result<&Job> {
+        let (name, json) = (&network.name, Bytes::from(network.to_json()));
+        let submission = submission_of(graph, registry, &json);
+        self.refresh().await?;
+        if !self.ledger().jobs.contains_key(name) {
+            self.patience.retry(|| self.store.put(&submission.network.object, vec![json.clone()])).await?;
+            let change = Change::Submit(name.clone(), submission.clone(), options);
+            self.commit(|client| Ok(client.job(name).is_err().then(|| change.clone()))).await?;
+            if self.job(name)?.submission.folder == submission.folder {
+                return self.job(name);
+            }
+            self.delete_folder(&submission.folder).await?;
+        }
+
+        let job = self.job(name)?;
+        let stored = self.read_extent(&job.submission.network).await?;
+        let conflict = if stored != json {
+            let parse = |json: &[u8]| anyhow::Ok(Network::from_json(str::from_utf8(json)?)?);
+            Some(format!("a different network: {}", difference(&parse(&stored)?, &parse(&json)?)))
+        } else {
+            let mut kinds = submission.kinds.iter().filter(|_| !job.state.is_final());
+            let changed = kinds.find(|&(kind, version)| job.submission.kinds.get(kind) != Some(version));
+            changed.map(|(kind, _)| format!("another version of the kind `{kind}`"))
+        };
+        if let Some(conflict) = conflict {
+            return Err(bad_input(format!(
+                "job `{name}` already exists in {} with {conflict}\n\
+                 use another name or store, or delete the job and its output with `kahn rm {name}`",
+                self.store
+            )));
+        }
+        self.resubmit(name, options).await?;
+        self.job(name)
+    }
+
+    /// Gives a job new options, and resumes it if it had stopped before its end.
+    pub async fn resubmit(&mut self, name: &str, options: JobOptions) -> Result<()> {
+        self.change_job(name, |job| {
+            Ok((!job.state.is_final()).then(|| Change::Job(name.into(), JobChange::Resubmit(options))))
+        })
+        .await
+    }
+
+    /// Stops a job, unless it has stopped. It keeps its output and its checkpoint.
+    pub async fn cancel(&mut self, name: &str) -> Result<()> {
+        self.change_job(name, |job| {
+            Ok((!job.state.has_stopped()).then(|| Change::Job(name.into(), JobChange::Cancel)))
+        })
+        .await
+    }
+
+    /// Forgets a job that has stopped, and deletes all of its objects.
+    pub async fn remove(&mut self, name: &str) -> Result<()> {
+        let folder = self.job(name)?.submission.folder.clone();
+        self.change_job(name, |job| match job.state.has_stopped() {
+            true => Ok(Some(Change::Remove(name.into()))),
+            false => Err(bad_input(format!("job `{name}` has not stopped; run `kahn cancel {name}` first"))),
+        })
+        .await?;
+        self.delete_folder(&folder).await
+    }
+
+    /// Changes the job that now has this name, and never a later one that takes the name over.
+    async fn change_job(
+        &mut self,
+        name: &str,
+        decide: impl Fn(&Job) -> Result<Option<Change>>,
+    ) -> Result<()> {
+        let folder = self.job(name)?.submission.folder.clone();
+        self.commit(|client| {
+            client.job(name).ok().filter(|job| job.submission.folder == folder).map_or(Ok(None), &decide)
+        })
+        .await
+    }
+
+    async fn delete_folder(&self, folder: &str) -> Result<()> {
+        let objects = self.patience.retry(|| self.store.list(folder)).await?;
+        let delete = |object: String| async move { self.patience.retry(|| self.store.delete(&object)).await };
+        Ok(stream::iter(objects).map(delete).buffer_unordered(CONCURRENT_DELETES).try_collect().await?)
+    }
+}
+
+fn submission_of(graph: &Graph, registry: &Registry, json: &[u8]) -> Submission {
+    let folder = format!("jobs/{}-{:016x}", graph.name, fastrand::u64(..));
+    let having = |is_wanted: fn(Role) -> bool| {
+        let processes = (0 as ProcessId..).zip(&graph.processes);
+        processes
+            .filter(|(_, process)| is_wanted(process.role))
+            .map(|(id, process)| (id, process.name.clone()))
+            .collect()
+    };
+    let kinds = graph.processes.iter().filter_map(|process| registry.get(&process.kind));
+    Submission {
+        network: Extent::whole(format!("{folder}/network"), json),
+        folder,
+        kinds: kinds.map(|kind| (kind.name.to_owned(), kind.version)).collect(),
+        sinks: having(|role| role == Role::Sink),
+        live_sources: having(|role| matches!(role, Role::Live { .. })),
+    }
+}
+
+/// The first thing in which two canonical networks differ.
+fn difference(old: &Network, new: &Network) -> String {
+    fn first_change<'a, T: PartialEq>(
+        [old, new]: [&'a [T]; 2],
+        name: impl Fn(&'a T) -> &'a str,
+    ) -> Option<(&'a str, &'static str)> {
+        let [old, new]: [BTreeMap<_, _>; 2] =
+            [old, new].map(|items| items.iter().map(|item| (name(item), item)).collect());
+        old.keys().chain(new.keys()).find_map(|&name| match (old.get(name), new.get(name)) {
+            (None, _) => Some((name, "is new")),
+            (_, None) => Some((name, "is gone")),
+            (old, new) => (old != new).then_some((name, "has changed")),
+        })
+    }
+    let process = first_change([&old.processes, &new.processes], |process: &ProcessSpec| &process.name);
+    let channel = first_change([&old.channels, &new.channels], |channel: &ChannelSpec| &channel.from);
+    match (process, channel) {
+        (Some((name, change)), _) => format!("process `{name}` {change}"),
+        (_, Some((from, change))) => format!("the channel from `{from}` {change}"),
+        _ => "the default capacity has changed".into(),
+    }
+}

@@ -1,0 +1,47 @@
+//! A client of a kahn cluster. It talks only to the store and the log, so it needs no worker to be up.
+//!
+//! ```no_run
+//! # async fn example() -> anyhow::Result<()> {
+//! use kahn_client::{Client, Selection};
+//!
+//! let mut client = Client::open("kahn-store").await?;
+//! let job = client.wait("observation").await?.clone();
+//! let selection = Selection::named(&job, &["candidates"])?;
+//! client.export(&job, &selection, "results".as_ref()).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod client;
+mod export;
+mod history;
+mod jobs;
+mod output;
+mod patience;
+mod status;
+#[cfg(test)]
+mod tests;
+
+pub use client::Client;
+pub use export::SinkFiles;
+pub use history::Cursor;
+pub use kahn_core::ledger;
+pub use output::Selection;
+pub use status::{SinkStatus, Status};
+
+/// An error that is the request's fault, such as a name that no job has. Nothing was changed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+/// Makes a [`BadInput`] of a message, or of an error with its causes.
+pub fn bad_input(message: impl std::fmt::Display) -> anyhow::Error {
+    BadInput(format!("{message:#}")).into()
+}
+
+/// A store that cannot be opened is [`BadInput`] if its location or its settings are wrong.
+pub fn opening_error(error: kahn_store::Error) -> anyhow::Error {
+    if error.is_transient() || error.is_corrupt() { error.into() } else { bad_input(error) }
+}

@@ -1,0 +1,94 @@
+//! A job's status, as users see it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use kahn_core::ledger::JobState;
+use kahn_core::plan::Contact;
+use kahn_core::shard::Usage;
+use kahn_process::engine::Ending;
+use serde::Serialize;
+
+use crate::Client;
+use crate::client::unix_time;
+
+/// A leader writes to the log more often than this, even when idle.
+const LONGEST_SILENCE_SECONDS: f64 = 10.0;
+
+/// Where a job stands.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status<'a> {
+    /// The job's name.
+    pub name: &'a str,
+    /// As in the log, but a running job that has no leader is paused.
+    pub state: JobState,
+    /// Why it is not running, unless it has finished.
+    pub cause: Option<&'a str>,
+    /// The workers on which it last ran.
+    pub workers: Vec<SocketAddr>,
+    /// When it first started, in Unix seconds.
+    pub origin: Option<f64>,
+    /// When it stopped, in Unix seconds.
+    pub stopped_at: Option<f64>,
+    /// By name.
+    pub sinks: BTreeMap<&'a str, SinkStatus>,
+    /// Its last run's counters, once it has stopped.
+    pub usage: Option<&'a Usage>,
+}
+
+/// What one sink has saved.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SinkStatus {
+    /// How many bytes.
+    pub saved_bytes: u64,
+    /// Their CRC-32.
+    pub crc32: u32,
+    /// Whether its input has ended, and all of it is saved.
+    pub ended: bool,
+    /// Whether it has saved all that it can, and waits on a true deadlock.
+    pub stuck: bool,
+}
+
+impl Status<'_> {
+    /// The bytes that all of the sinks have saved.
+    pub fn saved_bytes(&self) -> u64 {
+        self.sinks.values().map(|sink| sink.saved_bytes).sum()
+    }
+}
+
+impl Client {
+    /// The leader, unless it has been silent for too long to be alive.
+    pub fn leader(&self) -> Option<Contact> {
+        self.ledger().leader.filter(|_| unix_time() - self.ledger().beat < LONGEST_SILENCE_SECONDS)
+    }
+
+    /// A job's status, as last read.
+    pub fn status<'a>(&'a self, name: &'a str) -> Result<Status<'a>> {
+        let job = self.job(name)?;
+        let (state, cause) = match job.state {
+            state if state.has_stopped() || self.leader().is_some() => (state, job.cause.as_deref()),
+            state => {
+                (if state == JobState::Running { JobState::Paused } else { state }, Some("no worker is up"))
+            }
+        };
+        let sinks = job.sinks.values().map(|sink| {
+            let (ended, stuck) = (sink.ending == Some(Ending::Ended), sink.ending == Some(Ending::Stuck));
+            let position = sink.position;
+            (
+                sink.name.as_str(),
+                SinkStatus { saved_bytes: position.bytes, crc32: position.crc, ended, stuck },
+            )
+        });
+        Ok(Status {
+            name,
+            state,
+            cause,
+            workers: job.workers.iter().map(|worker| worker.address).collect(),
+            origin: job.origin,
+            stopped_at: job.stopped_at,
+            sinks: sinks.collect(),
+            usage: job.usage.as_ref(),
+        })
+    }
+}

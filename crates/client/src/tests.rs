@@ -1,0 +1,190 @@
+//! The client against a directory store, with the test in the leader's place.
+
+use std::fs;
+
+use anyhow::Result;
+use kahn_core::ledger::*;
+use kahn_core::plan::Contact;
+use kahn_kinds::{Count, Sink};
+use kahn_network::{Network, ProcessId};
+use tempfile::TempDir;
+
+use crate::{BadInput, Client, Cursor, Selection};
+
+const JOB: &str = "job";
+
+async fn open(directory: &TempDir) -> Result<Client> {
+    Client::open_or_create(directory.path().to_str().unwrap()).await
+}
+
+async fn submit(client: &mut Client, sinks: usize, start: u64) -> Result<Job> {
+    let (mut network, registry) = (Network::new(JOB), kahn_kinds::registry());
+    for number in 0..sinks {
+        let source = network.add(format!("source_{number}"), Count { start, ..Count::default() });
+        let sink = network.add(format!("out_{number}"), Sink {});
+        network.connect(source.output(Count::OUT), sink.input(Sink::IN));
+    }
+    client.submit(&network, &network.resolve(&registry)?, &registry, JobOptions::default()).await.cloned()
+}
+
+async fn with_job(sinks: usize) -> Result<(TempDir, Client)> {
+    let directory = tempfile::tempdir()?;
+    let mut client = open(&directory).await?;
+    submit(&mut client, sinks, 0).await?;
+    Ok((directory, client))
+}
+
+async fn commit(leader: &mut Client, change: JobChange) -> Result<()> {
+    leader.commit(|_| Ok(Some(Change::Job(JOB.into(), change.clone())))).await
+}
+
+/// Saves one object, with a segment for each of the first sinks, and returns its name.
+async fn save(leader: &mut Client, parts: &[&str]) -> Result<String> {
+    let job = leader.job(JOB)?;
+    let object = format!("{}/out/{}", job.submission.folder, leader.ledger().index);
+    let segments = job.sinks.iter().zip(parts).map(|((&sink, saved), part)| {
+        let mut to = saved.position;
+        to.advance(part.as_bytes());
+        Segment { sink, from: saved.position, to }
+    });
+    let saved = SavedObject { object: object.clone(), segments: segments.collect() };
+    leader.store().put(&object, vec![parts.concat().into()]).await?;
+    commit(leader, JobChange::InRun(0, RunChange::Save(saved))).await.map(|()| object)
+}
+
+/// Moves the job's history to the store, and trims the log.
+async fn close_chapter(leader: &mut Client) -> Result<()> {
+    let job = leader.job(JOB)?;
+    let (object, bytes) =
+        (format!("{}/chapter/{}", job.submission.folder, leader.ledger().index), encode(&job.recent));
+    let Chapter { first_output, first_event, ref outputs, ref events, .. } = job.recent;
+    let (extent, outputs, events) = (Extent::whole(object.clone(), &bytes), outputs.len(), events.len());
+    leader.store().put(&object, vec![bytes]).await?;
+    commit(leader, JobChange::CloseChapter { extent, first_output, first_event, outputs, events }).await?;
+    Ok(leader.store().log().compact(leader.ledger().index, encode(leader.ledger())).await?)
+}
+
+fn gather(text: &mut String) -> impl FnMut(ProcessId, &[u8]) -> Result<()> {
+    |_, bytes| {
+        text.push_str(str::from_utf8(bytes)?);
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn racing_submitters_share_one_job_and_leave_one_network() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (mut left, mut right) = (open(&directory).await?, open(&directory).await?);
+    let (one, other) = tokio::try_join!(submit(&mut left, 1, 0), submit(&mut right, 1, 0))?;
+    assert_eq!(one.submission.folder, other.submission.folder);
+    assert_eq!(left.store().list("jobs").await?, [one.submission.network.object]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_name_is_free_for_another_network_once_its_job_is_removed() -> Result<()> {
+    let (_directory, mut client) = with_job(1).await?;
+    let error = submit(&mut client, 1, 7).await.unwrap_err();
+    assert!(
+        error.is::<BadInput>() && error.to_string().contains("process `source_0` has changed"),
+        "{error}"
+    );
+    assert!(client.remove(JOB).await.unwrap_err().is::<BadInput>());
+    client.cancel(JOB).await?;
+    assert_eq!(submit(&mut client, 1, 0).await?.state, JobState::Waiting);
+    client.cancel(JOB).await?;
+    client.remove(JOB).await?;
+    assert!(client.store().list("jobs").await?.is_empty());
+    submit(&mut client, 1, 7).await.map(drop)
+}
+
+#[tokio::test]
+async fn every_range_is_read_across_chapters() -> Result<()> {
+    let (_directory, mut client) = with_job(2).await?;
+    for part in ["abc", "d", "efgh"] {
+        close_chapter(&mut client).await?;
+        save(&mut client, &["other", part]).await?;
+    }
+    let job = client.job(JOB)?;
+    for (start, end) in (0..10).flat_map(|end| (0..=end).map(move |start| (start, end))) {
+        let (selection, mut text) =
+            (Selection { bytes: start..end, ..Selection::named(job, &["out_1"])? }, String::new());
+        client.read_output(job, &selection, &mut Cursor::default(), gather(&mut text)).await?;
+        assert_eq!(text, "abcdefgh"[start.min(8) as usize..end.min(8) as usize]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_follower_gets_each_byte_once_though_the_log_is_trimmed() -> Result<()> {
+    let (directory, mut leader) = with_job(1).await?;
+    let (mut follower, mut text) = (open(&directory).await?, String::new());
+    let selection = Selection::all(follower.job(JOB)?);
+    let lead = async {
+        for number in 0..60 {
+            save(&mut leader, &[&format!("{number} ")]).await?;
+            if number % 3 == 0 {
+                close_chapter(&mut leader).await?;
+            }
+        }
+        leader.cancel(JOB).await
+    };
+    tokio::try_join!(lead, follower.follow_output(JOB, &selection, gather(&mut text)))?;
+    assert_eq!(text, (0..60).map(|number| format!("{number} ")).collect::<String>());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_damaged_object_is_named_and_never_read_as_data() -> Result<()> {
+    let (directory, mut client) = with_job(1).await?;
+    save(&mut client, &["good"]).await?;
+    let object = save(&mut client, &["fine"]).await?;
+    let (path, job) = (directory.path().join("objects").join(&object), client.job(JOB)?);
+    for damage in [Some("fire"), Some("fin"), None] {
+        damage.map_or_else(|| fs::remove_file(&path), |text| fs::write(&path, text))?;
+        let mut text = String::new();
+        let read =
+            client.read_output(job, &Selection::all(job), &mut Cursor::default(), gather(&mut text)).await;
+        assert!(read.unwrap_err().to_string().contains(&object));
+        assert_eq!(text, "good");
+        assert!(client.export(job, &Selection::all(job), &directory.path().join("out")).await.is_err());
+        assert!(!directory.path().join("out/out_0.bin").exists());
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn export_writes_a_file_for_each_of_many_sinks() -> Result<()> {
+    let (directory, mut client) = with_job(1500).await?;
+    let parts: Vec<_> = (0..1499)
+        .map(|number| number.to_string().repeat(if number % 500 == 0 { 20_000 } else { 1 }))
+        .collect();
+    for _ in 0..2 {
+        save(&mut client, &parts.iter().map(String::as_str).collect::<Vec<_>>()).await?;
+    }
+    let (job, out) = (client.job(JOB)?, directory.path().join("out"));
+    client.export(job, &Selection::named(job, &["out_*"])?, &out).await?;
+    assert_eq!(fs::read_dir(&out)?.count(), 1500);
+    for (number, part) in parts.iter().chain([&String::new()]).enumerate() {
+        assert_eq!(fs::read_to_string(out.join(format!("out_{number}.bin")))?, part.repeat(2));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
+    let (_directory, mut client) = with_job(1).await?;
+    let leader = Contact { id: 1, address: "127.0.0.1:1".parse()? };
+    commit(&mut client, JobChange::InRun(0, RunChange::Running { workers: vec![leader], origin: 0.0 }))
+        .await?;
+    for (age, state, cause) in
+        [(0.0, JobState::Running, None), (60.0, JobState::Paused, Some("no worker is up"))]
+    {
+        let record =
+            Record { author: 1, time: crate::client::unix_time() - age, changes: vec![Change::Lead(leader)] };
+        client.store().log().append(client.ledger().index + 1, encode(&record)).await?;
+        client.refresh().await?;
+        assert_eq!((client.status(JOB)?.state, client.status(JOB)?.cause), (state, cause));
+    }
+    Ok(())
+}
