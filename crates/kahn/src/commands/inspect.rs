@@ -1,0 +1,102 @@
+//! `status`, `events` and `jobs`: what the log says.
+
+use anyhow::Result;
+use clap::Args;
+use kahn_client::Cursor;
+use kahn_client::ledger::Event;
+use kahn_network::ByteSize;
+
+use super::{JobArgument, StoreArgument};
+use crate::terminal::{Output, local_time, print, print_json, sink_table, state_name, table};
+
+#[derive(Args)]
+pub struct Status {
+    #[command(flatten)]
+    job: JobArgument,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Status {
+    pub async fn run(self) -> Result<()> {
+        let client = self.job.store.open().await?;
+        let status = client.status(&self.job.name)?;
+        if self.json {
+            return print_json(&status);
+        }
+        let facts = [
+            ("state", Some(state_name(status.state))),
+            ("cause", status.cause.map(String::from)),
+            ("workers", status.origin.map(|_| status.workers.len().to_string())),
+            ("started", status.origin.map(local_time)),
+            ("stopped", status.stopped_at.map(local_time)),
+        ];
+        let facts: String =
+            facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:9}{}\n", fact?))).collect();
+        print(format!("{facts}\n{}", sink_table(&status)))
+    }
+}
+
+#[derive(Args)]
+pub struct Events {
+    #[command(flatten)]
+    job: JobArgument,
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+    /// Go on until the job has stopped
+    #[arg(long, short)]
+    follow: bool,
+}
+
+impl Events {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.job.store.open().await?;
+        let (mut cursor, mut output) = (Cursor::default(), Output::open()?);
+        let mut show = |event: &Event| match self.json {
+            true => output.line(serde_json::to_string(event)?),
+            false => output.line(format!("{}  {}", local_time(event.time), event.kind)),
+        };
+        loop {
+            let job = client.job(&self.job.name)?;
+            client.read_events(job, &mut cursor, &mut show).await?;
+            if !self.follow || job.state.has_stopped() {
+                return Ok(());
+            }
+            client.poll(&self.job.name).await?;
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Jobs {
+    #[command(flatten)]
+    store: StoreArgument,
+    /// Print each job's status, as one JSON object a line
+    #[arg(long)]
+    json: bool,
+}
+
+impl Jobs {
+    pub async fn run(self) -> Result<()> {
+        let client = self.store.open().await?;
+        let jobs: Vec<_> =
+            client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
+        if self.json {
+            return jobs.iter().try_for_each(print_json);
+        }
+        let rows = jobs.iter().map(|job| {
+            let (saved, started) = (ByteSize(job.saved_bytes()), job.origin.map(local_time));
+            let cause = job.cause.and_then(|cause| cause.lines().next()).unwrap_or_default();
+            [
+                job.name.into(),
+                state_name(job.state),
+                saved.to_string(),
+                started.unwrap_or_default(),
+                cause.into(),
+            ]
+        });
+        print(table(["JOB", "STATE", "SAVED", "STARTED", "CAUSE"], rows))
+    }
+}

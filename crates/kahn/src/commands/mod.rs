@@ -1,0 +1,154 @@
+//! The commands, and the arguments that several of them take.
+
+mod describe;
+mod inspect;
+mod observe;
+mod output;
+mod reference;
+mod run;
+mod setup;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Parser};
+use kahn_client::{Client, bad_input};
+use kahn_network::{Graph, Network};
+use kahn_process::Registry;
+
+use crate::exit::{self, Exit};
+
+const EXAMPLES: &str = "\
+To begin:
+  kahn observe --seconds 10        observe a simulated sky on this machine
+  kahn export observation results  write what it saved to results/
+  kahn run network.toml            run a network of your own; `kahn kinds` lists the parts
+
+On a cluster, start `kahn worker` on each machine and `kahn submit` a network, all with one --store.
+
+Exit codes: 0 finished, 1 failed or cancelled, 2 bad input, 3 deadlocked, 4 out of memory.
+KAHN_LOG=info or debug shows more of what happens.";
+
+/// Runs networks of stream processes on many workers, and never hangs because queues filled up
+#[derive(Parser)]
+#[command(name = "kahn", version, after_help = EXAMPLES)]
+pub enum Command {
+    /// Run a network to its end on this machine, or resume it
+    Run(run::Run),
+    /// Run a radio array's observation on this machine, or resume it
+    Observe(observe::Observe),
+    /// Run a network on one thread with unbounded queues, which defines its right output
+    Reference(reference::Reference),
+
+    /// Set up a store whose log is in etcd
+    Init(setup::Init),
+    /// Be one worker of a cluster
+    Worker(setup::Worker),
+    /// Hand a network to a cluster, or resume its job
+    Submit(run::Submit),
+    /// Wait until a job has stopped, and exit as `run` does
+    Wait(JobArgument),
+    /// Stop a job; running or submitting it again resumes it
+    Cancel(JobArgument),
+    /// Delete a stopped job and all that it has saved
+    Rm(JobArgument),
+
+    /// Show a job's state, and how much each sink has saved
+    Status(inspect::Status),
+    /// List a job's growths, deadlocks, stalls and recoveries
+    Events(inspect::Events),
+    /// List the jobs in a store
+    Jobs(inspect::Jobs),
+    /// Write a sink's saved bytes to standard output
+    Cat(output::Cat),
+    /// Write each sink's saved bytes to DIR/NAME.bin
+    Export(output::Export),
+
+    /// Check a network file without running it
+    Check(NetworkFile),
+    /// Draw a network in Graphviz's DOT language
+    Graph(describe::Picture),
+    /// List the kinds of process, or describe one
+    Kinds(describe::Kinds),
+    /// Print the JSON Schema of network files, for editors
+    Schema,
+    /// Print a shell's completion script
+    Completions(describe::Completions),
+}
+
+impl Command {
+    pub fn run(self, registry: Registry) -> Result<Exit> {
+        let done = match self {
+            Self::Run(run) => return block_on(run.run(&registry)),
+            Self::Observe(observe) => return block_on(observe.run(&registry)),
+            Self::Reference(reference) => return reference.run(&registry),
+            Self::Init(init) => block_on(init.run()),
+            Self::Worker(worker) => worker.run(registry),
+            Self::Submit(submit) => block_on(submit.run(&registry)),
+            Self::Wait(job) => return block_on(job.wait()),
+            Self::Cancel(job) => block_on(async { job.store.open().await?.cancel(&job.name).await }),
+            Self::Rm(job) => block_on(async { job.store.open().await?.remove(&job.name).await }),
+            Self::Status(status) => block_on(status.run()),
+            Self::Events(events) => block_on(events.run()),
+            Self::Jobs(jobs) => block_on(jobs.run()),
+            Self::Cat(cat) => block_on(cat.run()),
+            Self::Export(export) => block_on(export.run()),
+            Self::Check(file) => describe::check(&file, &registry),
+            Self::Graph(picture) => picture.run(&registry),
+            Self::Kinds(kinds) => kinds.run(&registry),
+            Self::Schema => describe::schema(&registry),
+            Self::Completions(completions) => completions.run(),
+        };
+        done.map(|()| Exit::Success)
+    }
+}
+
+/// Runs a command on this thread. The runtime's own threads fetch and check saved output meanwhile.
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    runtime.shutdown_background();
+    outcome
+}
+
+#[derive(Args)]
+pub struct StoreArgument {
+    /// Where the cluster keeps its jobs and output: a directory, or s3://bucket/prefix
+    #[arg(long = "store", value_name = "STORE", env = "KAHN_STORE", default_value = "kahn-store")]
+    location: String,
+}
+
+impl StoreArgument {
+    async fn open(&self) -> Result<Client> {
+        Client::open(&self.location).await
+    }
+}
+
+#[derive(Args)]
+pub struct JobArgument {
+    /// The job's name, which is its network's
+    #[arg(value_name = "JOB")]
+    name: String,
+    #[command(flatten)]
+    store: StoreArgument,
+}
+
+impl JobArgument {
+    async fn wait(&self) -> Result<Exit> {
+        let mut client = self.store.open().await?;
+        client.wait(&self.name).await?;
+        exit::of_job(&client, &self.name).await
+    }
+}
+
+#[derive(Args)]
+pub struct NetworkFile {
+    /// A network, in TOML or JSON
+    file: PathBuf,
+}
+
+impl NetworkFile {
+    fn load(&self, registry: &Registry) -> Result<(Network, Graph)> {
+        Network::load_resolved(&self.file, registry).map_err(bad_input)
+    }
+}

@@ -1,0 +1,86 @@
+//! `cat` and `export`: reading what sinks have saved.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use kahn_client::{Cursor, Selection, bad_input};
+use kahn_network::ByteSize;
+
+use super::JobArgument;
+use crate::terminal::Output;
+
+#[derive(Args)]
+struct ByteRange {
+    /// Leave out this many bytes at the start of a sink's output
+    #[arg(long, value_name = "SIZE", default_value = "0")]
+    offset: ByteSize,
+    /// Take at most this many bytes of a sink's output
+    #[arg(long, value_name = "SIZE")]
+    length: Option<ByteSize>,
+}
+
+impl ByteRange {
+    fn bytes(&self) -> Range<u64> {
+        self.offset.0..self.length.map_or(u64::MAX, |length| self.offset.0.saturating_add(length.0))
+    }
+}
+
+#[derive(Args)]
+pub struct Cat {
+    #[command(flatten)]
+    job: JobArgument,
+    /// The sink's name
+    sink: String,
+    /// Go on as more is saved, until the sink has ended or the job has stopped
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    range: ByteRange,
+}
+
+impl Cat {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.job.store.open().await?;
+        let job = client.job(&self.job.name)?;
+        let selection = Selection { bytes: self.range.bytes(), ..Selection::named(job, &[&self.sink])? };
+        if selection.sinks.len() > 1 {
+            return Err(bad_input(format!(
+                "`{}` is several sinks; name one, or use `kahn export`",
+                self.sink
+            )));
+        }
+        let mut output = Output::open()?;
+        output.widen_pipe();
+        let write = |_, bytes: &[u8]| output.write(bytes);
+        match self.follow {
+            true => client.follow_output(&self.job.name, &selection, write).await,
+            false => client.read_output(job, &selection, &mut Cursor::default(), write).await,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Export {
+    #[command(flatten)]
+    job: JobArgument,
+    /// Where to write the files
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Only these sinks, with commas between; `beam_*` stands for beam_0, beam_1 and so on
+    #[arg(long = "sink", value_name = "NAMES", value_delimiter = ',')]
+    sinks: Vec<String>,
+    #[command(flatten)]
+    range: ByteRange,
+}
+
+impl Export {
+    pub async fn run(self) -> Result<()> {
+        let client = self.job.store.open().await?;
+        let job = client.job(&self.job.name)?;
+        let sinks =
+            if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
+        client.export(job, &Selection { bytes: self.range.bytes(), ..sinks }, &self.directory).await
+    }
+}

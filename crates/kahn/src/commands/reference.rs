@@ -1,0 +1,66 @@
+//! `reference`: a network's meaning, with no cluster.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use kahn_client::{SinkFiles, bad_input};
+use kahn_network::{Graph, reference};
+use kahn_process::{Registry, Role};
+
+use super::NetworkFile;
+use crate::exit::Exit;
+use crate::terminal::note;
+
+#[derive(Args)]
+pub struct Reference {
+    #[command(flatten)]
+    network: NetworkFile,
+    /// Where to write each sink's bytes, as NAME.bin
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The bytes of a live source; give one for each
+    #[arg(long = "feed", value_name = "SOURCE=FILE")]
+    feeds: Vec<String>,
+}
+
+impl Reference {
+    pub fn run(self, registry: &Registry) -> Result<Exit> {
+        let (_, graph) = self.network.load(registry)?;
+        let read = |feed: &String| {
+            let (source, file) = feed
+                .split_once('=')
+                .ok_or_else(|| bad_input(format!("write --feed {feed} as SOURCE=FILE")))?;
+            Ok((source.into(), std::fs::read(file).map_err(|error| bad_input(format!("{file}: {error}")))?))
+        };
+        export_meaning(
+            &graph,
+            registry,
+            &self.feeds.iter().map(read).collect::<Result<_>>()?,
+            &self.directory,
+        )
+    }
+}
+
+pub fn export_meaning(
+    graph: &Graph,
+    registry: &Registry,
+    feeds: &BTreeMap<String, Vec<u8>>,
+    directory: &Path,
+) -> Result<Exit> {
+    let mut live = graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }));
+    if let Some(name) = live.find(|source| !feeds.contains_key(&source.name)).map(|source| &source.name) {
+        return Err(bad_input(format!(
+            "`{name}` is a live source; `kahn reference` takes it as --feed {name}=FILE"
+        )));
+    }
+    let mut files =
+        SinkFiles::create(directory, graph.sinks().map(|id| (id, graph.process(id).name.as_str())))?;
+    let meaning = reference::stream(graph, registry, feeds, None, |sink, bytes| files.append(sink, bytes))?;
+    files.finish()?;
+    for cycle in &meaning.cycles {
+        note(format!("deadlock: each of these waits on the next: {}", cycle.join(", ")));
+    }
+    Ok(if meaning.is_finished() { Exit::Success } else { Exit::Deadlocked })
+}

@@ -1,0 +1,162 @@
+//! `submit`, and `run`, which also starts the workers and sees the job to its end.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use clap::{Args, value_parser};
+use kahn_client::Client;
+use kahn_client::ledger::JobOptions;
+use kahn_network::{ByteSize, Graph, Network};
+use kahn_process::Registry;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::setup::{WorkerSize, cores};
+use super::{NetworkFile, StoreArgument};
+use crate::exit::{self, Exit};
+use crate::local_workers::LocalWorkers;
+use crate::progress::Progress;
+use crate::terminal::{note, print, sink_table, state_name};
+
+const USUAL_THREADS: u32 = 4;
+
+#[derive(Args)]
+struct Detection {
+    /// Never look for deadlocks, to measure what looking costs
+    #[arg(long, hide = true)]
+    no_detection: bool,
+}
+
+impl Detection {
+    fn options(&self, workers: Option<u32>) -> JobOptions {
+        JobOptions { workers, detect: !self.no_detection }
+    }
+}
+
+#[derive(Args)]
+pub struct Submit {
+    #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
+    store: StoreArgument,
+    /// Start once this many workers are up, and leave any more as spares [default: use all that are up]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    workers: Option<u32>,
+    #[command(flatten)]
+    detection: Detection,
+}
+
+impl Submit {
+    pub async fn run(self, registry: &Registry) -> Result<()> {
+        let (network, graph) = self.network.load(registry)?;
+        let mut client = Client::open_or_create(&self.store.location).await?;
+        let job = client.submit(&network, &graph, registry, self.detection.options(self.workers)).await?;
+        print(format!("job `{}` is {}", network.name, state_name(job.state)))
+    }
+}
+
+#[derive(Args)]
+pub struct Run {
+    #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
+    cluster: LocalCluster,
+}
+
+impl Run {
+    pub async fn run(self, registry: &Registry) -> Result<Exit> {
+        let (network, graph) = self.network.load(registry)?;
+        Ok(self.cluster.run(&network, &graph, registry).await?.exit)
+    }
+}
+
+/// A cluster on this machine, which lasts for one job.
+#[derive(Args)]
+pub struct LocalCluster {
+    /// How many worker processes to start [default: one for every 4 cores, and at least 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
+    workers: Option<u32>,
+    #[command(flatten)]
+    size: WorkerSize,
+    #[command(flatten)]
+    store: StoreArgument,
+    #[command(flatten)]
+    detection: Detection,
+}
+
+pub struct Outcome {
+    pub exit: Exit,
+    pub client: Client,
+    /// Whether the job had started before.
+    pub was_resumed: bool,
+}
+
+impl LocalCluster {
+    /// The number of workers, and of threads in each.
+    fn shape(&self) -> (u32, u32) {
+        let workers = self.workers.unwrap_or((cores() / self.size.threads.unwrap_or(USUAL_THREADS)).max(2));
+        (workers, self.size.threads.unwrap_or((cores() / workers).max(1)))
+    }
+
+    /// How many cores the workers can keep busy.
+    pub fn cores(&self) -> u32 {
+        let (workers, threads) = self.shape();
+        (workers * threads).min(cores())
+    }
+
+    pub async fn run(&self, network: &Network, graph: &Graph, registry: &Registry) -> Result<Outcome> {
+        let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
+        let mut client = Client::open_or_create(&self.store.location).await?;
+        let job = client.submit(network, graph, registry, self.detection.options(Some(count))).await?;
+        let was_resumed = job.origin.is_some();
+        let mut effort = "already".to_string();
+        if !job.state.has_stopped() {
+            let (processes, memory) = (graph.processes.len(), ByteSize(self.size.memory));
+            let verb = if was_resumed { "resuming" } else { "starting" };
+            note(format!(
+                "{verb} `{name}`: {processes} processes on {count} workers x {threads} threads, {memory} each"
+            ));
+            let mut interrupts = signal(SignalKind::interrupt())?;
+            let mut workers = LocalWorkers::start(count, threads, memory.0, &self.store.location)?;
+            let growths = tokio::select! {
+                growths = watch(&mut client, name, &mut workers) => growths?,
+                _ = interrupts.recv() => {
+                    note("interrupted; the same command resumes the job");
+                    return Ok(Outcome { exit: Exit::Interrupted, client, was_resumed });
+                }
+            };
+            effort = format!("after {:.1} s and {growths} growths of queues", start.elapsed().as_secs_f64());
+        }
+        let exit = exit::of_job(&client, name).await?;
+        let (status, store) = (client.status(name)?, client.store());
+        let (state, saved, sinks) =
+            (state_name(status.state), ByteSize(status.saved_bytes()), sink_table(&status));
+        // The exit code tells of the job, whether or not anybody reads this.
+        print(format!(
+            "{name}: {state} {effort}\n\n{sinks}\n{saved} is saved in {store}\n\
+             to get it as files: kahn export {name} DIR --store {store}"
+        ))
+        .ok();
+        Ok(Outcome { exit, client, was_resumed })
+    }
+}
+
+/// Follows a job until it stops, and returns how many times a queue grew.
+async fn watch(client: &mut Client, name: &str, workers: &mut LocalWorkers) -> Result<u64> {
+    let mut progress = Progress::new(client.job(name)?)?;
+    loop {
+        client.poll(name).await?;
+        progress.update(client, name).await?;
+        let job = client.job(name)?;
+        if job.state.has_stopped() {
+            return Ok(progress.growths);
+        }
+        let dead = workers.take_dead();
+        dead.iter()
+            .for_each(|(id, status)| progress.tell(format!("worker process {id} has died ({status})")));
+        ensure!(workers.count() > 0, "every worker has died; the same command resumes the job");
+        if !dead.is_empty() && job.most_workers == 0 {
+            // It has not started, and would wait for the dead.
+            client.resubmit(name, JobOptions { workers: Some(workers.count()), ..job.options }).await?;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! How a command ends: its exit code, and the cause on standard error.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use kahn_client::ledger::{EventKind, JobState};
+use kahn_client::{BadInput, Client, Cursor};
+
+use crate::terminal::{ReaderGone, note, state_name};
+
+const MOST_CYCLES_SHOWN: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Success = 0,
+    Failure = 1,
+    BadInput = 2,
+    Deadlocked = 3,
+    OutOfMemory = 4,
+    Interrupted = 130,
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        Self::from(exit as u8)
+    }
+}
+
+pub fn of_error(error: anyhow::Error) -> Exit {
+    if error.is::<ReaderGone>() {
+        return Exit::Success;
+    }
+    note(format!("error: {error:#}"));
+    if error.is::<BadInput>() { Exit::BadInput } else { Exit::Failure }
+}
+
+/// Says why a job has stopped, unless it has finished.
+pub async fn of_job(client: &Client, name: &str) -> Result<Exit> {
+    let job = client.job(name)?;
+    let exit = match job.state {
+        JobState::Finished => return Ok(Exit::Success),
+        JobState::Deadlocked => Exit::Deadlocked,
+        JobState::OutOfMemory => Exit::OutOfMemory,
+        _ => Exit::Failure,
+    };
+    let mut reports = Vec::new();
+    let collect = |event: &kahn_client::ledger::Event| {
+        match (&event.kind, exit) {
+            (EventKind::Deadlock { .. }, Exit::Deadlocked) => reports.push(event.kind.to_string()),
+            // Earlier ones may be from runs with less memory.
+            (EventKind::OutOfMemory { .. }, Exit::OutOfMemory) => reports = vec![event.kind.to_string()],
+            _ => {}
+        }
+        Ok(())
+    };
+    client.read_events(job, &mut Cursor::default(), collect).await?;
+    reports.iter().take(MOST_CYCLES_SHOWN).for_each(note);
+    if reports.len() > MOST_CYCLES_SHOWN {
+        note(format!("... and {} more; `kahn events {name}` lists all", reports.len() - MOST_CYCLES_SHOWN));
+    }
+    let cause = job.cause.as_ref().map(|cause| format!(": {cause}")).unwrap_or_default();
+    note(format!("job `{name}` stopped ({}){cause}", state_name(job.state)));
+    Ok(exit)
+}

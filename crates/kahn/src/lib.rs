@@ -1,0 +1,67 @@
+//! Kahn process networks on many workers: the command line, and all that a binary with kinds of its own needs.
+//!
+//! ```no_run
+//! fn main() -> std::process::ExitCode {
+//!     let mut registry = kahn::registry();
+//!     // registry.add::<YourKind>();
+//!     kahn::main(registry)
+//! }
+//! ```
+
+#![forbid(unsafe_code)]
+
+mod commands;
+mod exit;
+mod local_workers;
+mod progress;
+mod terminal;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+pub use kahn_process::Registry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+pub use {
+    kahn_client as client, kahn_kinds as kinds, kahn_network as network, kahn_process as process,
+    kahn_radio as radio,
+};
+
+/// Everything that writing and testing a kind usually needs.
+pub mod prelude {
+    pub use kahn_network::{Network, Trial};
+    pub use kahn_process::prelude::*;
+    pub use kahn_process::{FED, SAVED};
+}
+
+/// The kinds that come with kahn: the general-purpose ones, recordings and the radio stages.
+pub fn registry() -> Registry {
+    let mut registry = kahn_kinds::registry();
+    kahn_recordings::register(&mut registry);
+    kahn_radio::register(&mut registry);
+    registry
+}
+
+/// Runs the command line with these kinds. Call it from the main thread, as all that `main` does: `run`
+/// starts the same executable again for each worker.
+pub fn main(registry: Registry) -> ExitCode {
+    let command = commands::Command::parse();
+    let filter =
+        EnvFilter::builder().with_env_var("KAHN_LOG").with_default_directive(LevelFilter::WARN.into());
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(std::io::stderr);
+    // A binary that has set up its own logging keeps it.
+    logger.with_ansi(std::io::stderr().is_terminal()).try_init().ok();
+    raise_file_limit();
+    command.run(registry).unwrap_or_else(exit::of_error).into()
+}
+
+/// A worker of a large cluster has more connections than the usual soft limit of 1,024.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("the limit on open files cannot be raised: {error}");
+    }
+}

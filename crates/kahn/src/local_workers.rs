@@ -1,0 +1,60 @@
+//! Worker processes on this machine, which never outlive the process that started them.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+
+/// The workers that are still alive. Dropping this kills them, which is as safe as any crash.
+pub struct LocalWorkers(Vec<Child>);
+
+impl LocalWorkers {
+    /// Starts the current executable as workers. They die with the calling thread.
+    pub fn start(count: u32, threads: u32, memory: u64, store: &str) -> Result<Self> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args([
+            "worker".into(),
+            format!("--store={store}"),
+            format!("--threads={threads}"),
+            format!("--memory={memory}"),
+            format!("--parent={}", std::process::id()),
+        ]);
+        // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.
+        command.stdin(Stdio::null()).process_group(0);
+        let mut workers = Self(Vec::new());
+        for number in 1..=count {
+            workers.0.push(command.spawn().with_context(|| format!("worker {number} cannot be started"))?);
+        }
+        Ok(workers)
+    }
+
+    pub fn count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    /// The process ids and the fates of those that have died since the last call.
+    pub fn take_dead(&mut self) -> Vec<(u32, ExitStatus)> {
+        let mut dead = Vec::new();
+        self.0.retain_mut(|child| {
+            let status = child.try_wait().ok().flatten();
+            dead.extend(status.map(|status| (child.id(), status)));
+            status.is_none()
+        });
+        dead
+    }
+}
+
+impl Drop for LocalWorkers {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|child| _ = child.kill());
+        self.0.iter_mut().for_each(|child| _ = child.wait());
+    }
+}
+
+/// Has the kernel kill this process when its parent dies, however that happens.
+pub fn die_with(parent: i32) -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(Pid::as_raw(getppid()) == parent, "process {parent}, which started this worker, has gone");
+    Ok(())
+}

@@ -1,0 +1,5 @@
+//! The `kahn` command, with the kinds that come with it.
+
+fn main() -> std::process::ExitCode {
+    kahn::main(kahn::registry())
+}

@@ -1,0 +1,79 @@
+//! What `run` shows while a job goes on: a progress line on a terminal, and noteworthy events.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use kahn_client::ledger::{Event, EventKind, Job};
+use kahn_client::{Client, Cursor};
+use kahn_network::ByteSize;
+
+use crate::terminal::{note, state_name};
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Starting and recovering pass through holds that are not worth a line.
+const HOLD_WORTH_TELLING: Duration = Duration::from_secs(3);
+
+pub struct Progress {
+    line: ProgressBar,
+    drawn_at: Instant,
+    cursor: Cursor,
+    pub growths: u64,
+    /// Why the job is not running, and since when, until that has been told.
+    hold: (Option<String>, Option<Instant>),
+}
+
+impl Progress {
+    /// Leaves out the events that the job has had so far.
+    pub fn new(job: &Job) -> Result<Self> {
+        let style = ProgressStyle::with_template("{elapsed_precise} {wide_msg}")?;
+        let line = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
+        Ok(Self {
+            line,
+            drawn_at: Instant::now(),
+            cursor: Cursor::after_events(job),
+            growths: 0,
+            hold: (None, None),
+        })
+    }
+
+    pub fn tell(&self, text: impl std::fmt::Display) {
+        self.line.suspend(|| note(text));
+    }
+
+    pub async fn update(&mut self, client: &Client, name: &str) -> Result<()> {
+        let job = client.job(name)?;
+        let show = |event: &Event| {
+            match event.kind {
+                EventKind::Grow { .. } => self.growths += 1,
+                // The report of a stopped job has these.
+                EventKind::Deadlock { .. } | EventKind::OutOfMemory { .. } if job.state.has_stopped() => {}
+                _ => self.line.suspend(|| note(&event.kind)),
+            }
+            Ok(())
+        };
+        client.read_events(job, &mut self.cursor, show).await?;
+        if self.drawn_at.elapsed() < REDRAW_INTERVAL {
+            return Ok(());
+        }
+        self.drawn_at = Instant::now();
+
+        let status = client.status(name)?;
+        let state = state_name(status.state);
+        if self.hold.0.as_deref() != status.cause {
+            self.hold = (status.cause.map(String::from), Some(Instant::now()));
+        }
+        if let Some(cause) = status.cause
+            && self.hold.1.take_if(|since| since.elapsed() > HOLD_WORTH_TELLING).is_some()
+        {
+            self.tell(format!("{state}: {cause}"));
+        }
+        let (saved, workers) = (ByteSize(status.saved_bytes()), status.workers.len());
+        self.line.set_message(match status.cause {
+            Some(cause) => format!("{state}: {cause}"),
+            None => format!("{state} on {workers} workers: {saved} saved, {} queues grown", self.growths),
+        });
+        Ok(())
+    }
+}
