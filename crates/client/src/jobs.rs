@@ -81,6 +81,7 @@ impl Client {
             false => Err(bad_input(format!("job `{name}` has not stopped; run `kahn cancel {name}` first"))),
         })
         .await?;
+        self.patience.retry(|| self.store.remove_named_logs(&folder)).await?;
         self.delete_folder(&folder).await
     }
 
