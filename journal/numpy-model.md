@@ -18,3 +18,6 @@ in a gain would move a few samples by a step. Each solution is still checked, so
 The model was written from `docs/observation.md` and the kernels' documentation. It disagreed in one field:
 `verdict_blocks` was 28 where the page gave 29. The page had a peak known after 19 blocks and candidates of up to 38; the
 product has 18 and 39. The full-length verdict is 57 either way, so only a candidate that closes early showed it.
+
+Six planted differences in the model each failed at least one test: seven solver rounds, a lag of three integrations, a
+kurtosis limit of 1.3, events of 96 blocks, a clip at 11, and a sky that turns backwards.
