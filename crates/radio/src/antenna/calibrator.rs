@@ -50,7 +50,7 @@ impl Kind for Calibrator {
         declare.output(CALIBRATED, Size::Exactly(BLOCK_BYTES)).traffic(per_second(BLOCK_BYTES));
         declare.state_bytes = CHANNELS * size_of::<Cf32>() + 16;
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = cost(50.0);
+        declare.cost = cost(60.0);
         Ok(())
     }
 

@@ -25,7 +25,7 @@ impl Kind for Packer {
         declare.input_row(ANTENNAS, antennas);
         declare.output_row(PACKETS, CHANNELS, Size::Exactly(bytes)).traffic(per_second(bytes));
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = cost(50.0 * antennas as f64);
+        declare.cost = cost(90.0 * antennas as f64);
         Ok(())
     }
 

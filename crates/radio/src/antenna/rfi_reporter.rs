@@ -52,7 +52,7 @@ impl Kind for RfiReporter {
             .output(EVENTS, Size::Exactly(size))
             .tokens(CHANNELS as u32 / 4)
             .traffic(per_second(size) / 3.0);
-        declare.cost = cost(1.0);
+        declare.cost = cost(4.0);
         Ok(())
     }
 

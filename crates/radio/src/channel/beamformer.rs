@@ -69,7 +69,7 @@ impl Kind for Beamformer {
         declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(per_second(power_bytes));
         declare.table_bytes = beams * antennas * size_of::<Ci8>();
         declare.scratch_bytes = scratch_bytes(antennas, beams);
-        declare.cost = cost(2.0 + antennas as f64 * (0.2 + 0.02 * beams as f64));
+        declare.cost = cost(2.0 + antennas as f64 * (0.5 + 0.02 * beams as f64));
         Ok(())
     }
 

@@ -76,7 +76,7 @@ impl Kind for Correlator {
         declare.state_bytes =
             4 * sums_len(self.antennas) + 2 * carries_len(self.antennas) + presence_bytes + 32;
         declare.scratch_bytes = scratch_bytes(self.antennas);
-        declare.cost = cost(2.0 + 0.3 * self.antennas as f64 + 0.018 * baselines as f64);
+        declare.cost = cost(2.0 + 0.4 * self.antennas as f64 + 0.0113 * baselines as f64);
         Ok(())
     }
 

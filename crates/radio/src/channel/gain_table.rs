@@ -34,7 +34,7 @@ impl Kind for GainTable {
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
             .traffic(per_second(STATION_ANTENNAS * bytes) / blocks);
-        declare.cost = cost(2.0 * self.antennas as f64 / blocks);
+        declare.cost = cost(5.0 * self.antennas as f64 / blocks);
         Ok(())
     }
 

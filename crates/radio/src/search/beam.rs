@@ -32,7 +32,7 @@ impl Kind for BeamAssembler {
         for port in [SPECTRA, DEVIATIONS] {
             declare.output(port, Size::Exactly(bytes)).traffic(per_second(bytes));
         }
-        declare.cost = cost(40.0);
+        declare.cost = cost(55.0);
         Ok(())
     }
 

@@ -19,7 +19,7 @@ impl Kind for Strongest {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input_row(PEAKS, declare.connected.inputs.max(1));
         declare.output(STRONGEST, Size::Exactly(size_of::<Peak>())).traffic(per_second(size_of::<Peak>()));
-        declare.cost = cost(2.0);
+        declare.cost = cost(20.0);
         Ok(())
     }
 

@@ -25,7 +25,7 @@ impl Kind for Subband {
         let (beams, bytes) = (declare.connected.outputs.max(1), SUBBAND_CHANNELS * POWERS * size_of::<f32>());
         declare.input_row(CHANNELS, SUBBAND_CHANNELS);
         declare.output_row(BEAMS, beams, Size::Exactly(bytes)).traffic(per_second(bytes));
-        declare.cost = cost(beams as f64);
+        declare.cost = cost(3.0 * beams as f64);
         Ok(())
     }
 

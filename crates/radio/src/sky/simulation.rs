@@ -80,13 +80,16 @@ pub struct Pulse {
     pub measure: f64,
     /// The beam.
     pub beam: usize,
-    /// How many copies at half its power follow it.
+    /// How many weaker copies follow it.
     pub echoes: u32,
 }
 
 impl Pulse {
     /// The time from one echo to the next.
     pub const ECHO_SECONDS: f64 = 0.37;
+
+    /// An echo's power over the pulse's.
+    pub const ECHO_POWER: f64 = 0.6;
 
     /// The time that it takes to cross the band.
     pub fn sweep_seconds(self) -> f64 {

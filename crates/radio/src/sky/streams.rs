@@ -109,7 +109,7 @@ fn chirps(pulse: Pulse, time: f64) -> [Complex64; CHIRP_STEP] {
         if (0.0..pulse.sweep_seconds()).contains(&age) {
             let step =
                 phasor((turns(age + CHIRP_STEP as f64 / SAMPLE_RATE) - turns(age)) / CHIRP_STEP as f64);
-            let mut wave = phasor(turns(age)) * if echo == 0 { 1.0 } else { 0.5f64.sqrt() };
+            let mut wave = phasor(turns(age)) * if echo == 0 { 1.0 } else { Pulse::ECHO_POWER.sqrt() };
             for sum in &mut sum {
                 *sum += wave;
                 wave *= step;

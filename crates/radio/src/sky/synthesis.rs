@@ -23,7 +23,7 @@ const TONE_POWER: f64 = 10.0;
 const BURST_POWER: f64 = 9.0;
 
 /// A pulse's energy in each channel of its beam, in standard deviations of one beam value.
-const PULSE_ENERGY: f64 = 12.0;
+const PULSE_ENERGY: f64 = 16.0;
 
 /// An antenna under a simulated sky.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
