@@ -107,13 +107,17 @@ fn chirps(pulse: Pulse, time: f64) -> [Complex64; CHIRP_STEP] {
     for echo in 0..=pulse.echoes {
         let age = time - pulse.time - f64::from(echo) * Pulse::ECHO_SECONDS;
         if (0.0..pulse.sweep_seconds()).contains(&age) {
-            let step =
+            let mut step =
                 phasor((turns(age + CHIRP_STEP as f64 / SAMPLE_RATE) - turns(age)) / CHIRP_STEP as f64);
-            let mut wave = phasor(turns(age)) * if echo == 0 { 1.0 } else { Pulse::ECHO_POWER.sqrt() };
-            for sum in &mut sum {
-                *sum += wave;
-                wave *= step;
+            let mut wave =
+                [phasor(turns(age)) * if echo == 0 { 1.0 } else { Pulse::ECHO_POWER.sqrt() }; CHIRP_STEP];
+            // Doubling what is known leaves no product waiting for the one before.
+            for known in (0..CHIRP_STEP.ilog2()).map(|doublings| 1 << doublings) {
+                let (early, late) = wave.split_at_mut(known);
+                late.iter_mut().zip(early).for_each(|(late, early)| *late = *early * step);
+                step *= step;
             }
+            sum.iter_mut().zip(wave).for_each(|(sum, wave)| *sum += wave);
         }
     }
     sum
