@@ -41,7 +41,7 @@ def record(kahn, folder, blocks, flags):
 
 def play(kahn, folder, antennas, flags):
     """Gives the recordings to the product and to the exact model, and then deletes them."""
-    run(kahn, folder, f"observe {flags} --store=store")
+    run(kahn, folder, f"observe {flags} --workers=2 --threads=2 --store=store")
     run(kahn, folder, "export observation out --store=store")
     manifest, product = saved.load(folder / "out")
     yield Scene(
