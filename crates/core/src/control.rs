@@ -1,0 +1,151 @@
+//! Messages between the leader and its workers and clients.
+
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
+use kahn_process::engine::Ending;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Extent, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
+use crate::plan::{Contact, WorkerPlan};
+use crate::shard::{Directive, Notice, Usage};
+use crate::time::{MILLISECOND, SECOND, Time};
+
+/// How often the leader and each worker show that they are alive.
+pub(crate) const BEAT: Time = 500 * MILLISECOND;
+/// A worker or leader that is silent this long is given up.
+pub(crate) const SILENCE: Time = 3 * SECOND;
+
+/// A message on a [`Link`](crate::io::Link).
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Control {
+    /// From a worker: it has no runs, and wants to join.
+    Hello(Profile),
+    /// From a worker: it is alive, with this much free memory and these counters.
+    Status(u64, Vec<(RunId, Usage)>),
+    /// From a worker: news of a run.
+    News(RunId, News),
+    /// To a worker: the leader is alive, and has this many workers.
+    Beat(u32),
+    /// To a worker or client: the node that it reached, with this id, does not lead.
+    NotLeader(WorkerId),
+    /// To a worker: build and restore its part of a run.
+    Prepare(Box<WorkerPlan>),
+    /// To a worker: something for all its shards of a run.
+    Direct(RunId, Directive),
+    /// To a worker: drop a run.
+    Stop(RunId),
+    /// From a client.
+    Ask(Question),
+    /// To a client.
+    Answer(Result<Answer, String>),
+}
+
+/// What a worker has to offer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Profile {
+    /// Who and where it is.
+    pub contact: Contact,
+    /// Threads for processes.
+    pub threads: u32,
+    /// Memory for processes and queues.
+    pub memory: u64,
+    /// Its build's kinds, with their versions.
+    pub kinds: BTreeMap<String, u32>,
+}
+
+/// What a worker tells the leader about a run.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum News {
+    /// Its shards are restored.
+    Ready,
+    /// Other jobs will not give up the memory that it needs.
+    NoRoom,
+    /// The checkpoint cannot be read, for this reason.
+    Unreadable(String),
+    /// Output is durable in the store, and these sinks have no more.
+    Output(Option<SavedObject>, Vec<(ProcessId, SinkPosition, Ending)>),
+    /// Its part of a checkpoint is durable, and so is its sinks' output up to their cuts.
+    Part(Part),
+    /// From one of its shards.
+    Notice(Notice),
+    /// It cannot reach the worker with this index.
+    PeerLost(u32),
+    /// The store has not answered for seconds: the sinks whose output waits, and the last error.
+    StoreTrouble(Vec<ProcessId>, Option<String>),
+    /// This process doesn't return.
+    Hung(ProcessId),
+}
+
+/// One worker's part of a checkpoint.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// The checkpoint.
+    pub wave: u64,
+    /// Where its pieces are listed.
+    pub manifest: Extent,
+    /// The objects that hold them.
+    pub objects: Vec<String>,
+    /// Bytes written for it.
+    pub bytes: u64,
+    /// Where its live sources were cut.
+    pub fed: Vec<(ProcessId, u64)>,
+}
+
+/// What a client may ask the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// How the cluster is doing.
+    Overview,
+    /// What a process waits on now.
+    Why {
+        /// The job's name.
+        job: String,
+        /// The process's name.
+        process: String,
+    },
+}
+
+/// The answer to a [`Question`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// To [`Question::Overview`].
+    Overview(Overview),
+    /// To [`Question::Why`].
+    Why(Why),
+}
+
+/// The cluster now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// The live workers.
+    pub workers: Vec<WorkerView>,
+    /// Each running job's counters, since its last start or recovery.
+    pub jobs: BTreeMap<String, Usage>,
+}
+
+/// One live worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerView {
+    /// Where it listens.
+    pub address: String,
+    /// Whether it leads.
+    pub is_leader: bool,
+    /// Threads for processes.
+    pub threads: u32,
+    /// Memory for processes and queues.
+    pub memory: u64,
+    /// How much of that is free.
+    pub room: u64,
+    /// The jobs that have processes on it.
+    pub jobs: Vec<String>,
+}
+
+/// A chain of waits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Why {
+    /// Each waits on the next.
+    pub waits: Vec<WaitReport>,
+    /// What the last one waits on, in words.
+    pub end: String,
+}

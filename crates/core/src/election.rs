@@ -1,0 +1,242 @@
+//! Finding the leader, and taking over when it is gone.
+//!
+//! Any worker may append a `Lead` record at any time: the log fences the last leader, so safety needs no
+//! clock. The rules here only keep the lead from flapping. A worker takes over at once if the leader's
+//! process is surely dead. If the leader is merely out of reach, it waits until the log is silent too.
+
+use crate::control::{Control, Profile, SILENCE};
+use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
+use crate::ledger::{self, Change, Ledger, Record};
+use crate::plan::Contact;
+use crate::time::{MILLISECOND, NEVER, SECOND, Time, scramble};
+
+/// After this much silence a follower starts to watch the log.
+const DOUBT: Time = SECOND;
+const READ_PERIOD: Time = 200 * MILLISECOND;
+/// How long the leader's beat must be missing from the log, if it is silent and if it refuses connections.
+const LOG_SILENCE: Time = 1800 * MILLISECOND;
+const LOG_SILENCE_IF_REFUSED: Time = SECOND;
+/// Workers take turns to claim, about this far apart.
+const STAGGER: Time = 2 * MILLISECOND;
+
+pub(crate) enum Outcome {
+    Unchanged,
+    /// The link to the leader is gone, and with it every run.
+    Lost,
+    Won(Box<Ledger>),
+}
+
+enum Purpose {
+    Read { asked_at: Time },
+    Claim(Record),
+}
+
+pub(crate) struct Election {
+    profile: Profile,
+    /// The leader, by the last reading of the log.
+    target: Option<Contact>,
+    link: Option<Link>,
+    is_welcome: bool,
+    heard_at: Time,
+    is_refused: bool,
+    /// A refusal proves the leader dead only to a worker that it has just dropped, or that has just
+    /// started. To any other it may be a firewall, and taking over would start a tug of war.
+    trusts_refusal: bool,
+    has_joined: bool,
+    workers: u32,
+    search: Option<Search>,
+    requests: Requests<Purpose>,
+    retry_at: Time,
+}
+
+/// A watch on the log, kept while the leader is in doubt.
+struct Search {
+    ledger: Ledger,
+    beat_seen_at: Time,
+    /// `NEVER` while a request is open.
+    read_at: Time,
+}
+
+impl Election {
+    pub fn new(profile: Profile, now: Time) -> Self {
+        Self {
+            profile,
+            target: None,
+            link: None,
+            is_welcome: false,
+            heard_at: now,
+            is_refused: false,
+            trusts_refusal: true,
+            has_joined: false,
+            workers: 8,
+            search: None,
+            requests: Requests::default(),
+            retry_at: NEVER,
+        }
+    }
+
+    pub fn deposed(profile: Profile, now: Time) -> Self {
+        Self { trusts_refusal: false, has_joined: true, ..Self::new(profile, now) }
+    }
+
+    pub fn link(&self) -> Option<Link> {
+        self.link
+    }
+
+    pub fn forgive(&mut self, pause: Time) {
+        self.heard_at += pause;
+    }
+
+    pub fn hear(&mut self, io: &mut Io, message: &Control) -> Outcome {
+        match *message {
+            // Another worker may have been given a dead leader's address.
+            Control::NotLeader(id) => {
+                return self.drop_link(io, self.target.is_some_and(|target| target.id != id));
+            }
+            Control::Beat(workers) => self.workers = workers,
+            _ => {}
+        }
+        (self.heard_at, self.is_welcome, self.has_joined, self.is_refused) = (io.now, true, true, false);
+        // A claim under way may yet succeed, and must be seen through.
+        if self.search.is_some()
+            && !self.requests.pending().any(|(purpose, ..)| matches!(purpose, Purpose::Claim(_)))
+        {
+            self.requests.cancel(io, |_| true);
+            self.search = None;
+        }
+        Outcome::Unchanged
+    }
+
+    pub fn closed(&mut self, io: &mut Io, link: Link, refused: bool) -> Outcome {
+        if self.link != Some(link) {
+            return Outcome::Unchanged;
+        }
+        let was_welcome = self.is_welcome;
+        let outcome = self.drop_link(io, refused);
+        if was_welcome {
+            self.trusts_refusal = true;
+            self.dial(io);
+        }
+        outcome
+    }
+
+    fn drop_link(&mut self, io: &mut Io, refused: bool) -> Outcome {
+        self.link.take().into_iter().for_each(|link| io.act(Action::HangUp(link)));
+        let turn =
+            scramble(self.profile.contact.id ^ io.now) % (STAGGER * Time::from(self.workers.clamp(1, 250)));
+        if let Some(search) =
+            self.search.as_mut().filter(|search| refused && !self.is_refused && search.read_at != NEVER)
+        {
+            search.read_at = io.now + turn;
+        }
+        (self.is_welcome, self.is_refused) = (false, refused);
+        Outcome::Lost
+    }
+
+    fn dial(&mut self, io: &mut Io) {
+        if let (Some(target), None) = (self.target, self.link) {
+            let link = Link::Dialed(io.number());
+            io.act(Action::Dial(link, target));
+            io.send(link, Control::Hello(self.profile.clone()));
+            self.link = Some(link);
+        }
+    }
+
+    pub fn advance(&mut self, io: &mut Io) -> Outcome {
+        let silence = io.now.saturating_sub(self.heard_at);
+        let mut outcome = Outcome::Unchanged;
+        if self.is_welcome && silence >= SILENCE {
+            self.trusts_refusal = false;
+            outcome = self.drop_link(io, false);
+        }
+        if !self.is_welcome || silence >= DOUBT {
+            // A worker that has just been dropped first learns whether the leader still takes connections.
+            let read_at = if self.link.is_some() && !self.is_welcome { io.now + READ_PERIOD } else { io.now };
+            let search = self.search.get_or_insert_with(|| Search {
+                ledger: Ledger::default(),
+                beat_seen_at: io.now,
+                read_at,
+            });
+            if io.now >= search.read_at {
+                search.read_at = NEVER;
+                self.requests.ask(
+                    io,
+                    Request::ReadLog { from: search.ledger.index + 1 },
+                    Purpose::Read { asked_at: io.now },
+                );
+            }
+        }
+        self.retry_at = self.requests.retry(io);
+        outcome
+    }
+
+    pub fn next_due(&self) -> Time {
+        let doubt = if self.search.is_none() { self.heard_at + DOUBT } else { NEVER };
+        let give_up = if self.is_welcome { self.heard_at + SILENCE } else { NEVER };
+        self.search.as_ref().map_or(NEVER, |search| search.read_at).min(doubt).min(give_up).min(self.retry_at)
+    }
+
+    pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) -> Outcome {
+        let (Some(answer), Some(search)) = (self.requests.answer(io, ticket, result), &mut self.search)
+        else {
+            return Outcome::Unchanged;
+        };
+        search.read_at = io.now + READ_PERIOD;
+        match answer {
+            (Purpose::Read { asked_at }, Reply::Tail(tail)) => {
+                let beat = search.ledger.beat;
+                if let Err(error) = search.ledger.catch_up(&tail) {
+                    tracing::error!("{error:#}");
+                    search.read_at += 10 * SECOND;
+                    return Outcome::Unchanged;
+                }
+                if search.ledger.beat != beat {
+                    search.beat_seen_at = io.now;
+                }
+                let (leader, log_silence) =
+                    (search.ledger.leader, asked_at.saturating_sub(search.beat_seen_at));
+                self.consider(io, leader, log_silence)
+            }
+            (Purpose::Claim(record), Reply::Appended(true)) => {
+                let mut ledger = std::mem::take(&mut search.ledger);
+                ledger.apply(&record);
+                self.drop_link(io, false);
+                self.search = None;
+                Outcome::Won(Box::new(ledger))
+            }
+            _ if self.is_welcome => {
+                self.search = None;
+                Outcome::Unchanged
+            }
+            _ => {
+                search.read_at = io.now;
+                Outcome::Unchanged
+            }
+        }
+    }
+
+    fn consider(&mut self, io: &mut Io, leader: Option<Contact>, log_silence: Time) -> Outcome {
+        let leader = leader.filter(|leader| leader.id != self.profile.contact.id);
+        if leader.is_some() && leader != self.target {
+            let outcome = self.drop_link(io, false);
+            (self.target, self.heard_at, self.trusts_refusal) = (leader, io.now, !self.has_joined);
+            self.dial(io);
+            return outcome;
+        }
+        let is_dead = self.is_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED);
+        let is_silent = log_silence >= LOG_SILENCE && io.now >= self.heard_at + SILENCE;
+        match &mut self.search {
+            Some(search) if leader.is_none() || is_dead || is_silent => {
+                let contact = self.profile.contact;
+                let record =
+                    Record { author: contact.id, time: io.unix, changes: vec![Change::Lead(contact)] };
+                let append =
+                    Request::Append { index: search.ledger.index + 1, record: ledger::encode(&record) };
+                search.read_at = NEVER;
+                self.requests.ask(io, append, Purpose::Claim(record));
+            }
+            _ => self.dial(io),
+        }
+        Outcome::Unchanged
+    }
+}

@@ -1,0 +1,227 @@
+//! What a [`Node`](crate::Node) asks of its driver, and what it is told.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use kahn_network::ProcessId;
+
+use crate::control::Control;
+use crate::ledger::{LogTail, RunId};
+use crate::plan::Contact;
+use crate::shard::{Order, Report, ShardSeed};
+use crate::time::{MILLISECOND, Moment, NEVER, Time};
+
+const RETRY_DELAY: Time = 200 * MILLISECOND;
+
+/// Names a request to the store until it is answered.
+pub type Ticket = u64;
+
+/// A connection that carries [`Control`] messages, in order, until it closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Link {
+    /// One that this node asked for.
+    Dialed(u64),
+    /// One that the driver accepted and numbered.
+    Accepted(u64),
+    /// Between a leader and its own worker. The driver never sees it.
+    Own,
+}
+
+/// A request to the store, the log or the journal. Each may be repeated.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields are the arguments of the like-named calls of kahn-store")]
+pub enum Request {
+    /// Answered by [`Reply::Done`] once it is durable.
+    Put { name: String, chunks: Vec<Bytes> },
+    /// Answered by [`Reply::Bytes`] or [`Reply::Missing`].
+    Get { name: String, range: Range<u64> },
+    /// Answered by [`Reply::Names`].
+    List { prefix: String },
+    /// Answered by [`Reply::Done`].
+    Delete { names: Vec<String> },
+    /// Answered by [`Reply::Tail`].
+    ReadLog { from: u64 },
+    /// Answered by [`Reply::Appended`].
+    Append { index: u64, record: Bytes },
+    /// Answered by [`Reply::Done`].
+    Compact { index: u64, snapshot: Bytes },
+    /// Answered by [`Reply::Fed`] once there are `least` bytes, or the stream has ended.
+    ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64 },
+}
+
+/// The answer to a [`Request`].
+#[derive(Debug)]
+pub enum Reply {
+    /// It is done.
+    Done,
+    /// The bytes asked for.
+    Bytes(Bytes),
+    /// There is no such object.
+    Missing,
+    /// The objects under the prefix.
+    Names(Vec<String>),
+    /// The end of the log.
+    Tail(LogTail),
+    /// Whether this record now has that index.
+    Appended(bool),
+    /// Bytes of a live source, and whether they are its last.
+    Fed(Bytes, bool),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Answer with [`Input::Answer`].
+    Request(Ticket, Request),
+    /// No answer is wanted any more.
+    Cancel(Ticket),
+    /// Connect. Messages may be sent at once; a failure is an [`Input::Closed`].
+    Dial(Link, Contact),
+    /// Send a message, unless the link has closed.
+    Send(Link, Control),
+    /// Close a link, after what has been sent. No more of its input is wanted.
+    HangUp(Link),
+    /// A run has these workers, to which its shards' messages go.
+    StartRun(RunId, Vec<Contact>),
+    /// Build a shard on the thread that its seat names.
+    StartShard(RunId, ShardSeed),
+    /// Give an order to a run's shard on this thread, after any given before.
+    Order(RunId, u32, Order),
+    /// Drop a run's shards, and any message for it from now on.
+    StopRun(RunId),
+}
+
+/// Something that has happened.
+#[derive(Debug)]
+pub enum Input {
+    /// A request has been answered, or has failed for this reason and may or may not have taken effect.
+    Answer(Ticket, Result<Reply, String>),
+    /// A message has come.
+    Received(Link, Control),
+    /// A link has closed or could not be opened.
+    Closed {
+        /// Which.
+        link: Link,
+        /// Nothing listens at the address, so the worker is surely gone.
+        refused: bool,
+    },
+    /// A run's shard on this thread has reported.
+    Report(RunId, u32, Report),
+    /// Messages of a run to the worker with this index may have been lost.
+    PeerLost(RunId, u32),
+    /// This process has kept its shard for seconds without returning.
+    Hung(RunId, ProcessId),
+}
+
+/// The time, and the actions so far, as the parts of a node share them.
+pub(crate) struct Io {
+    pub now: Time,
+    pub unix: f64,
+    pub actions: VecDeque<Action>,
+    numbers: u64,
+}
+
+impl Io {
+    pub fn new(Moment { now, unix }: Moment) -> Self {
+        Self { now, unix, actions: VecDeque::new(), numbers: 0 }
+    }
+
+    pub fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    pub fn send(&mut self, link: Link, message: Control) {
+        self.act(Action::Send(link, message));
+    }
+
+    /// A number that this node has not used before.
+    pub fn number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+}
+
+/// Requests that have not succeeded yet, each with its purpose. One that fails is made again.
+pub(crate) struct Requests<P> {
+    open: BTreeMap<Ticket, Open<P>>,
+}
+
+struct Open<P> {
+    request: Request,
+    purpose: P,
+    since: Time,
+    retry_at: Time,
+    error: Option<String>,
+    is_wanted: bool,
+}
+
+impl<P> Default for Requests<P> {
+    fn default() -> Self {
+        Self { open: BTreeMap::new() }
+    }
+}
+
+impl<P> Requests<P> {
+    pub fn ask(&mut self, io: &mut Io, request: Request, purpose: P) {
+        let ticket = io.number();
+        io.act(Action::Request(ticket, request.clone()));
+        self.open.insert(
+            ticket,
+            Open { request, purpose, since: io.now, retry_at: NEVER, error: None, is_wanted: true },
+        );
+    }
+
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.open.contains_key(&ticket)
+    }
+
+    pub fn answer(&mut self, io: &Io, ticket: Ticket, result: Result<Reply, String>) -> Option<(P, Reply)> {
+        let open = self.open.get_mut(&ticket)?;
+        match result {
+            Err(error) if open.is_wanted => {
+                if open.error.is_none() {
+                    tracing::warn!("{error}");
+                }
+                (open.retry_at, open.error) = (io.now + RETRY_DELAY, Some(error));
+                None
+            }
+            result => self
+                .open
+                .remove(&ticket)
+                .filter(|open| open.is_wanted)
+                .map(|open| open.purpose)
+                .zip(result.ok()),
+        }
+    }
+
+    /// Repeats the failed requests that are due, and returns when the next one is.
+    pub fn retry(&mut self, io: &mut Io) -> Time {
+        for (&ticket, open) in self.open.iter_mut().filter(|(_, open)| open.retry_at <= io.now) {
+            open.retry_at = NEVER;
+            io.actions.push_back(Action::Request(ticket, open.request.clone()));
+        }
+        self.open.values().map(|open| open.retry_at).min().unwrap_or(NEVER)
+    }
+
+    /// Gives up some requests. A put under way keeps its purpose until it ends, for that holds its memory.
+    pub fn cancel(&mut self, io: &mut Io, is_unwanted: impl Fn(&P) -> bool) {
+        self.open.retain(|&ticket, open| {
+            open.is_wanted &= !is_unwanted(&open.purpose);
+            let is_kept =
+                open.is_wanted || (matches!(open.request, Request::Put { .. }) && open.retry_at == NEVER);
+            if !is_kept {
+                io.act(Action::Cancel(ticket));
+            }
+            is_kept
+        });
+    }
+
+    /// The wanted requests, oldest first: their purposes, when they were first made, and their last errors.
+    pub fn pending(&self) -> impl Iterator<Item = (&P, Time, Option<&str>)> {
+        self.open
+            .values()
+            .filter(|open| open.is_wanted)
+            .map(|open| (&open.purpose, open.since, open.error.as_deref()))
+    }
+}

@@ -1,0 +1,69 @@
+//! Putting what the detector found into names and words.
+
+use kahn_network::{Graph, ProcessId};
+
+use crate::ledger::{FullReport, WaitReport};
+use crate::plan::Contact;
+use crate::shard::detector::{Activity, Chain, ChainEnd, Hop};
+use crate::time::{SECOND, milliseconds};
+
+pub(super) struct Describer<'a> {
+    pub graph: &'a Graph,
+    pub workers: &'a [Contact],
+}
+
+impl Describer<'_> {
+    pub fn name(&self, process: ProcessId) -> String {
+        self.graph.processes[process as usize].name.clone()
+    }
+
+    pub fn names(&self, hops: &[Hop]) -> Vec<String> {
+        hops.iter().map(|hop| self.name(hop.process)).collect()
+    }
+
+    pub fn waits(&self, hops: &[Hop]) -> Vec<WaitReport> {
+        let report = |hop: &Hop| WaitReport {
+            process: self.name(hop.process),
+            worker: self.workers[hop.place.seat.worker as usize].address.to_string(),
+            channel: self.graph.channel_name(hop.channel),
+            position: hop.position,
+            waited_ms: milliseconds(hop.age),
+            full: hop.full.as_ref().map(|full| FullReport {
+                fill: full.fill(),
+                capacity: full.capacity(),
+                writer_room: full.near.room,
+                reader_room: full.far.unwrap_or(full.near).room,
+            }),
+        };
+        hops.iter().map(report).collect()
+    }
+
+    /// The chain's processes, and the one at its end.
+    pub fn chain(&self, chain: &Chain) -> Vec<String> {
+        let last = if let ChainEnd::Process(last, ..) = chain.end { Some(self.name(last)) } else { None };
+        self.names(&chain.hops).into_iter().chain(last).collect()
+    }
+
+    /// What the chain's last wait is for.
+    pub fn end(&self, chain: &Chain) -> String {
+        match chain.end {
+            ChainEnd::InFlight => "tokens or credit are on their way".into(),
+            ChainEnd::Cycle(start) => {
+                format!("the waits come round to `{}`", self.name(chain.hops[start as usize].process))
+            }
+            ChainEnd::Unknown => "a worker that it depends on cannot be reached or doesn't answer".into(),
+            ChainEnd::Process(process, activity, time) => {
+                let (name, seconds) = (self.name(process), time as f64 / SECOND as f64);
+                match activity {
+                    Activity::Running => format!("`{name}` is running"),
+                    Activity::Quiet => format!("the source `{name}` has been quiet for {seconds:.1} s"),
+                    Activity::Saving => format!("`{name}` has waited {seconds:.1} s for the store"),
+                    Activity::HeldUpBy(other) => {
+                        format!("process `{}` has not returned for {seconds:.1} s", self.name(other))
+                    }
+                    Activity::Over => format!("`{name}` will not run again"),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The workers that the leader is in touch with.
+
+use std::collections::BTreeMap;
+
+use crate::control::{BEAT, Control, Profile, SILENCE};
+use crate::io::{Io, Link};
+use crate::ledger::WorkerId;
+use crate::plan::Contact;
+use crate::time::{SECOND, Time};
+
+/// A worker that is blamed twice in this time is left out of new runs.
+const BLAME_MEMORY: Time = 60 * SECOND;
+/// For this long at first, and twice as long each time after.
+const FIRST_SHUNNING: Time = 15 * SECOND;
+
+pub(super) struct Member {
+    pub profile: Profile,
+    heard_at: Time,
+    pub room: u64,
+    /// By job.
+    pub reserved: BTreeMap<String, u64>,
+}
+
+#[derive(Default)]
+struct Blame {
+    count: u32,
+    last_at: Time,
+    shunnings: u32,
+    shunned_until: Time,
+}
+
+pub(super) struct Members {
+    by_link: BTreeMap<Link, Member>,
+    blame: BTreeMap<WorkerId, Blame>,
+    beat_at: Time,
+    /// When a worker last joined.
+    pub changed_at: Time,
+}
+
+impl Members {
+    pub fn new(now: Time) -> Self {
+        Self { by_link: BTreeMap::new(), blame: BTreeMap::new(), beat_at: now, changed_at: now }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Link, &Member)> {
+        self.by_link.iter()
+    }
+
+    pub fn link_of(&self, id: WorkerId) -> Option<Link> {
+        self.by_link.iter().find(|(_, member)| member.profile.contact.id == id).map(|(&link, _)| link)
+    }
+
+    pub fn join(&mut self, io: &mut Io, link: Link, profile: Profile) {
+        self.by_link.insert(
+            link,
+            Member { room: profile.memory, profile, heard_at: io.now, reserved: BTreeMap::new() },
+        );
+        self.changed_at = io.now;
+        io.send(link, Control::Beat(self.by_link.len() as u32));
+    }
+
+    pub fn remove(&mut self, link: Link) -> Option<Contact> {
+        self.by_link.remove(&link).map(|member| member.profile.contact)
+    }
+
+    /// Returns whether the link is a member's.
+    pub fn hear(&mut self, link: Link, now: Time) -> bool {
+        self.by_link.get_mut(&link).map(|member| member.heard_at = now).is_some()
+    }
+
+    pub fn note_room(&mut self, link: Link, room: u64) {
+        self.by_link.entry(link).and_modify(|member| member.room = room);
+    }
+
+    pub fn reserve(&mut self, link: Link, job: &str, bytes: u64) {
+        self.by_link.entry(link).and_modify(|member| _ = member.reserved.insert(job.to_owned(), bytes));
+    }
+
+    pub fn release(&mut self, job: &str) {
+        self.by_link.values_mut().for_each(|member| _ = member.reserved.remove(job));
+    }
+
+    pub fn forgive(&mut self, pause: Time) {
+        self.by_link.values_mut().for_each(|member| member.heard_at += pause);
+    }
+
+    /// Sends a beat if one is due, and returns the members that have been silent too long.
+    pub fn beat(&mut self, io: &mut Io) -> Vec<Link> {
+        if io.now < self.beat_at + BEAT / 2 {
+            return vec![];
+        }
+        let is_beat_due = (self.beat_at / BEAT) != (io.now / BEAT);
+        self.beat_at = io.now;
+        if is_beat_due {
+            self.by_link.keys().for_each(|&link| io.send(link, Control::Beat(self.by_link.len() as u32)));
+            self.blame.retain(|_, blame| io.now < blame.last_at.max(blame.shunned_until) + 10 * BLAME_MEMORY);
+        }
+        let is_silent =
+            |&(&link, member): &(&Link, &Member)| link != Link::Own && io.now >= member.heard_at + SILENCE;
+        self.by_link.iter().filter(is_silent).map(|(&link, _)| link).collect()
+    }
+
+    /// Notes a fault that lies with one of some workers, such as a link that fails between two. When the
+    /// blame comes again, the worker with the most is shunned: one is enough to settle it.
+    pub fn blame(&mut self, now: Time, suspects: &[WorkerId]) {
+        for &suspect in suspects {
+            let blame = self.blame.entry(suspect).or_default();
+            let is_recent = now < blame.last_at.max(blame.shunned_until) + BLAME_MEMORY;
+            (blame.count, blame.last_at) = (if is_recent { blame.count + 1 } else { 1 }, now);
+        }
+        let worst = suspects.iter().max_by_key(|suspect| self.blame[suspect].count);
+        if let Some(blame) =
+            worst.and_then(|worst| self.blame.get_mut(worst)).filter(|blame| blame.count >= 2)
+        {
+            blame.shunned_until = now + (FIRST_SHUNNING << blame.shunnings.min(6));
+            blame.shunnings += 1;
+        }
+    }
+
+    pub fn is_shunned(&self, id: WorkerId, now: Time) -> bool {
+        self.blame.get(&id).is_some_and(|blame| now < blame.shunned_until)
+    }
+}

@@ -1,0 +1,200 @@
+//! The leader: it places jobs, commits their output and checkpoints, and recovers them.
+//!
+//! Tokens and probes never pass through it. All that it must not forget is in the log, so any worker can
+//! replace it, at the price of one recovery.
+
+mod collect;
+mod describe;
+mod findings;
+mod job;
+mod launch;
+mod members;
+mod waves;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kahn_process::Registry;
+
+use self::job::{Context, Driver, Fetching};
+use self::members::Members;
+use self::writer::Writer;
+use crate::control::{Answer, Control, Overview, Question, WorkerView};
+use crate::io::{Action, Io, Link, Reply, Requests, Ticket};
+use crate::ledger::Ledger;
+use crate::plan::Contact;
+use crate::time::{MILLISECOND, Time};
+
+/// Jobs' timers are looked at this often.
+const TICK: Time = 25 * MILLISECOND;
+
+pub(crate) struct Leader {
+    registry: Arc<Registry>,
+    members: Members,
+    writer: Writer,
+    /// One for each job that has not stopped, by name.
+    drivers: BTreeMap<String, Driver>,
+    requests: Requests<(String, Fetching)>,
+}
+
+impl Leader {
+    pub fn new(contact: Contact, ledger: Ledger, registry: Arc<Registry>, io: &mut Io) -> Self {
+        let (members, writer) = (Members::new(io.now), Writer::new(contact, ledger, io));
+        Self { registry, members, writer, drivers: BTreeMap::new(), requests: Requests::default() }
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.writer.is_deposed()
+    }
+
+    pub fn step_down(mut self, io: &mut Io) {
+        self.members.iter().for_each(|(&link, _)| io.act(Action::HangUp(link)));
+        self.requests.cancel(io, |_| true);
+    }
+
+    pub fn forgive(&mut self, pause: Time) {
+        self.members.forgive(pause);
+    }
+
+    /// Calls `act` on the drivers that `is_meant` picks.
+    fn drive(
+        &mut self,
+        io: &mut Io,
+        is_meant: impl Fn(&Driver) -> bool,
+        mut act: impl FnMut(&mut Driver, &mut Context),
+    ) {
+        let Self { registry, members, writer, drivers, requests } = self;
+        let mut context = Context { io, registry, members, writer, requests };
+        for driver in drivers.values_mut().filter(|driver| is_meant(driver)) {
+            act(driver, &mut context);
+        }
+    }
+
+    pub fn receive(&mut self, io: &mut Io, link: Link, message: Control) {
+        let is_member = self.members.hear(link, io.now);
+        match message {
+            Control::Hello(profile) => {
+                if let Some(earlier) = self.members.link_of(profile.contact.id) {
+                    self.lose(io, earlier, "lost touch with the leader");
+                }
+                self.members.join(io, link, profile);
+            }
+            Control::Ask(question) => self.answer(io, link, question),
+            Control::Status(room, usages) if is_member => {
+                self.members.note_room(link, room);
+                for (run, usage) in usages {
+                    self.drive(io, |driver| driver.run == run, |driver, _| driver.note_usage(link, &usage));
+                }
+            }
+            Control::News(run, news) if is_member => {
+                let mut news = Some(news);
+                self.drive(
+                    io,
+                    |driver| driver.run == run,
+                    |driver, context| {
+                        news.take().into_iter().for_each(|news| driver.take_news(context, link, news));
+                    },
+                );
+            }
+            _ => io.act(Action::HangUp(link)),
+        }
+    }
+
+    pub fn closed(&mut self, io: &mut Io, link: Link) {
+        self.lose(io, link, "died or closed its connection");
+    }
+
+    fn lose(&mut self, io: &mut Io, link: Link, how: &str) {
+        if let Some(contact) = self.members.remove(link) {
+            tracing::info!("worker {} {how}", contact.address);
+            io.act(Action::HangUp(link));
+            self.drive(io, |_| true, |driver, context| driver.lose_worker(context, link, contact, how));
+        }
+    }
+
+    pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) {
+        if !self.requests.owns(ticket) {
+            let committed = self.writer.take_answer(io, ticket, result);
+            self.match_drivers_to_jobs(io);
+            for (run, sequel) in committed {
+                self.drive(
+                    io,
+                    |driver| driver.run == run,
+                    |driver, context| driver.take_sequel(context, &sequel),
+                );
+            }
+        } else if let Some(((name, fetching), reply)) = self.requests.answer(io, ticket, result) {
+            let mut answer = Some((fetching, reply));
+            self.drive(
+                io,
+                |driver| driver.name == name,
+                |driver, context| {
+                    answer
+                        .take()
+                        .into_iter()
+                        .for_each(|(fetching, reply)| driver.take_reply(context, fetching, reply));
+                },
+            );
+        }
+    }
+
+    fn match_drivers_to_jobs(&mut self, io: &mut Io) {
+        let Self { registry, members, writer, drivers, requests } = self;
+        let mut context = Context { io, registry, members, writer, requests };
+        drivers.retain(|_, driver| {
+            let is_current = driver.is_current(&context);
+            if !is_current {
+                driver.retire(&mut context);
+            }
+            is_current
+        });
+        let is_new = |name: &&String| !drivers.contains_key(*name);
+        let live = context.writer.ledger().jobs.iter().filter(|(_, job)| !job.state.has_stopped());
+        for name in live.map(|(name, _)| name).filter(is_new).cloned().collect::<Vec<_>>() {
+            drivers.insert(name.clone(), Driver::new(name, &mut context));
+        }
+    }
+
+    /// Returns when it next has something to do.
+    pub fn advance(&mut self, io: &mut Io) -> Time {
+        for link in self.members.beat(io) {
+            self.lose(io, link, "was silent for 3 s");
+        }
+        self.drive(io, |_| true, Driver::advance);
+        // A leader that can run nothing lets its beat lapse, so that workers cut off from it can try.
+        let is_idle =
+            self.drivers.values().any(Driver::is_held) && !self.drivers.values().any(Driver::is_placed);
+        self.writer.advance(io, !is_idle).min(self.requests.retry(io)).min(io.now + TICK)
+    }
+
+    fn answer(&mut self, io: &mut Io, link: Link, question: Question) {
+        let answer = match question {
+            Question::Overview => Ok(Answer::Overview(self.overview())),
+            Question::Why { job, process } => {
+                let driver = self.drivers.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
+                match driver.and_then(|driver| driver.ask_why(io, link, &process)) {
+                    Ok(()) => return,
+                    Err(error) => Err(error),
+                }
+            }
+        };
+        io.send(link, Control::Answer(answer));
+    }
+
+    fn overview(&self) -> Overview {
+        let worker = |(&link, member): (&Link, &members::Member)| WorkerView {
+            address: member.profile.contact.address.to_string(),
+            is_leader: link == Link::Own,
+            threads: member.profile.threads,
+            memory: member.profile.memory,
+            room: member.room,
+            jobs: member.reserved.keys().cloned().collect(),
+        };
+        let running = self.drivers.values().filter(|driver| driver.is_placed());
+        Overview {
+            workers: self.members.iter().map(worker).collect(),
+            jobs: running.map(|driver| (driver.name.clone(), driver.usage())).collect(),
+        }
+    }
+}

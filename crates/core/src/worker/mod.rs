@@ -1,0 +1,267 @@
+//! A worker's runs: starting and restoring their shards, and carrying their reports to the store and the
+//! leader.
+
+mod pack;
+mod restore;
+mod upload;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kahn_process::engine::Batch;
+
+use self::restore::{Fetch, Restore};
+use self::upload::{Sent, Uploads};
+use crate::budget::{Account, Budget};
+use crate::control::{Control, News};
+use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
+use crate::ledger::RunId;
+use crate::plan::WorkerPlan;
+use crate::shard::{Directive, Hunger, Order, Report, ShardSeed, Usage};
+use crate::time::{MILLISECOND, NEVER, SECOND, Time};
+
+/// Memory comes back from other threads without a word, so a run that waits for it looks this often.
+const POLL: Time = 5 * MILLISECOND;
+/// How long a run waits for its memory.
+const RESERVING_PATIENCE: Time = 3 * SECOND;
+/// A request to the store that takes this long is reported, and again each time as long.
+const STORE_PATIENCE: Time = 4 * SECOND;
+
+enum Purpose {
+    Fetch(Fetch),
+    Upload(Sent),
+    Journal(u32, Hunger),
+}
+
+type RunRequests = Requests<(RunId, Purpose)>;
+
+enum Phase {
+    Reserving {
+        plan: Box<WorkerPlan>,
+        since: Time,
+        reclaim_at: Time,
+    },
+    Restoring(Restore),
+    /// This many shards have yet to say that they are ready.
+    Armed(usize),
+}
+
+struct Run {
+    folder: String,
+    phase: Phase,
+    /// By thread, for each of its shards.
+    usage: BTreeMap<u32, Usage>,
+    overhead: Option<Account>,
+    uploads: Uploads,
+    complained_at: Time,
+}
+
+pub(crate) struct Worker {
+    budget: Arc<Budget>,
+    runs: BTreeMap<RunId, Run>,
+    requests: RunRequests,
+    news: Vec<Control>,
+}
+
+impl Worker {
+    pub fn new(budget: Arc<Budget>) -> Self {
+        Self { budget, runs: BTreeMap::new(), requests: Requests::default(), news: vec![] }
+    }
+
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.requests.owns(ticket)
+    }
+
+    pub fn take_news(&mut self) -> Vec<Control> {
+        std::mem::take(&mut self.news)
+    }
+
+    pub fn pass_on(&mut self, run: RunId, news: News) {
+        if self.runs.contains_key(&run) {
+            self.news.push(Control::News(run, news));
+        }
+    }
+
+    pub fn status(&self) -> Control {
+        let total = |(&id, run): (&RunId, &Run)| {
+            let mut total = Usage::default();
+            run.usage.values().for_each(|usage| total.add(usage));
+            (id, total)
+        };
+        Control::Status(self.budget.room(), self.runs.iter().map(total).collect())
+    }
+
+    pub fn obey(&mut self, io: &mut Io, message: Control) {
+        match message {
+            Control::Prepare(plan) => {
+                let id = plan.run;
+                let run = Run {
+                    folder: plan.folder.clone(),
+                    usage: BTreeMap::new(),
+                    overhead: None,
+                    uploads: Uploads::new(&plan, self.budget.staging_limit()),
+                    complained_at: 0,
+                    phase: Phase::Reserving { since: io.now, reclaim_at: io.now, plan },
+                };
+                self.runs.insert(id, run);
+            }
+            Control::Direct(id, directive) => {
+                let Some(run) = self.runs.get_mut(&id) else { return };
+                match directive {
+                    Directive::Checkpoint { wave, committed } => run.uploads.begin_wave(wave, committed),
+                    Directive::Abandon(wave) => run.uploads.abandon_wave(wave),
+                    _ => {}
+                }
+                run.order(io, id, || Order::Directive(directive.clone()));
+            }
+            Control::Stop(run) => self.stop(io, run),
+            _ => {}
+        }
+    }
+
+    pub fn stop_all(&mut self, io: &mut Io) {
+        while let Some((&run, _)) = self.runs.first_key_value() {
+            self.stop(io, run);
+        }
+        self.news.clear();
+    }
+
+    fn stop(&mut self, io: &mut Io, id: RunId) {
+        if self.runs.remove(&id).is_some() {
+            self.requests.cancel(io, |(run, _)| *run == id);
+            io.act(Action::StopRun(id));
+        }
+    }
+
+    pub fn take_report(&mut self, io: &mut Io, id: RunId, thread: u32, report: Report) {
+        let Some(run) = self.runs.get_mut(&id) else { return };
+        match report {
+            Report::Ready => {
+                if let Phase::Armed(unready) = &mut run.phase {
+                    *unready -= 1;
+                    self.news.extend((*unready == 0).then_some(Control::News(id, News::Ready)));
+                }
+            }
+            Report::Output(output) => run.uploads.add_output(output),
+            Report::Piece { wave, process, tokens, piece, staged } => {
+                run.uploads.add_piece(wave, process, tokens, &piece, staged)
+            }
+            Report::Keep { wave, process, channel, first } => run.uploads.keep(wave, process, channel, first),
+            Report::WaveDone { wave, fed } => run.uploads.finish_shard(wave, fed),
+            Report::Hungry(hunger) => {
+                let Hunger { offset, token_bytes, tokens, .. } = hunger;
+                let (folder, source) = (run.folder.clone(), hunger.source.clone());
+                let request = Request::ReadJournal {
+                    folder,
+                    source,
+                    offset,
+                    least: token_bytes,
+                    most: tokens * token_bytes,
+                };
+                self.requests.ask(io, request, (id, Purpose::Journal(thread, hunger)));
+            }
+            Report::ShortOfMemory { squeeze } => self.reclaim(io, squeeze, Some((id, thread))),
+            Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
+            Report::Notice(notice) => self.news.push(Control::News(id, News::Notice(notice))),
+        }
+    }
+
+    fn reclaim(&self, io: &mut Io, squeeze: bool, except: Option<(RunId, u32)>) {
+        for (&id, run) in self.runs.iter().filter(|(_, run)| matches!(run.phase, Phase::Armed(0))) {
+            for &thread in run.usage.keys().filter(|&&thread| except != Some((id, thread))) {
+                io.act(Action::Order(id, thread, Order::Reclaim { squeeze }));
+            }
+        }
+    }
+
+    pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) {
+        let Some(((id, purpose), reply)) = self.requests.answer(io, ticket, result) else { return };
+        let Some(run) = self.runs.get_mut(&id) else { return };
+        match (purpose, reply, &mut run.phase) {
+            (Purpose::Upload(sent), ..) => run.uploads.confirm(&sent),
+            (Purpose::Fetch(fetch), reply, Phase::Restoring(restore)) => {
+                if let Err(error) = restore.deliver(io, id, &self.budget, fetch, reply) {
+                    self.news.push(Control::News(id, News::Unreadable(format!("{error:#}"))));
+                }
+            }
+            (Purpose::Journal(thread, hunger), Reply::Fed(bytes, is_last), _) => {
+                let size = hunger.token_bytes as usize;
+                let whole = if is_last { bytes.len() } else { bytes.len() / size * size };
+                let mut batch = Batch::default();
+                bytes[..whole].chunks(size).for_each(|token| batch.push_bytes(token));
+                io.act(Action::Order(id, thread, Order::Fed(hunger.end, batch, is_last)));
+            }
+            _ => unreachable!("a reply fits its request"),
+        }
+    }
+
+    /// Returns when it next has something to do.
+    pub fn advance(&mut self, io: &mut Io) -> Time {
+        let mut next = self.requests.retry(io);
+        let mut is_short = false;
+        for (&id, run) in &mut self.runs {
+            if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
+                is_short |= *reclaim_at <= io.now && *since < io.now;
+                *reclaim_at = if is_short { io.now + 20 * POLL } else { *reclaim_at };
+                if io.now >= since.saturating_add(RESERVING_PATIENCE) {
+                    *since = NEVER;
+                    self.news.push(Control::News(id, News::NoRoom));
+                }
+                run.try_to_start(io, id, &self.budget);
+            }
+            if let Phase::Restoring(restore) = &mut run.phase
+                && restore.fetch(io, id, &self.budget, &mut self.requests)
+            {
+                run.phase = Phase::Armed(run.usage.len());
+                run.order(io, id, || Order::Arm);
+            }
+            if !matches!(run.phase, Phase::Armed(_)) {
+                next = next.min(io.now + POLL);
+            }
+            next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
+            self.news.extend(run.uploads.take_news().map(|news| Control::News(id, news)));
+            self.news.extend(run.complaint(io, id, &self.requests).map(|news| Control::News(id, news)));
+        }
+        if is_short {
+            self.reclaim(io, true, None);
+        }
+        if self.budget.take_staging_awaited() {
+            self.runs.iter().for_each(|(&id, run)| run.order(io, id, || Order::StagingRoom));
+        }
+        next
+    }
+}
+
+impl Run {
+    fn order(&self, io: &mut Io, id: RunId, order: impl Fn() -> Order) {
+        self.usage.keys().for_each(|&thread| io.act(Action::Order(id, thread, order())));
+    }
+
+    /// Starts the shards, if the memory is there: the last run's shards may not have been dropped yet.
+    fn try_to_start(&mut self, io: &mut Io, id: RunId, budget: &Arc<Budget>) {
+        let Phase::Reserving { plan, .. } = &mut self.phase else { return };
+        let mut account = Account::new(budget);
+        if !account.try_reserve(plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>()) {
+            return;
+        }
+        io.act(Action::StartRun(id, std::mem::take(&mut plan.workers)));
+        for plan in plan.shards.drain(..) {
+            self.usage.insert(plan.seat.thread, Usage::default());
+            io.act(Action::StartShard(id, ShardSeed { account: account.split_off(plan.reserved), plan }));
+        }
+        self.overhead = Some(account);
+        self.phase =
+            Phase::Restoring(Restore::new(std::mem::take(&mut plan.restore), budget.staging_limit()));
+    }
+
+    fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests) -> Option<News> {
+        // A journal may be quiet for any time.
+        let mut pending = requests.pending();
+        let (_, since, error) =
+            pending.find(|((run, purpose), ..)| *run == id && !matches!(purpose, Purpose::Journal(..)))?;
+        (io.now >= since.max(self.complained_at) + STORE_PATIENCE).then(|| {
+            self.complained_at = io.now;
+            News::StoreTrouble(self.uploads.waiting_sinks(), error.map(str::to_owned))
+        })
+    }
+}
