@@ -161,6 +161,11 @@ impl Shard {
         self.alarms.peek().map_or(NEVER, |Reverse((due, _))| *due)
     }
 
+    /// Where it runs.
+    pub fn seat(&self) -> Seat {
+        self.seat
+    }
+
     /// What it has to say.
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.outbox

@@ -1,0 +1,42 @@
+//! A client's questions to the leader.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use kahn_core::control::{Answer, Control, Overview, Question, Why};
+use kahn_core::plan::Contact;
+use kahn_store::Store;
+
+use crate::wire::{self, Greeting};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The live workers, and the counters of the running jobs.
+pub async fn overview(store: &Store, leader: Contact) -> Result<Overview> {
+    let Answer::Overview(overview) = ask(store, leader, Question::Overview).await? else {
+        bail!("the wrong answer came")
+    };
+    Ok(overview)
+}
+
+/// The chain of waits from a process now.
+pub async fn why(store: &Store, leader: Contact, job: &str, process: &str) -> Result<Why> {
+    let question = Question::Why { job: job.to_owned(), process: process.to_owned() };
+    let Answer::Why(why) = ask(store, leader, question).await? else { bail!("the wrong answer came") };
+    Ok(why)
+}
+
+async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answer> {
+    let exchange = async {
+        let mut stream = wire::connect(leader, &store.credentials(), Greeting::Control).await?;
+        wire::write(&mut stream, &Control::Ask(question)).await?;
+        wire::read(&mut stream).await
+    };
+    let reply = tokio::time::timeout(PATIENCE, exchange)
+        .await
+        .context("no answer came: a worker may be out of reach")?;
+    match reply.with_context(|| format!("the leader at {} cannot be reached", leader.address))? {
+        Control::Answer(answer) => answer.map_err(|error| anyhow!(error)),
+        _ => bail!("the worker at {} no longer leads", leader.address),
+    }
+}

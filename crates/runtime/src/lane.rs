@@ -1,0 +1,291 @@
+//! A thread that runs shards.
+//!
+//! The lane's thread holds its shards' lock while it runs short firings, and lets go for a long one. Then
+//! whoever brings mail attends to the shards, so that probes and credit never queue behind a firing.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread::Thread;
+
+use kahn_core::io::Input;
+use kahn_core::ledger::RunId;
+use kahn_core::plan::Contact;
+use kahn_core::shard::{Message, Order, Shard, ShardSeed, Turn};
+use kahn_core::time::{Clock, NEVER, SECOND, Time};
+use kahn_process::Registry;
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::clock::RealClock;
+use crate::memory;
+use crate::peers::{Parcel, Peers};
+use crate::worker::Inputs;
+
+/// Lanes yield to the threads that carry heartbeats, probes and credit.
+const NICENESS: i32 = 5;
+/// A lane that holds its lock this long is stuck in a process that used to be quick.
+const HUNG_AFTER: Time = 4 * SECOND;
+
+pub(crate) enum Mail {
+    Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
+    Order(RunId, Order),
+    Message(RunId, Message),
+    Stop(RunId),
+}
+
+enum Stage {
+    /// The shard is yet to be built, or being built, and its mail waits.
+    Building(Option<Box<ShardSeed>>, Vec<Mail>),
+    Built(Box<Shard>),
+}
+
+struct Hosted {
+    stage: Stage,
+    /// This worker's index in `workers`.
+    index: u32,
+    workers: Arc<[Contact]>,
+    connections: BTreeMap<u32, UnboundedSender<Parcel>>,
+}
+
+type Shards = BTreeMap<RunId, Hosted>;
+
+#[derive(Default)]
+struct Lane {
+    inbox: Mutex<Vec<Mail>>,
+    shards: Mutex<Shards>,
+    thread: OnceLock<Thread>,
+    is_firing: AtomicBool,
+    /// When the lane's thread began its present call of `Shard::run`, or 0, and what that is running.
+    running_since: AtomicU64,
+    run: AtomicU64,
+    process: AtomicU32,
+}
+
+/// All of a worker's lanes.
+pub(crate) struct Lanes {
+    lanes: Vec<Lane>,
+    registry: Arc<Registry>,
+    peers: Peers,
+    inputs: Inputs,
+    clock: RealClock,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic in the runtime ends the worker")
+}
+
+impl Lanes {
+    pub fn start(
+        threads: u32,
+        registry: Arc<Registry>,
+        peers: Peers,
+        inputs: Inputs,
+        clock: RealClock,
+    ) -> std::io::Result<Arc<Self>> {
+        let lanes = Arc::new(Self {
+            lanes: (0..threads).map(|_| Lane::default()).collect(),
+            registry,
+            peers,
+            inputs,
+            clock,
+        });
+        for index in 0..threads as usize {
+            let shared = lanes.clone();
+            let thread = std::thread::Builder::new()
+                .name(format!("lane-{index}"))
+                .stack_size(8 << 20)
+                .spawn(move || {
+                    // A lane that died would leave its jobs frozen, while a dead worker is replaced.
+                    _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+                        shared.drive(&shared.lanes[index])
+                    }));
+                    std::process::abort();
+                })?;
+            lanes.lanes[index].thread.get_or_init(|| thread.thread().clone());
+        }
+        Ok(lanes)
+    }
+
+    pub fn count(&self) -> u32 {
+        self.lanes.len() as u32
+    }
+
+    /// Leaves mail for a lane's own thread, or for the next look of the watch.
+    pub fn post(&self, thread: u32, mail: impl IntoIterator<Item = Mail>) {
+        let Some(lane) = self.lanes.get(thread as usize) else { return };
+        lock(&lane.inbox).extend(mail);
+        lane.thread.get().into_iter().for_each(Thread::unpark);
+    }
+
+    /// Leaves mail, and deals with it at once for any lane that is in a long firing.
+    pub fn deliver(&self, mut mail: Vec<(u32, Mail)>) {
+        while let Some(&(thread, _)) = mail.first() {
+            self.post(thread, mail.extract_if(.., |(to, _)| *to == thread).map(|(_, mail)| mail));
+            self.lanes.get(thread as usize).into_iter().for_each(|lane| self.stand_in(lane));
+        }
+    }
+
+    /// Keeps the timers of lanes in long firings going, and names processes that don't return.
+    pub fn watch(&self) {
+        for lane in &self.lanes {
+            self.stand_in(lane);
+            let since = lane.running_since.load(Relaxed);
+            if since > 0
+                && self.clock.now() > since + HUNG_AFTER
+                && lane.running_since.compare_exchange(since, 0, Relaxed, Relaxed).is_ok()
+            {
+                self.inputs.give(Input::Hung(lane.run.load(Relaxed), lane.process.load(Relaxed)));
+            }
+        }
+    }
+
+    fn stand_in(&self, lane: &Lane) {
+        if lane.is_firing.load(SeqCst)
+            && let Ok(mut shards) = lane.shards.try_lock()
+        {
+            self.open_mail(lane, &mut shards);
+            for (&run, hosted) in shards.iter_mut() {
+                if let Stage::Built(shard) = &mut hosted.stage {
+                    shard.attend(&self.clock);
+                    self.send(run, hosted);
+                }
+            }
+        }
+    }
+
+    fn drive(&self, lane: &Lane) -> ! {
+        if let Err(error) = rustix::process::nice(NICENESS) {
+            tracing::warn!("a lane's priority cannot be lowered: {error}");
+        }
+        let (mut last_run, mut idle_runs, mut tidy_at) = (0, 0, 0);
+        let mut shards = lock(&lane.shards);
+        loop {
+            if self.open_mail(lane, &mut shards) {
+                idle_runs = 0;
+            }
+            if self.clock.now() >= tidy_at {
+                memory::give_back(false);
+                tidy_at = self.clock.now() + SECOND;
+            }
+            // Runs take turns, until each has found nothing to do.
+            let next = shards.range(last_run + 1..).chain(&*shards).next().map(|(&run, _)| run);
+            let Some(run) = next.filter(|_| idle_runs < shards.len()) else {
+                let alarms = shards.values().map(|hosted| {
+                    if let Stage::Built(shard) = &hosted.stage { shard.next_alarm() } else { NEVER }
+                });
+                let wake_at = alarms.fold(tidy_at, Time::min);
+                drop(shards);
+                std::thread::park_timeout(self.clock.until(wake_at));
+                (shards, idle_runs) = (lock(&lane.shards), 0);
+                continue;
+            };
+            let was_busy;
+            (shards, was_busy) = self.take_turn(lane, shards, run);
+            (last_run, idle_runs) = (run, if was_busy { 0 } else { idle_runs + 1 });
+        }
+    }
+
+    fn take_turn<'a>(
+        &self,
+        lane: &'a Lane,
+        mut shards: MutexGuard<'a, Shards>,
+        run: RunId,
+    ) -> (MutexGuard<'a, Shards>, bool) {
+        let hosted = shards.get_mut(&run).expect("the run was just found");
+        let shard = match &mut hosted.stage {
+            Stage::Built(shard) => shard,
+            Stage::Building(seed, _) => {
+                let seed = seed.take().expect("only the lane's thread builds");
+                let (mut shards, shard) =
+                    self.unlocked(lane, shards, || Box::new(Shard::new(*seed, &self.registry)));
+                if let Some(hosted) = shards.get_mut(&run)
+                    && let Stage::Building(_, mail) =
+                        std::mem::replace(&mut hosted.stage, Stage::Built(shard))
+                {
+                    lock(&lane.inbox).splice(..0, mail);
+                }
+                return (shards, true);
+            }
+        };
+        lane.run.store(run, Relaxed);
+        lane.running_since.store(self.clock.now(), Relaxed);
+        let turn = shard.run(&self.clock, |process| lane.process.store(process, Relaxed));
+        lane.running_since.store(0, Relaxed);
+        self.send(run, hosted);
+        let Turn::Fire(mut firing) = turn else { return (shards, matches!(turn, Turn::Busy)) };
+        (shards, ()) = self.unlocked(lane, shards, || firing.fire());
+        if let Some(Hosted { stage: Stage::Built(shard), .. }) = shards.get_mut(&run) {
+            shard.complete(self.clock.now(), firing);
+        }
+        (shards, true)
+    }
+
+    fn unlocked<'a, T>(
+        &self,
+        lane: &'a Lane,
+        shards: MutexGuard<'a, Shards>,
+        work: impl FnOnce() -> T,
+    ) -> (MutexGuard<'a, Shards>, T) {
+        drop(shards);
+        lane.is_firing.store(true, SeqCst);
+        if !lock(&lane.inbox).is_empty() {
+            self.stand_in(lane);
+        }
+        let result = work();
+        lane.is_firing.store(false, SeqCst);
+        (lock(&lane.shards), result)
+    }
+
+    /// Returns whether there was any.
+    fn open_mail(&self, lane: &Lane, shards: &mut Shards) -> bool {
+        let (inbox, now) = (std::mem::take(&mut *lock(&lane.inbox)), self.clock.now());
+        let had_mail = !inbox.is_empty();
+        for mail in inbox {
+            match mail {
+                Mail::Start(run, seed, workers) => {
+                    let (index, connections) = (seed.plan.seat.worker, BTreeMap::new());
+                    shards.insert(
+                        run,
+                        Hosted { stage: Stage::Building(Some(seed), vec![]), index, workers, connections },
+                    );
+                }
+                Mail::Stop(run) => drop(shards.remove(&run)),
+                Mail::Order(run, _) | Mail::Message(run, _) => {
+                    match (shards.get_mut(&run).map(|hosted| &mut hosted.stage), mail) {
+                        (Some(Stage::Building(_, waiting)), mail) => waiting.push(mail),
+                        (Some(Stage::Built(shard)), Mail::Order(_, order)) => shard.obey(now, order),
+                        (Some(Stage::Built(shard)), Mail::Message(_, message)) => shard.receive(now, message),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        had_mail
+    }
+
+    /// Delivers a shard's outbox. The lane's lock is held, which keeps its messages in order.
+    fn send(&self, run: RunId, Hosted { stage, index, workers, connections }: &mut Hosted) {
+        let Stage::Built(shard) = stage else { return };
+        let (thread, outbox) = (shard.seat().thread, shard.outbox());
+        let mut by_worker = BTreeMap::<u32, Vec<(u32, Message)>>::new();
+        for (seat, message) in outbox.messages.drain(..) {
+            by_worker.entry(seat.worker).or_default().push((seat.thread, message));
+        }
+        for (worker, mut messages) in by_worker {
+            if worker == *index {
+                while let Some(&(thread, _)) = messages.first() {
+                    let own = messages.extract_if(.., |(to, _)| *to == thread);
+                    self.post(thread, own.map(|(_, message)| Mail::Message(run, message)));
+                }
+                continue;
+            }
+            let connection =
+                connections.entry(worker).or_insert_with(|| self.peers.connection(workers[worker as usize]));
+            if connection.send(Parcel { run, worker, messages }).is_err() {
+                self.inputs.give(Input::PeerLost(run, worker));
+            }
+        }
+        outbox.reports.drain(..).for_each(|report| self.inputs.give(Input::Report(run, thread, report)));
+    }
+}

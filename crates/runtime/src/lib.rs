@@ -1,0 +1,21 @@
+//! The threads, sockets and store calls that drive the state machines of `kahn-core`.
+//!
+//! | thread | runs |
+//! | --- | --- |
+//! | the caller's | the [`Node`](kahn_core::Node): heartbeats, uploads and leading |
+//! | one *lane* for each `--threads` | shards, and so the processes |
+//! | tokio's | sockets and the store; also a lane's messages while it is in a long firing |
+
+mod ask;
+mod clock;
+mod lane;
+mod links;
+mod memory;
+mod peers;
+mod requests;
+mod wire;
+mod worker;
+
+pub use ask::{overview, why};
+pub use kahn_core::control::{Overview, Why, WorkerView};
+pub use worker::{WorkerConfig, run_worker};

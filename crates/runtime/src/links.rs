@@ -1,0 +1,52 @@
+//! Connections that carry control messages.
+
+use std::io;
+
+use kahn_core::control::Control;
+use kahn_core::io::{Input, Link};
+use kahn_core::plan::Contact;
+use kahn_transport::{Credentials, Stream};
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::wire::{self, Greeting};
+use crate::worker::Inputs;
+
+pub(crate) async fn dial(
+    link: Link,
+    to: Contact,
+    credentials: Credentials,
+    outgoing: UnboundedReceiver<Control>,
+    inputs: Inputs,
+) {
+    match wire::connect(to, &credentials, Greeting::Control).await {
+        Ok(stream) => serve(link, stream, outgoing, inputs).await,
+        Err(error) => {
+            inputs.give(Input::Closed { link, refused: error.kind() == io::ErrorKind::ConnectionRefused })
+        }
+    }
+}
+
+/// Carries messages both ways, until the connection fails or the sender of `outgoing` is dropped.
+pub(crate) async fn serve(
+    link: Link,
+    stream: Stream,
+    mut outgoing: UnboundedReceiver<Control>,
+    inputs: Inputs,
+) {
+    let (reader, mut writer) = tokio::io::split(stream);
+    let receive = async {
+        let mut reader = BufReader::with_capacity(4096, reader);
+        while let Ok(message) = wire::read(&mut reader).await {
+            inputs.give(Input::Received(link, message));
+        }
+    };
+    let send = async {
+        while let Some(message) = outgoing.recv().await {
+            wire::write(&mut writer, &message).await?;
+        }
+        writer.shutdown().await
+    };
+    tokio::select! { _ = receive => {}, _ = send => {} }
+    inputs.give(Input::Closed { link, refused: false });
+}

@@ -1,0 +1,66 @@
+//! Frames on a connection: a 4-byte length and a postcard value. The first is a [`Greeting`].
+
+use std::io;
+
+use kahn_core::ledger::WorkerId;
+use kahn_core::plan::Contact;
+use kahn_transport::{Credentials, Stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// Workers talk only to builds with the same number. Raise it whenever a message changes.
+const PROTOCOL: u32 = 1;
+/// A worker's plan for the largest network is the longest frame.
+const LONGEST_FRAME: u32 = 1 << 30;
+
+/// What a connection is for.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Greeting {
+    /// Messages to and from the leader.
+    Control,
+    /// Messages for the shards of the worker with this id, one way.
+    Shards(WorkerId),
+}
+
+pub(crate) async fn connect(
+    to: Contact,
+    credentials: &Credentials,
+    greeting: Greeting,
+) -> io::Result<Stream> {
+    let mut stream = kahn_transport::connect(to.address, credentials).await?;
+    write(&mut stream, &(PROTOCOL, greeting)).await?;
+    Ok(stream)
+}
+
+pub(crate) async fn read_greeting(stream: &mut Stream) -> io::Result<Greeting> {
+    match read(stream).await? {
+        (PROTOCOL, greeting) => Ok(greeting),
+        (other, _) => Err(io::Error::other(format!("it speaks protocol {other}, and this build {PROTOCOL}"))),
+    }
+}
+
+pub(crate) fn encode(frames: &mut Vec<u8>, value: &impl Serialize) {
+    let start = frames.len();
+    frames.extend_from_slice(&[0; 4]);
+    postcard::to_io(value, &mut *frames).expect("a vector has room");
+    let length = (frames.len() - start - 4) as u32;
+    frames[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+    let mut frame = vec![];
+    encode(&mut frame, value);
+    stream.write_all(&frame).await?;
+    stream.flush().await
+}
+
+pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let length = stream.read_u32_le().await?;
+    if length > LONGEST_FRAME {
+        return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
+    }
+    let mut frame = vec![0; length as usize];
+    stream.read_exact(&mut frame).await?;
+    postcard::from_bytes(&frame).map_err(io::Error::other)
+}

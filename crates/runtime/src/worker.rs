@@ -1,0 +1,223 @@
+//! A worker: the loop around its node, and what that starts.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kahn_core::budget::Budget;
+use kahn_core::control::Control;
+use kahn_core::io::{Action, Input, Link, Ticket};
+use kahn_core::ledger::{RunId, WorkerId};
+use kahn_core::plan::Contact;
+use kahn_core::{Node, NodeConfig};
+use kahn_process::Registry;
+use kahn_store::Store;
+use kahn_transport::{Credentials, Listener, Stream};
+use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+
+use crate::clock::RealClock;
+use crate::lane::{Lanes, Mail};
+use crate::peers::{self, Peers};
+use crate::requests::Storage;
+use crate::wire::{self, Greeting};
+use crate::{links, memory};
+
+/// How often lanes in long firings, and the resident size, are looked at while there are runs.
+const WATCH_PERIOD: Duration = Duration::from_millis(20);
+
+/// How a worker is set up.
+#[derive(Clone, Debug)]
+pub struct WorkerConfig {
+    /// The store's directory or URL.
+    pub store: String,
+    /// Where to listen. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Threads for processes.
+    pub threads: u32,
+    /// The most that its resident size may reach.
+    pub memory: u64,
+}
+
+enum Event {
+    Input(Input),
+    Accepted(Stream),
+}
+
+/// The way to the node, from any thread.
+#[derive(Clone)]
+pub(crate) struct Inputs(UnboundedSender<Event>);
+
+impl Inputs {
+    pub fn give(&self, input: Input) {
+        _ = self.0.send(Event::Input(input));
+    }
+}
+
+/// Runs a worker on this thread and some of its own. It returns only if it cannot start.
+pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<Infallible> {
+    memory::configure(config.memory);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(config.threads.div_ceil(2) as usize).max_blocking_threads(16).thread_name("io");
+    runtime.enable_all().build()?.block_on(serve(config, Arc::new(registry)))
+}
+
+async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallible> {
+    let store = open_patiently(&config.store).await?;
+    let credentials = store.credentials();
+    let listener = Listener::bind(config.listen, credentials.clone()).await;
+    let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
+    let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
+    let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
+    tracing::info!("worker {id:x} listens on {}", contact.address);
+
+    let (sender, mut events) = mpsc::unbounded_channel();
+    let (inputs, clock) = (Inputs(sender), RealClock::start());
+    let peers = Peers::new(credentials.clone(), inputs.clone());
+    let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
+    let (runs, has_runs) = watch::channel(HashMap::new());
+    tokio::spawn(accept(listener, id, lanes.clone(), inputs.clone()));
+    tokio::spawn(keep_watch(lanes.clone(), has_runs, config.memory));
+
+    let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
+    let mut node =
+        Node::new(NodeConfig { contact, threads: config.threads, budget, registry }, clock.moment());
+    let (links, requests) = Default::default();
+    let mut driver = Driver {
+        storage: Storage::new(store),
+        credentials,
+        inputs,
+        lanes,
+        runs,
+        links,
+        requests,
+        accepted: 0,
+    };
+    let mut arrived = vec![];
+    loop {
+        let due = node.advance(clock.moment());
+        std::iter::from_fn(|| node.action()).for_each(|action| driver.carry_out(action));
+        _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)).await;
+        let moment = clock.moment();
+        for event in arrived.drain(..) {
+            match event {
+                Event::Accepted(stream) => driver.take_link(stream),
+                Event::Input(input) if driver.is_wanted(&input) => node.handle(moment, input),
+                Event::Input(_) => {}
+            }
+        }
+    }
+}
+
+/// A worker may be started before its store, or while that is down.
+async fn open_patiently(location: &str) -> Result<Store> {
+    loop {
+        match Store::open(location).await {
+            Err(error) if error.is_transient() => tracing::warn!("{error}"),
+            result => return Ok(result?),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn accept(listener: Listener, id: WorkerId, lanes: Arc<Lanes>, inputs: Inputs) {
+    loop {
+        let mut stream = match listener.accept().await {
+            Ok(stream) => stream,
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let (lanes, inputs) = (lanes.clone(), inputs.clone());
+        tokio::spawn(async move {
+            match wire::read_greeting(&mut stream).await {
+                Ok(Greeting::Control) => _ = inputs.0.send(Event::Accepted(stream)),
+                Ok(Greeting::Shards(meant)) if meant == id => _ = peers::receive(stream, lanes).await,
+                Ok(Greeting::Shards(_)) => {}
+                Err(error) => tracing::info!("a connection was dropped: {error}"),
+            }
+        });
+    }
+}
+
+type Runs = HashMap<RunId, Arc<[Contact]>>;
+
+async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, memory: u64) {
+    for look in 0u64.. {
+        _ = runs.wait_for(|runs| !runs.is_empty()).await;
+        tokio::time::sleep(WATCH_PERIOD).await;
+        lanes.watch();
+        if look % 4 == 0 {
+            memory::give_back(memory::resident().is_some_and(|resident| resident > memory / 8 * 7));
+        }
+    }
+}
+
+struct Driver {
+    storage: Storage,
+    credentials: Credentials,
+    inputs: Inputs,
+    lanes: Arc<Lanes>,
+    runs: watch::Sender<Runs>,
+    links: HashMap<Link, UnboundedSender<Control>>,
+    requests: HashMap<Ticket, AbortHandle>,
+    accepted: u64,
+}
+
+impl Driver {
+    fn take_link(&mut self, stream: Stream) {
+        self.accepted += 1;
+        let (link, (sender, outgoing)) = (Link::Accepted(self.accepted), mpsc::unbounded_channel());
+        self.links.insert(link, sender);
+        tokio::spawn(links::serve(link, stream, outgoing, self.inputs.clone()));
+    }
+
+    /// Also forgets the link or request that the input ends.
+    fn is_wanted(&mut self, input: &Input) -> bool {
+        match input {
+            Input::Answer(ticket, _) => self.requests.remove(ticket).is_some(),
+            Input::Received(link, _) => self.links.contains_key(link),
+            Input::Closed { link, .. } => self.links.remove(link).is_some(),
+            _ => true,
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Request(ticket, request) => {
+                let (storage, inputs) = (self.storage.clone(), self.inputs.clone());
+                let task = tokio::spawn(async move {
+                    let result = storage.perform(request).await;
+                    inputs.give(Input::Answer(ticket, result.map_err(|error| format!("{error:#}"))));
+                });
+                self.requests.insert(ticket, task.abort_handle());
+            }
+            Action::Cancel(ticket) => self.requests.remove(&ticket).iter().for_each(AbortHandle::abort),
+            Action::Dial(link, to) => {
+                let (sender, outgoing) = mpsc::unbounded_channel();
+                self.links.insert(link, sender);
+                tokio::spawn(links::dial(link, to, self.credentials.clone(), outgoing, self.inputs.clone()));
+            }
+            Action::Send(link, message) => _ = self.links.get(&link).map(|sender| sender.send(message)),
+            Action::HangUp(link) => drop(self.links.remove(&link)),
+            Action::StartRun(run, workers) => {
+                self.runs.send_modify(|runs| drop(runs.insert(run, workers.into())))
+            }
+            Action::StartShard(run, seed) => {
+                let (thread, workers) = (seed.plan.seat.thread, self.runs.borrow()[&run].clone());
+                self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
+            }
+            Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
+            Action::StopRun(run) => {
+                self.runs.send_modify(|runs| drop(runs.remove(&run)));
+                (0..self.lanes.count()).for_each(|thread| self.lanes.post(thread, [Mail::Stop(run)]));
+            }
+        }
+    }
+}
