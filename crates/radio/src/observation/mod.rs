@@ -24,7 +24,7 @@ use crate::{check_integration, selected_isa};
 
 const DEFAULT_NAME: &str = "observation";
 const DEFAULT_SEED: u64 = 1;
-const DEFAULT_ANTENNAS: usize = 32;
+const DEFAULT_ANTENNAS: usize = 48;
 /// Six full integrations.
 const DEFAULT_BLOCKS: u64 = 6 * FULL_INTEGRATION;
 const FULL_BEAMS: usize = 32;
@@ -37,7 +37,7 @@ const MOST_SECONDS: f64 = 365.0 * 86_400.0;
 /// What to observe, and for how long.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Observation {
-    /// How many antennas to simulate; the full array has 1200 [default: 32]
+    /// How many antennas to simulate; the full array has 1200 [default: 48]
     #[arg(long, value_name = "N")]
     pub antennas: Option<usize>,
     /// Seconds of sky, rounded to blocks of 104.9 ms [default: 60.4, or all of a recording or feed]
