@@ -23,7 +23,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 /// A journal's objects are under `FOLDER/journal/`, which nothing else may collect.
 #[derive(Clone)]
 pub struct Journal {
-    store: Store,
+    pub(crate) store: Store,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
 }

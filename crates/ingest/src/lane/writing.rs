@@ -1,18 +1,18 @@
 //! Adding to a lane: bytes are first made durable, and then committed.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 
 use super::Lane;
 use super::contents::{Batch, CHECKED_BYTES, Change, Contents, Page, Part, Stored};
+use crate::Complaints;
 use crate::replica::encode;
 
 const BATCHES_PER_PAGE: usize = 128;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// Something for a source's stream at an offset.
 pub struct Piece {
@@ -24,7 +24,6 @@ pub struct Piece {
 pub enum Content {
     Bytes(Bytes),
     /// This many zeros, which take no space.
-    #[expect(dead_code, reason = "only a capture makes gaps")]
     Gap(u64),
     /// The stream ends here, or after what it has if that is more.
     End,
@@ -124,16 +123,13 @@ impl Writer {
 
 /// Repeats a call for as long as its failure may pass, and says why it waits.
 pub async fn persist<T, Call: Future<Output = Result<T>>>(mut call: impl FnMut() -> Call) -> Result<T> {
-    let mut complained: Option<Instant> = None;
+    let mut complaints = Complaints::default();
     loop {
         match call().await {
             Err(error) if error.downcast_ref().is_some_and(kahn_store::Error::is_transient) => {
-                if complained.is_none_or(|time| time.elapsed() > COMPLAIN_EVERY) {
-                    tracing::warn!(
-                        "nothing more is acknowledged until the journal can be written: {error:#}"
-                    );
-                    complained = Some(Instant::now());
-                }
+                complaints.make(format_args!(
+                    "nothing is acknowledged until the journal can be written: {error:#}"
+                ));
                 tokio::time::sleep(RETRY_AFTER).await;
             }
             outcome => return outcome,

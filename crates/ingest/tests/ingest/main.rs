@@ -1,5 +1,6 @@
 //! The journal and its writers, through the public interface.
 
+mod capture;
 mod journal;
 
 use bytes::Bytes;

@@ -46,6 +46,11 @@ impl Framer {
         Ok(Self { header, frames_per_second: sample_rate / samples, frame: Vec::with_capacity(frame_bytes) })
     }
 
+    /// The samples in each frame.
+    pub fn frame_samples(&self) -> usize {
+        (self.header.format.frame_bytes - HEADER_BYTES) / size_of::<Sample>()
+    }
+
     /// Adds samples, and writes the frames that they complete.
     pub fn write(&mut self, samples: &[Sample], out: &mut impl Write) -> io::Result<()> {
         let frame_bytes = self.header.format.frame_bytes;

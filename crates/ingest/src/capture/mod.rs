@@ -1,0 +1,135 @@
+//! Capturing antennas' VDIF streams from UDP.
+
+mod clock;
+mod held;
+mod inbox;
+pub mod packet;
+mod peer;
+mod recorder;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::{pending, try_join_all};
+use kahn_transport::Listener;
+use tokio::time::sleep;
+
+use self::inbox::Inbox;
+use self::packet::{HIGHEST_SAMPLE_RATE, bytes_per_second};
+use self::peer::Peer;
+use self::recorder::{Recorder, Stream};
+use crate::catalog::{Catalog, Entry, Origin};
+use crate::lane::persist;
+use crate::{Journal, Refused};
+
+const LOOK_FOR_ORIGIN_EVERY: Duration = Duration::from_millis(50);
+
+/// How to turn VDIF packets into the journals of live sources, as 8+8-bit samples.
+///
+/// Antennas send each packet to two captures that name each other as peers. A frame becomes a gap of zeros
+/// only if neither has it in time.
+#[derive(Clone, Debug)]
+pub struct Capture {
+    /// Where to take packets, and over TCP the peer's questions.
+    pub listen: SocketAddr,
+    /// Where the other capture of these stations listens.
+    pub peer: Option<SocketAddr>,
+    /// Packets from any other address are dropped.
+    pub senders: Vec<IpAddr>,
+    /// The live source of each VDIF station number.
+    pub stations: BTreeMap<u16, String>,
+    /// Samples a second, of each antenna.
+    pub sample_rate: u32,
+    /// The Unix second of every source's first sample. By default it is the second in which any of the job's
+    /// captures first heard antennas.
+    pub start: Option<u64>,
+    /// The streams end after this many samples.
+    pub samples: Option<u64>,
+    /// How long after its neighbours in time a frame may arrive.
+    pub lateness: Duration,
+    /// The most bytes to hold while they wait for the journal.
+    pub memory: u64,
+}
+
+impl Capture {
+    /// Returns once every stream has ended. Dropping it at any moment is as safe as a crash.
+    pub async fn run(&self, journal: &Journal, folder: &str) -> Result<()> {
+        self.check()?;
+        let cannot_listen = || format!("cannot listen at {}", self.listen);
+        let inbox = Inbox::listen(self).with_context(cannot_listen)?;
+        let credentials = journal.store.credentials();
+        let peer = self.peer.map(|address| Peer::new(address, credentials.clone(), folder.into()));
+        let answer = async {
+            if self.peer.is_none() {
+                return pending().await;
+            }
+            let listener = Listener::bind(self.listen, credentials).await.with_context(cannot_listen)?;
+            peer::answer(listener, inbox.clone(), folder.into()).await
+        };
+        tokio::select! {
+            outcome = answer => outcome,
+            outcome = peer::settle(&inbox, self.lateness, peer) => outcome,
+            outcome = self.record(journal, folder, &inbox) => outcome,
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        let refuse = |cause: &str| Refused(cause.into());
+        ensure!(
+            !self.stations.is_empty() && !self.senders.is_empty(),
+            refuse("it needs a station and a sender")
+        );
+        let rates = 1..=HIGHEST_SAMPLE_RATE;
+        ensure!(rates.contains(&self.sample_rate), refuse("the sample rate must be from 1 Hz to 1 GHz"));
+        ensure!(self.start <= Some(u32::MAX.into()), refuse("the start must be in Unix seconds"));
+        ensure!(self.peer != Some(self.listen), refuse("a capture cannot be its own peer"));
+        let seconds = 2 + 2 * self.lateness.as_secs();
+        let least = (self.stations.len() as u64 * bytes_per_second(self.sample_rate)).saturating_mul(seconds);
+        ensure!(
+            self.memory >= least,
+            Refused(format!("these stations need at least {least} bytes of memory"))
+        );
+        Ok(())
+    }
+
+    async fn record(&self, journal: &Journal, folder: &str, inbox: &Inbox) -> Result<()> {
+        let names: Vec<_> = self.stations.values().cloned().collect();
+        let seats = persist(|| journal.seat(folder, &names)).await?;
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        for (&station, seat) in self.stations.keys().zip(seats) {
+            lanes.entry(seat.lane).or_default().push(Stream::new(station, seat.source));
+        }
+        let origin = persist(|| self.agree_on_origin(journal, folder, inbox)).await?;
+        let end = self.samples.map_or(u64::MAX, |samples| origin.saturating_add(samples.saturating_mul(2)));
+        let record = |(lane, mut streams): (usize, Vec<Stream>)| async move {
+            streams.sort_by_key(|stream| stream.source);
+            let writer = persist(|| journal.writer(folder, lane)).await?;
+            Recorder { inbox: inbox.clone(), writer, streams, origin, end, lateness: self.lateness }
+                .run()
+                .await
+        };
+        try_join_all(lanes.into_iter().map(record)).await.map(drop)
+    }
+
+    /// The position of offset 0. It is committed once for the job, so all of its antennas line up.
+    async fn agree_on_origin(&self, journal: &Journal, folder: &str, inbox: &Inbox) -> Result<u64> {
+        let (catalog, rate) = (journal.catalog(folder).await?, bytes_per_second(self.sample_rate));
+        loop {
+            let second = self.start.or(inbox.lock().clock.first.map(|first| first / rate));
+            let proposal = second.map(|unix_second| Origin { unix_second, sample_rate: self.sample_rate });
+            let propose =
+                |catalog: &Catalog| Ok(proposal.filter(|_| catalog.origin.is_none()).map(Entry::Origin));
+            catalog.change(propose).await?;
+            if let Some(Origin { unix_second, sample_rate }) = catalog.view().state.origin {
+                ensure!(
+                    sample_rate == self.sample_rate && self.start.is_none_or(|start| start == unix_second),
+                    Refused(format!("this job's capture began at second {unix_second}, at {sample_rate} Hz"))
+                );
+                return Ok(unix_second * rate);
+            }
+            sleep(LOOK_FOR_ORIGIN_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Settling overdue frames: each is asked of the other capture before it is given up.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use kahn_transport::{Credentials, Listener, Stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::inbox::Inbox;
+use crate::{Complaints, wire};
+
+const SETTLE_EVERY: Duration = Duration::from_millis(20);
+const BYTES_PER_QUESTION: u64 = 4 << 20;
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A peer that cannot be asked gets this long to commit what it has by itself.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+struct Question {
+    folder: String,
+    station: u16,
+    missing: Vec<Range<u64>>,
+}
+
+/// Frames, by position.
+type Answer = Vec<(u64, Bytes)>;
+
+pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<()> {
+    let find = move |question: Question| {
+        ensure!(question.folder == folder, "it captures for another job");
+        let received = inbox.lock();
+        let held = received.streams.get(&question.station);
+        let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
+        let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
+        let answer: Answer = frames.map(|(position, samples)| (position, samples.clone())).collect();
+        Ok((answer, Vec::new()))
+    };
+    wire::serve(listener, move |question, _| std::future::ready(find(question))).await
+}
+
+pub struct Peer {
+    address: SocketAddr,
+    credentials: Credentials,
+    folder: String,
+    idle: Option<Stream>,
+    /// When it first failed since its last answer, and when it failed last.
+    failing: Option<Range<Instant>>,
+    complaints: Complaints,
+}
+
+impl Peer {
+    pub fn new(address: SocketAddr, credentials: Credentials, folder: String) -> Self {
+        Self { address, credentials, folder, idle: None, failing: None, complaints: Complaints::default() }
+    }
+
+    async fn ask(&mut self, station: u16, missing: Vec<Range<u64>>) -> Option<Answer> {
+        let question = Question { folder: self.folder.clone(), station, missing };
+        let call = wire::call(self.idle.take(), (self.address, &self.credentials), &question, &[]);
+        match timeout(ANSWER_WITHIN, call).await.context("it doesn't answer").flatten() {
+            Ok((answer, _, stream)) => {
+                (self.idle, self.failing) = (Some(stream), None);
+                Some(answer)
+            }
+            Err(error) => {
+                let address = self.address;
+                self.complaints
+                    .make(format_args!("cannot ask the capture at {address} for missed frames: {error:#}"));
+                // An old failure says nothing of how the peer has been since.
+                let now = Instant::now();
+                let recent = self.failing.take().filter(|failing| now - failing.end < 2 * ANSWER_WITHIN);
+                self.failing = Some(recent.map_or(now, |failing| failing.start)..now);
+                None
+            }
+        }
+    }
+
+    fn is_given_up(&self) -> bool {
+        self.failing.as_ref().is_some_and(|failing| failing.end - failing.start >= GIVE_UP_AFTER)
+    }
+}
+
+/// Moves each stream's `settled` position along behind the clock.
+pub async fn settle(inbox: &Inbox, lateness: Duration, mut peer: Option<Peer>) -> Result<()> {
+    let stations: Vec<_> = inbox.lock().streams.keys().copied().collect();
+    loop {
+        sleep(SETTLE_EVERY).await;
+        let overdue = {
+            let clock = &inbox.lock().clock;
+            clock.time(Instant::now()).map_or(0, |time| time.saturating_sub(clock.span(lateness)))
+        };
+        // One failure stands for the whole round, which would otherwise take a timeout for each stream.
+        let mut has_failed = false;
+        for &station in &stations {
+            loop {
+                let Some(positions) = inbox.lock().of(station).unsettled(overdue, BYTES_PER_QUESTION) else {
+                    break;
+                };
+                let missing = inbox.lock().of(station).missing(positions.clone());
+                if let Some(peer) = peer.as_mut().filter(|_| !missing.is_empty()) {
+                    let answer = if has_failed { None } else { peer.ask(station, missing).await };
+                    has_failed = answer.is_none();
+                    if has_failed && !peer.is_given_up() {
+                        break;
+                    }
+                    for (position, samples) in answer.into_iter().flatten() {
+                        inbox.lock().of(station).insert(position, samples);
+                    }
+                }
+                inbox.lock().of(station).settled = positions.end;
+            }
+        }
+    }
+}

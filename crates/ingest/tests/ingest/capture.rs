@@ -1,0 +1,146 @@
+use std::fs::File;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::time::Duration;
+
+use kahn_ingest::{Antenna, Antennas, Capture, Refused};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
+
+use crate::{JOB, Site, noise, read_all};
+
+/// Slow enough that no socket overflows on a busy machine.
+const RATE: u32 = 100_000;
+
+/// An address that is free for both TCP and UDP, and that no outgoing connection will take.
+fn free_address() -> SocketAddr {
+    let addresses = (0..100).map(|_| SocketAddr::from(([127, 0, 0, 1], fastrand::u16(10_000..30_000))));
+    addresses
+        .into_iter()
+        .find(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
+        .unwrap()
+}
+
+fn capture(listen: SocketAddr, peer: Option<SocketAddr>, seconds: u64) -> Capture {
+    Capture {
+        listen,
+        peer,
+        senders: vec![listen.ip()],
+        stations: (0..3).map(|station| (station, station.to_string())).collect(),
+        sample_rate: RATE,
+        start: None,
+        samples: Some(seconds * u64::from(RATE)),
+        lateness: Duration::from_millis(500),
+        memory: 64 << 20,
+    }
+}
+
+fn antennas(to: &[SocketAddr], seconds: u64) -> Antennas {
+    let samples = seconds * u64::from(RATE);
+    Antennas { to: to.into(), sample_rate: RATE, samples, seed: 7, loss: 0.0, repeat: 0.1, reorder: 0.1 }
+}
+
+impl Site {
+    fn capture(&self, capture: Capture) -> JoinHandle<()> {
+        let journal = self.journal();
+        tokio::spawn(async move { capture.run(&journal, JOB).await.unwrap() })
+    }
+
+    /// Returns the sender's record of each station.
+    async fn send(&self, antennas: Antennas, stations: u16) -> Vec<Vec<u8>> {
+        sleep(Duration::from_millis(200)).await;
+        let path = |station| self.directory.path().join(format!("record-{station}"));
+        let antenna = |station| Antenna {
+            station,
+            recording: None,
+            record: Box::new(File::create(path(station)).unwrap()),
+        };
+        let each = (0..stations).map(antenna).collect();
+        spawn_blocking(move || antennas.send(each)).await.unwrap().unwrap();
+        (0..stations).map(|station| std::fs::read(path(station)).unwrap()).collect()
+    }
+
+    async fn assert_journalled(&self, records: &[Vec<u8>]) {
+        for (station, record) in records.iter().enumerate() {
+            assert!(read_all(&self.journal(), &station.to_string(), 0).await == *record, "station {station}");
+        }
+    }
+
+    async fn gap_bytes(&self) -> Vec<u64> {
+        self.journal().progress(JOB).await.unwrap().values().map(|progress| progress.gap_bytes).collect()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_is_recorded_only_where_both_captures_missed() {
+    let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
+    let captures = [site.capture(capture(a, Some(b), 2)), site.capture(capture(b, Some(a), 2))];
+    // Station 2 is dead.
+    let mut records = site.send(Antennas { loss: 0.3, ..antennas(&[a, b], 2) }, 2).await;
+    records.push(vec![0; records[0].len()]);
+    site.assert_journalled(&records).await;
+    let lost =
+        |record: &Vec<u8>| record.chunks(8000).filter(|frame| **frame == [0; 8000]).count() as u64 * 8000;
+    assert_eq!(site.gap_bytes().await, records.iter().map(lost).collect::<Vec<_>>());
+    assert!(lost(&records[0]) + lost(&records[1]) > 0);
+    for capture in captures {
+        capture.await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killing_each_capture_in_turn_leaves_no_gap() {
+    let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
+    let (first, second) = (site.capture(capture(a, Some(b), 6)), site.capture(capture(b, Some(a), 6)));
+    let faults = async {
+        let journal = site.journal();
+        let after = |tenths: u64| journal.read(JOB, "0", tenths * u64::from(RATE) / 5, 1, 1);
+        after(5).await.unwrap();
+        first.abort();
+        after(20).await.unwrap();
+        let restarted = site.capture(capture(a, Some(b), 6));
+        after(45).await.unwrap();
+        second.abort();
+        restarted.await.unwrap();
+    };
+    let (records, ()) = tokio::join!(site.send(antennas(&[a, b], 6), 3), faults);
+    site.assert_journalled(&records).await;
+    assert_eq!(site.gap_bytes().await, [0; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gaps_go_on_when_the_peer_and_then_every_antenna_is_dead() {
+    let (site, a) = (Site::new().await, free_address());
+    let silent_peer = TcpListener::bind("127.0.0.1:0").unwrap();
+    site.capture(capture(a, Some(silent_peer.local_addr().unwrap()), 2));
+    let mut records = site.send(Antennas { loss: 0.2, ..antennas(&[a], 1) }, 3).await;
+    records.iter_mut().for_each(|record| record.resize(2 * record.len(), 0));
+    site.assert_journalled(&records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn garbage_and_unlisted_senders_leave_no_trace() {
+    let (site, a) = (Site::new().await, free_address());
+    site.capture(capture(a, None, 1));
+    let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let [listed, unlisted] = ["127.0.0.1:0", "127.0.0.2:0"].map(|address| UdpSocket::bind(address).unwrap());
+    let antennas = antennas(&[relay.local_addr().unwrap()], 1);
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 9000];
+        while let Ok(length) = relay.recv(&mut buffer).await {
+            let packet = &buffer[..length];
+            unlisted.send_to(&[&packet[..32], &noise(length - 32)].concat(), a).unwrap();
+            listed.send_to(&packet[..fastrand::usize(..100)], a).unwrap();
+            listed.send_to(&noise(fastrand::usize(..100)), a).unwrap();
+            listed.send_to(packet, a).unwrap();
+        }
+    });
+    site.assert_journalled(&site.send(antennas, 3).await).await;
+}
+
+#[tokio::test]
+async fn a_capture_that_disagrees_on_the_start_is_refused() {
+    let site = Site::new().await;
+    let starting = |start| Capture { start: Some(start), ..capture(free_address(), None, 0) };
+    starting(1000).run(&site.journal(), JOB).await.unwrap();
+    assert!(starting(1001).run(&site.journal(), JOB).await.unwrap_err().is::<Refused>());
+}
