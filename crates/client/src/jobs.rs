@@ -37,10 +37,9 @@ impl Client {
         }
 
         let job = self.job(name)?;
-        let stored = self.read_extent(&job.submission.network).await?;
-        let conflict = if stored != json {
-            let parse = |json: &[u8]| anyhow::Ok(Network::from_json(str::from_utf8(json)?)?);
-            Some(format!("a different network: {}", difference(&parse(&stored)?, &parse(&json)?)))
+        let (old, new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
+        let conflict = if old != new {
+            Some(format!("a different network: {}", difference(&old, &new)))
         } else {
             let mut kinds = submission.kinds.iter().filter(|_| !job.state.is_final());
             let changed = kinds.find(|&(kind, version)| job.submission.kinds.get(kind) != Some(version));
@@ -55,6 +54,11 @@ impl Client {
         }
         self.resubmit(name, options).await?;
         self.job(name)
+    }
+
+    /// A job's network, in canonical order.
+    pub async fn network(&self, job: &Job) -> Result<Network> {
+        Ok(Network::from_json(str::from_utf8(&self.read_extent(&job.submission.network).await?)?)?)
     }
 
     /// Gives a job new options, and resumes it if it had stopped before its end.

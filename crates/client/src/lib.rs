@@ -29,7 +29,7 @@ pub use export::SinkFiles;
 pub use history::Cursor;
 pub use kahn_core::ledger;
 pub use output::Selection;
-pub use status::{SinkStatus, Status};
+pub use status::{NO_WORKER, SinkStatus, Status};
 
 /// An error that is the request's fault, such as a name that no job has. Nothing was changed.
 #[derive(Debug, thiserror::Error)]

@@ -16,6 +16,9 @@ use crate::client::unix_time;
 /// A leader writes to the log more often than this, even when idle.
 const LONGEST_SILENCE_SECONDS: f64 = 10.0;
 
+/// What it means when there is no [`Client::leader`].
+pub const NO_WORKER: &str = "no worker is up";
+
 /// Where a job stands.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status<'a> {
@@ -68,9 +71,7 @@ impl Client {
         let job = self.job(name)?;
         let (state, cause) = match job.state {
             state if state.has_stopped() || self.leader().is_some() => (state, job.cause.as_deref()),
-            state => {
-                (if state == JobState::Running { JobState::Paused } else { state }, Some("no worker is up"))
-            }
+            state => (if state == JobState::Running { JobState::Paused } else { state }, Some(NO_WORKER)),
         };
         let sinks = job.sinks.values().map(|sink| {
             let (ended, stuck) = (sink.ending == Some(Ending::Ended), sink.ending == Some(Ending::Stuck));

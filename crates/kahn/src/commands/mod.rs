@@ -1,5 +1,6 @@
 //! The commands, and the arguments that several of them take.
 
+mod ask;
 mod describe;
 mod inspect;
 mod observe;
@@ -59,6 +60,10 @@ pub enum Command {
     Events(inspect::Events),
     /// List the jobs in a store
     Jobs(inspect::Jobs),
+    /// List the live workers, and their memory
+    Workers(ask::Workers),
+    /// Show what a process is waiting on now
+    Why(ask::Why),
     /// Write a sink's saved bytes to standard output
     Cat(output::Cat),
     /// Write each sink's saved bytes to DIR/NAME.bin
@@ -91,6 +96,8 @@ impl Command {
             Self::Status(status) => block_on(status.run()),
             Self::Events(events) => block_on(events.run()),
             Self::Jobs(jobs) => block_on(jobs.run()),
+            Self::Workers(workers) => block_on(workers.run()),
+            Self::Why(why) => block_on(why.run()),
             Self::Cat(cat) => block_on(cat.run()),
             Self::Export(export) => block_on(export.run()),
             Self::Check(file) => describe::check(&file, &registry),

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
-use kahn_client::bad_input;
+use kahn_client::opening_error;
 use kahn_network::ByteSize;
 use kahn_process::Registry;
+use kahn_runtime::{WorkerConfig, run_worker};
 use kahn_store::{InitOptions, Store};
 
 use super::StoreArgument;
@@ -27,7 +28,7 @@ pub struct Init {
 impl Init {
     pub async fn run(self) -> Result<()> {
         let store = Store::init(&self.store.location, InitOptions { etcd: self.etcd }).await;
-        print(format!("{} is ready", store.map_err(kahn_client::opening_error)?))
+        print(format!("{} is ready", store.map_err(opening_error)?))
     }
 }
 
@@ -73,7 +74,9 @@ pub struct Worker {
 impl Worker {
     pub fn run(self, registry: Registry) -> Result<()> {
         self.parent.map_or(Ok(()), die_with)?;
-        let _ = (registry, self.store, self.listen, self.size);
-        Err(bad_input("this build has no runtime"))
+        let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(cores));
+        let config = WorkerConfig { store, listen: self.listen, threads, memory: self.size.memory };
+        let Err(error) = run_worker(config, registry);
+        Err(error.downcast().map_or_else(|other| other, opening_error))
     }
 }
