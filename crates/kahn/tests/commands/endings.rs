@@ -1,0 +1,75 @@
+//! Each way in which a job stops, and reading what it saved.
+
+use std::fs;
+
+use crate::{DEADLOCK, RUN, UNEVEN, paced_scene, scene};
+
+#[test]
+fn an_artificial_deadlock_is_broken_and_the_output_is_right() {
+    let scene = scene(UNEVEN);
+    scene.expect(0, "reference network.toml right");
+    assert!(scene.expect(0, RUN).text().contains("finished"));
+    scene.assert_right("uneven");
+    assert!(!scene.events("uneven", "grow").is_empty());
+
+    let right = &scene.files("right")["out.bin"];
+    assert!(scene.expect(0, "cat uneven out").out == *right);
+    assert_eq!(scene.expect(0, "cat uneven out --offset 1KiB --length 13").out, right[1024..1037]);
+    assert!(scene.expect(0, RUN).text().contains("finished already"));
+    scene.expect(0, "wait uneven");
+}
+
+#[test]
+fn a_true_deadlock_exits_3_with_its_cycle() {
+    let scene = scene(DEADLOCK);
+    scene.expect(3, "reference network.toml right");
+    scene.expect(3, RUN).complains_of(&["pairs", "split"]);
+    scene.expect(3, "wait deadlock").complains_of(&["pairs", "split"]);
+    scene.assert_right("deadlock");
+}
+
+#[test]
+fn out_of_memory_exits_4_and_more_memory_resumes_it() {
+    let scene = scene(&UNEVEN.replace("100000, size = 1024", "6000, size = \"32KiB\""));
+    scene.expect(0, "reference network.toml right");
+    scene
+        .expect(4, "run network.toml --workers 1 --threads 1 --memory 64MiB")
+        .complains_of(&["split", "join"]);
+    assert_eq!(scene.status("uneven")["state"], "out_of_memory");
+    scene.expect(0, "run network.toml --workers 1 --threads 1 --memory 512MiB");
+    scene.assert_right("uneven");
+}
+
+#[test]
+fn a_cancelled_job_exits_1_and_resumes() {
+    let scene = paced_scene();
+    let run = scene.start(RUN);
+    scene.await_saved("uneven", "out", 0);
+    scene.expect(0, "cancel uneven");
+    run.expect(1).complains_of(&["cancelled"]);
+    scene.expect(0, RUN);
+    scene.assert_right("uneven");
+}
+
+#[test]
+fn corrupt_output_is_named_and_not_shown() {
+    let scene = scene(&UNEVEN.replace("100000", "5100"));
+    scene.expect(0, RUN);
+    let saved = scene.expect(0, "cat uneven out").out;
+    let mut files =
+        walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().map(|entry| entry.unwrap());
+    let (object, mut bytes) = files
+        .find_map(|file| {
+            Some(file.path().to_owned())
+                .zip(fs::read(file.path()).ok().filter(|bytes| bytes.starts_with(&saved[..8])))
+        })
+        .unwrap();
+    bytes[3] ^= 1;
+    fs::write(&object, bytes).unwrap();
+
+    let said = scene.expect(1, "cat uneven out");
+    said.complains_of(&["corrupt", object.file_name().unwrap().to_str().unwrap()]);
+    assert!(said.out.is_empty());
+    scene.expect(1, "export uneven saved");
+    assert!(!scene.path("saved/out.bin").exists());
+}

@@ -1,0 +1,27 @@
+//! The `kahn` binary from outside, with real worker processes.
+
+mod endings;
+mod observation;
+mod offline;
+mod recovery;
+mod scene;
+mod watching;
+
+use scene::Scene;
+
+const UNEVEN: &str = include_str!("../../../../examples/uneven.toml");
+const DEADLOCK: &str = include_str!("../../../../examples/deadlock.toml");
+
+/// A small cluster, for a small machine.
+const RUN: &str = "run network.toml --workers 3 --threads 1 --memory 128MiB";
+
+fn scene(network: &str) -> Scene {
+    Scene::new(env!("CARGO_BIN_EXE_kahn"), network)
+}
+
+/// [`UNEVEN`], drawn out to five seconds, with its right output in `right`.
+fn paced_scene() -> Scene {
+    let scene = scene(&UNEVEN.replace("size = 1024", "size = 64, rate = 20000"));
+    scene.expect(0, "reference network.toml right");
+    scene
+}

@@ -1,0 +1,38 @@
+//! A small observation saves the reference executor's bytes, however it is run.
+
+use rustix::process::Signal;
+
+use crate::scene::{Running, Scene, signal};
+
+/// Long enough for gains to go round the calibration loop, and for a pulse to be confirmed and dumped.
+const OBSERVE: &str = "observe --antennas 6 --seed 3 --seconds 5 --integration 6 --beams 2";
+
+fn scene() -> Scene {
+    let scene = crate::scene("");
+    scene.expect(0, &format!("{OBSERVE} --reference right"));
+    scene
+}
+
+#[test]
+fn every_shape_of_cluster_and_instruction_set_saves_the_same_bytes() {
+    let scene = scene();
+    let shapes = [(1, 1), (2, 3), (5, 1)];
+    for ((workers, threads), isa) in shapes.into_iter().zip(kahn_dsp::Isa::available().into_iter().cycle()) {
+        let mut command = scene.command(&format!("{OBSERVE} --workers {workers} --threads {threads}"));
+        let said = Running::start(command.env("KAHN_ISA", isa.name())).expect(0).text();
+        assert!(said.contains("confirmed pulses: 1 ") && said.contains("MB/s per core"), "{said}");
+        scene.assert_right("observation");
+        scene.expect(0, "rm observation");
+    }
+}
+
+#[test]
+fn a_killed_worker_changes_no_byte() {
+    let scene = scene();
+    let run = scene.start(&format!("{OBSERVE} --workers 3 --threads 1 --pace 1"));
+    scene.await_saved("observation", "gains", 0);
+    signal(run.workers()[1], Signal::KILL);
+    run.expect(0);
+    scene.assert_right("observation");
+    assert!(!scene.events("observation", "recovery").is_empty());
+}

@@ -1,0 +1,66 @@
+//! Killing workers, and the command that started them.
+
+use rustix::process::Signal;
+
+use crate::scene::{eventually, parent_if_alive, signal};
+use crate::{RUN, paced_scene};
+
+#[test]
+fn run_carries_on_without_a_killed_worker() {
+    let scene = paced_scene();
+    let run = scene.start(RUN);
+    scene.await_saved("uneven", "out", 0);
+    signal(run.workers()[0], Signal::KILL);
+    run.expect(0).complains_of(&["has died"]);
+    scene.assert_right("uneven");
+}
+
+#[test]
+fn run_fails_once_every_worker_has_died() {
+    let scene = paced_scene();
+    let run = scene.start(RUN);
+    scene.await_saved("uneven", "out", 0);
+    run.workers().into_iter().for_each(|worker| signal(worker, Signal::KILL));
+    run.expect(1).complains_of(&["every worker has died"]);
+}
+
+#[test]
+fn workers_go_with_an_interrupted_or_killed_run_and_the_job_resumes() {
+    let scene = paced_scene();
+    let mut saved = 0;
+    for blow in [Signal::INT, Signal::KILL] {
+        let run = scene.start(RUN);
+        scene.await_saved("uneven", "out", saved);
+        let workers = run.workers();
+        assert_eq!(workers.len(), 3);
+        signal(run.id(), blow);
+        if blow == Signal::INT {
+            run.expect(130).complains_of(&["resumes"]);
+        }
+        eventually("the workers to go", || {
+            workers.iter().all(|&id| parent_if_alive(id).is_none()).then_some(())
+        });
+        saved = scene.await_saved("uneven", "out", saved);
+        // On a slow machine the job may have caught up and ended meanwhile.
+        if scene.status("uneven")["sinks"]["out"]["ended"] == true {
+            break;
+        }
+    }
+    scene.expect(0, RUN);
+    scene.assert_right("uneven");
+}
+
+#[test]
+fn clients_ride_out_the_loss_of_every_worker() {
+    let scene = paced_scene();
+    let start_workers = || [(); 2].map(|()| scene.start("worker --threads 1 --memory 128MiB"));
+    scene.expect(0, "submit network.toml --workers 2");
+    let (waiter, follower) = (scene.start("wait uneven"), scene.start("cat uneven out --follow"));
+    let workers = start_workers();
+    scene.await_saved("uneven", "out", 0);
+    drop(workers);
+    let _workers = start_workers();
+    waiter.expect(0);
+    assert!(follower.expect(0).out == scene.files("right")["out.bin"]);
+    assert!(!scene.events("uneven", "recovery").is_empty());
+}

@@ -1,0 +1,29 @@
+//! Asking a running cluster.
+
+use serde_json::Value;
+
+use crate::scene;
+
+/// Its second token is due in a quarter of an hour.
+const QUIET: &str = r#"
+name = "quiet"
+channels = [{ from = "slow", to = "relay" }, { from = "relay", to = "out" }]
+processes = { slow = { kind = "count", rate = 0.001 }, relay = { kind = "add" }, out = { kind = "sink" } }
+"#;
+
+#[test]
+fn workers_and_waits_are_shown_as_they_are_now() {
+    let scene = scene(QUIET);
+    scene.expect(0, "submit network.toml --workers 2");
+    scene.expect(1, "workers").complains_of(&["no worker is up"]);
+    let _workers = [(); 2].map(|()| scene.start("worker --threads 1 --memory 128MiB"));
+    scene.await_saved("quiet", "out", 0);
+
+    let json = |words| serde_json::from_slice::<Value>(&scene.expect(0, words).out).unwrap();
+    assert_eq!(json("workers --json")["workers"].as_array().unwrap().len(), 2);
+    assert_eq!(scene.expect(0, "workers").text().matches("leader").count(), 1);
+    let waits = &json("why quiet out --json")["waits"];
+    assert!(waits[0]["process"] == "out" && waits[1]["channel"] == "slow.0->relay.0", "{waits}");
+    assert!(scene.expect(0, "why quiet out").text().contains("waits to read token 1"));
+    scene.expect(2, "why quiet rely").complains_of(&["`relay`"]);
+}
