@@ -203,7 +203,7 @@ impl Planner<'_> {
                     beyond,
                     footprint,
                     share: 0,
-                    initial: if reads && self.pieces.is_empty() { channel.initial.clone() } else { vec![] },
+                    initial: if self.pieces.is_empty() { channel.initial.clone() } else { vec![] },
                     feedback: channel.feedback,
                     on_cycle: channel.on_cycle,
                     class,

@@ -13,7 +13,7 @@ use super::detector::Detector;
 use super::{Alarm, Report, Shard, Slot, Wait};
 use crate::budget::Account;
 use crate::checkpoint::{Cut, Piece};
-use crate::plan::{ProcessPlan, ShardPlan};
+use crate::plan::{Beyond, ProcessPlan, ShardPlan};
 use crate::time::{SECOND, Time};
 
 /// What a thread needs to build a shard.
@@ -61,6 +61,10 @@ impl Shard {
         };
         for (queue, end) in shard.queues.iter_mut().zip(&plan.ends) {
             end.initial.iter().for_each(|value| queue.push(Token::from_slice(&value.to_le_bytes())));
+            // The reader's end has the initial tokens, and the writer's counts on from them.
+            if matches!(end.beyond, Beyond::Reader(_)) {
+                queue.drop_below(queue.pushed());
+            }
         }
         for (index, process) in plan.processes.iter().enumerate() {
             shard.add_slot(process);
