@@ -3,6 +3,7 @@
 mod ask;
 mod describe;
 mod inspect;
+mod live;
 mod observe;
 mod output;
 mod reference;
@@ -54,6 +55,13 @@ pub enum Command {
     /// Delete a stopped job and all that it has saved
     Rm(JobArgument),
 
+    /// Send standard input to a live source
+    Feed(live::Feed),
+    /// Journal antennas' VDIF packets for their live sources
+    Capture(live::Capture),
+    /// Imitate antennas that send VDIF over UDP
+    AntennaSim(live::AntennaSim),
+
     /// Show a job's state, and how much each sink has saved
     Status(inspect::Status),
     /// List a job's growths, deadlocks, stalls and recoveries
@@ -93,6 +101,9 @@ impl Command {
             Self::Wait(job) => return block_on(job.wait()),
             Self::Cancel(job) => block_on(async { job.store.open().await?.cancel(&job.name).await }),
             Self::Rm(job) => block_on(async { job.store.open().await?.remove(&job.name).await }),
+            Self::Feed(feed) => block_on(feed.run()),
+            Self::Capture(capture) => block_on(capture.run()),
+            Self::AntennaSim(antennas) => antennas.run(),
             Self::Status(status) => block_on(status.run()),
             Self::Events(events) => block_on(events.run()),
             Self::Jobs(jobs) => block_on(jobs.run()),
