@@ -42,7 +42,7 @@ impl Shard {
             return;
         }
         let claim = if proof.is_wanted { Claim::Needed } else { Claim::Unclaimed };
-        let candidates = policy::candidates(&proof.hops, lap_time, |_| true);
+        let candidates = policy::candidates(&proof.hops, lap_time, |_, _| true);
         let growth = Growth::new(candidates, claim, GrowthReason::Deadlock, &proof.hops, place, signature);
         let (askers, retry) = (proof.asker.into_iter().collect(), known.and_then(|decision| decision.retry));
         slot.watch.decision =

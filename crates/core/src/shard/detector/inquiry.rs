@@ -22,6 +22,9 @@ use crate::time::{MILLISECOND, NEVER, SECOND, Time};
 const FIRST_INQUIRY: Time = 100 * MILLISECOND;
 /// A full queue from which nothing is taken for this long is starving the sink.
 const STARVED_AFTER: Time = 2 * SECOND;
+const STARVED_IF_READ_BEFORE: Time = 3500 * MILLISECOND;
+/// After this long a busy reader is not expected back, and its queue grows without the writer waiting.
+const FORSAKEN_AFTER: Time = 30 * SECOND;
 /// For this long after a starved queue has grown, the sink asks again almost at once.
 const STARVING_FOR: Time = SECOND;
 const STARVING_INQUIRY: Time = 5 * MILLISECOND;
@@ -113,7 +116,7 @@ impl Shard {
                 // Behind a full queue the sink may only need that queue to grow, and the cycle not at all.
                 let is_wanted = lacks_memory || way.iter().all(|hop| hop.full.is_none());
                 if !is_wanted && is_behind_parked {
-                    self.relieve_starvation(slot, way, cycle[0].process);
+                    self.relieve_starvation(slot, way, cycle[0].process, true);
                 }
                 let (length, signature, first) = (cycle.len() as u32, signature(cycle), cycle[0].place);
                 let proof =
@@ -123,7 +126,8 @@ impl Shard {
             }
             ChainEnd::Process(last, activity, idle) => {
                 if matches!(activity, Activity::Running | Activity::Quiet) {
-                    self.relieve_starvation(slot, &chain.hops, last);
+                    let is_still = activity == Activity::Quiet && idle >= STARVED_AFTER;
+                    self.relieve_starvation(slot, &chain.hops, last, is_still);
                 }
                 lacks_memory
                     || (idle >= STALL_AFTER - PERIOD
@@ -131,7 +135,7 @@ impl Shard {
             }
             ChainEnd::InFlight | ChainEnd::Unknown => {
                 if let Some((last, way)) = chain.hops.split_last() {
-                    self.relieve_starvation(slot, way, last.process);
+                    self.relieve_starvation(slot, way, last.process, false);
                 }
                 lacks_memory
             }
@@ -141,7 +145,9 @@ impl Shard {
         }
     }
 
-    fn relieve_starvation(&mut self, slot: usize, way: &[Hop], last: ProcessId) {
+    /// Unless the chain's end `is_still`, the reader may just be slow to get round to the queue. Growing
+    /// it at once each time would let a fast branch run ahead until memory is gone.
+    fn relieve_starvation(&mut self, slot: usize, way: &[Hop], last: ProcessId, is_still: bool) {
         let (now, place) = (self.now, self.place(slot));
         let sink = self.sink(slot);
         let full = way.iter().filter_map(|hop| Some((hop.channel, hop.full.as_ref()?.consumed))).collect();
@@ -149,7 +155,12 @@ impl Shard {
         // One sighting is not enough at first: a worker that wakes from a pause sees every queue as old.
         let is_confirmed =
             now < sink.starving_until || sink.current.full.iter().any(|full| before.contains(full));
-        let candidates = policy::candidates(way, 0, |full| is_confirmed && full.unmoved >= STARVED_AFTER);
+        let is_starved = |hop: &Hop, full: &Full| {
+            let patience =
+                if full.consumed > 0 && !is_still { STARVED_IF_READ_BEFORE } else { STARVED_AFTER };
+            full.unmoved >= patience && (is_still || hop.age >= patience || full.unmoved >= FORSAKEN_AFTER)
+        };
+        let candidates = policy::candidates(way, 0, |hop, full| is_confirmed && is_starved(hop, full));
         if candidates.is_empty() {
             return;
         }
