@@ -1,9 +1,10 @@
 //! How a command ends: its exit code, and the cause on standard error.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use kahn_client::ledger::{EventKind, JobState};
+use kahn_client::ledger::{Event, EventKind, JobState};
 use kahn_client::{BadInput, Client, Cursor};
 
 use crate::terminal::{ReaderGone, note, state_name};
@@ -34,8 +35,8 @@ pub fn of_error(error: anyhow::Error) -> Exit {
     if error.is::<BadInput>() { Exit::BadInput } else { Exit::Failure }
 }
 
-/// Says why a job has stopped, unless it has finished.
-pub async fn of_job(client: &Client, name: &str) -> Result<Exit> {
+/// Says why a job has stopped, unless it has finished. It repeats none of the reports in `told`.
+pub async fn of_job(client: &Client, name: &str, told: &BTreeSet<String>) -> Result<Exit> {
     let job = client.job(name)?;
     let exit = match job.state {
         JobState::Finished => return Ok(Exit::Success),
@@ -44,7 +45,7 @@ pub async fn of_job(client: &Client, name: &str) -> Result<Exit> {
         _ => Exit::Failure,
     };
     let mut reports = Vec::new();
-    let collect = |event: &kahn_client::ledger::Event| {
+    let collect = |event: &Event| {
         match (&event.kind, exit) {
             (EventKind::Deadlock { .. }, Exit::Deadlocked) => reports.push(event.kind.to_string()),
             // Earlier ones may be from runs with less memory.
@@ -54,6 +55,7 @@ pub async fn of_job(client: &Client, name: &str) -> Result<Exit> {
         Ok(())
     };
     client.read_events(job, &mut Cursor::default(), collect).await?;
+    reports.retain(|report| !told.contains(report));
     reports.iter().take(MOST_CYCLES_SHOWN).for_each(note);
     if reports.len() > MOST_CYCLES_SHOWN {
         note(format!("... and {} more; `kahn events {name}` lists all", reports.len() - MOST_CYCLES_SHOWN));

@@ -1,5 +1,6 @@
 //! What `run` shows while a job goes on: a progress line on a terminal, and noteworthy events.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -8,18 +9,26 @@ use kahn_client::ledger::{Event, EventKind, Job};
 use kahn_client::{Client, Cursor};
 use kahn_network::ByteSize;
 
-use crate::terminal::{note, state_name};
+use crate::terminal::{counted, note, state_name};
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Starting and recovering pass through holds that are not worth a line.
 const HOLD_WORTH_TELLING: Duration = Duration::from_secs(3);
 
+/// The events of one `run`.
+#[derive(Default)]
+pub struct Seen {
+    pub growths: u64,
+    /// The reports of deadlocks and of lack of memory that have been shown.
+    pub reports: BTreeSet<String>,
+}
+
 pub struct Progress {
     line: ProgressBar,
     drawn_at: Instant,
     cursor: Cursor,
-    pub growths: u64,
+    pub seen: Seen,
     /// Why the job is not running, and since when, until that has been told.
     hold: (Option<String>, Option<Instant>),
 }
@@ -33,7 +42,7 @@ impl Progress {
             line,
             drawn_at: Instant::now(),
             cursor: Cursor::after_events(job),
-            growths: 0,
+            seen: Seen::default(),
             hold: (None, None),
         })
     }
@@ -45,11 +54,13 @@ impl Progress {
     pub async fn update(&mut self, client: &Client, name: &str) -> Result<()> {
         let job = client.job(name)?;
         let show = |event: &Event| {
-            match event.kind {
-                EventKind::Grow { .. } => self.growths += 1,
-                // The report of a stopped job has these.
-                EventKind::Deadlock { .. } | EventKind::OutOfMemory { .. } if job.state.has_stopped() => {}
-                _ => self.line.suspend(|| note(&event.kind)),
+            if let EventKind::Grow { .. } = event.kind {
+                self.seen.growths += 1;
+                return Ok(());
+            }
+            self.line.suspend(|| note(&event.kind));
+            if let EventKind::Deadlock { .. } | EventKind::OutOfMemory { .. } = event.kind {
+                self.seen.reports.insert(event.kind.to_string());
             }
             Ok(())
         };
@@ -69,10 +80,13 @@ impl Progress {
         {
             self.tell(format!("{state}: {cause}"));
         }
-        let (saved, workers) = (ByteSize(status.saved_bytes()), status.workers.len());
+        let (saved, workers) =
+            (ByteSize(status.saved_bytes()), counted(status.workers.len() as u64, "worker"));
         self.line.set_message(match status.cause {
             Some(cause) => format!("{state}: {cause}"),
-            None => format!("{state} on {workers} workers: {saved} saved, {} queues grown", self.growths),
+            None => {
+                format!("{state} on {workers}: {saved} saved, {}", counted(self.seen.growths, "queue growth"))
+            }
         });
         Ok(())
     }

@@ -60,6 +60,11 @@ pub fn state_name(state: JobState) -> String {
     serde_json::json!(state).as_str().unwrap_or_default().into()
 }
 
+/// Like `1 worker` or `2 workers`.
+pub fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 /// Unix seconds as local time.
 pub fn local_time(seconds: f64) -> String {
     let time = jiff::Timestamp::from_millisecond((seconds * 1e3) as i64).unwrap_or_default();

@@ -155,7 +155,7 @@ impl JobArgument {
     async fn wait(&self) -> Result<Exit> {
         let mut client = self.store.open().await?;
         client.wait(&self.name).await?;
-        exit::of_job(&client, &self.name).await
+        exit::of_job(&client, &self.name, &Default::default()).await
     }
 }
 

@@ -14,8 +14,8 @@ use super::setup::{WorkerSize, cores};
 use super::{NetworkFile, StoreArgument};
 use crate::exit::{self, Exit};
 use crate::local_workers::LocalWorkers;
-use crate::progress::Progress;
-use crate::terminal::{note, print, sink_table, state_name};
+use crate::progress::{Progress, Seen};
+use crate::terminal::{counted, note, print, sink_table, state_name};
 
 const USUAL_THREADS: u32 = 4;
 
@@ -108,47 +108,55 @@ impl LocalCluster {
         let mut client = Client::open_or_create(&self.store.location).await?;
         let job = client.submit(network, graph, registry, self.detection.options(Some(count))).await?;
         let was_resumed = job.origin.is_some();
-        let mut effort = "already".to_string();
+        let (mut effort, mut seen) = ("already".to_string(), Seen::default());
         if !job.state.has_stopped() {
             let (processes, memory) = (graph.processes.len(), ByteSize(self.size.memory));
             let verb = if was_resumed { "resuming" } else { "starting" };
             note(format!(
-                "{verb} `{name}`: {processes} processes on {count} workers x {threads} threads, {memory} each"
+                "{verb} `{name}`: {processes} processes on {} of {} and {memory}",
+                counted(count.into(), "worker"),
+                counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
             let mut workers = LocalWorkers::start(count, threads, memory.0, &self.store.location)?;
-            let growths = tokio::select! {
-                growths = watch(&mut client, name, &mut workers) => growths?,
+            seen = tokio::select! {
+                seen = watch(&mut client, name, &mut workers) => seen?,
                 _ = interrupts.recv() => {
                     note("interrupted; the same command resumes the job");
                     return Ok(Outcome { exit: Exit::Interrupted, client, was_resumed });
                 }
             };
-            effort = format!("after {:.1} s and {growths} growths of queues", start.elapsed().as_secs_f64());
+            let growths = counted(seen.growths, "queue growth");
+            effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
         }
-        let exit = exit::of_job(&client, name).await?;
-        let (status, store) = (client.status(name)?, client.store());
-        let (state, saved, sinks) =
-            (state_name(status.state), ByteSize(status.saved_bytes()), sink_table(&status));
+        let exit = exit::of_job(&client, name, &seen.reports).await?;
         // The exit code tells of the job, whether or not anybody reads this.
-        print(format!(
-            "{name}: {state} {effort}\n\n{sinks}\n{saved} is saved in {store}\n\
-             to get it as files: kahn export {name} DIR --store {store}"
-        ))
-        .ok();
+        print(summary(&client, name, &effort)?).ok();
         Ok(Outcome { exit, client, was_resumed })
     }
 }
 
-/// Follows a job until it stops, and returns how many times a queue grew.
-async fn watch(client: &mut Client, name: &str, workers: &mut LocalWorkers) -> Result<u64> {
+fn summary(client: &Client, name: &str, effort: &str) -> Result<String> {
+    let (status, store) = (client.status(name)?, client.store());
+    let heading = format!("{name}: {} {effort}", state_name(status.state));
+    Ok(match ByteSize(status.saved_bytes()) {
+        ByteSize(0) => format!("{heading}; nothing is saved in {store}"),
+        saved => format!(
+            "{heading}\n\n{}\n{saved} is saved in {store}\nto get it as files: kahn export {name} DIR --store {store}",
+            sink_table(&status)
+        ),
+    })
+}
+
+/// Follows a job until it stops.
+async fn watch(client: &mut Client, name: &str, workers: &mut LocalWorkers) -> Result<Seen> {
     let mut progress = Progress::new(client.job(name)?)?;
     loop {
         client.poll(name).await?;
         progress.update(client, name).await?;
         let job = client.job(name)?;
         if job.state.has_stopped() {
-            return Ok(progress.growths);
+            return Ok(progress.seen);
         }
         let dead = workers.take_dead();
         dead.iter()

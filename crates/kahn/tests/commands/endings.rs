@@ -23,6 +23,7 @@ fn an_artificial_deadlock_is_broken_and_the_output_is_right() {
 fn a_true_deadlock_exits_3_with_its_cycle() {
     let scene = scene(DEADLOCK);
     scene.expect(3, "reference network.toml right");
+    assert_eq!(scene.expect(3, RUN).error.matches("of pairs.0->split.0").count(), 1);
     scene.expect(3, RUN).complains_of(&["pairs", "split"]);
     scene.expect(3, "wait deadlock").complains_of(&["pairs", "split"]);
     scene.assert_right("deadlock");

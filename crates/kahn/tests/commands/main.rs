@@ -5,6 +5,7 @@ mod observation;
 mod offline;
 mod recovery;
 mod scene;
+mod servers;
 mod watching;
 
 use scene::Scene;

@@ -1,0 +1,31 @@
+# Clients read the log, and not the leader
+
+**Problem.** `status`, `events`, `cat` and `export` must work with no worker up, and `wait` and `cat --follow` must
+outlast every worker.
+
+**Choice.** A client applies the log's records to the same `Ledger` as the leader does, and submits by appending one. So
+there is one way to read a job, with or without a cluster, and followers cost the leader nothing. Asking the leader would
+have needed this path as well, for when there is none; it was not built. Only `workers` and `why` ask the leader.
+
+The price is polling: every 10 ms while the log moves, slowing to 100 ms when it is quiet. And with no leader nobody
+writes "paused", so the client infers it from the age of the leader's last record, by its own clock. That changes only
+what is shown.
+
+**Reading output.** Up to 32 requests or 128 MiB are fetched and checked ahead, while one thread writes in order. Writing
+out of order could leave holes of zeros that look like data. Files are opened for each write, so the number of sinks is
+not limited by descriptors.
+
+Three runs each, from a directory store in the page cache, on a 32-core machine that was busy with other work:
+
+| work | seconds | GB/s | peak resident |
+| --- | --- | --- | --- |
+| `cat` of 4 GiB to `/dev/null` | 0.45 to 0.52 | 8.3 to 9.5 | 293 MiB |
+| the same into a pipe | 1.30 to 1.77 | 2.4 to 3.3 | 399 MiB |
+| `export` of it | 0.98 to 1.77 | 2.4 to 4.4 | 353 MiB |
+| coreutils `cat` of its objects to a file, once | 2.04 | 2.1 | |
+| `export` of 1,500 sinks of 2 MiB | 2.85 to 3.13 | 1.0 to 1.1 | 395 MiB |
+
+Most of the time is the kernel's. Writing the files of many sinks from several threads was not tried.
+
+**A wrong guess.** `run` first held back a deadlock's report only if the job had already stopped, expecting the two to
+arrive together. The event is committed first, so the cycle was printed twice. The closing report now skips what was shown.
