@@ -6,24 +6,29 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
 use tokio::sync::OnceCell;
 
 use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Lane, Progress, Writer};
 use crate::replica::Replica;
+use crate::spool::{SpoolStatus, Spools};
 
 /// Keeps records, and what a reader holds of them, small.
 const SOURCES_PER_LANE: usize = 64;
+const TRIMS_AT_ONCE: usize = 8;
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 /// The journals of a store's jobs, each named by its job's folder. It runs nothing in the background,
 /// and clones share what they have read.
 ///
-/// A journal's objects are under `FOLDER/journal/`, which nothing else may collect.
+/// A journal's objects are under `FOLDER/journal/`, which nothing else may collect, and so are its
+/// [named logs](Store::named_log).
 #[derive(Clone)]
 pub struct Journal {
     pub(crate) store: Store,
+    pub(crate) spools: Arc<Spools>,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
 }
@@ -32,6 +37,7 @@ impl Journal {
     /// Does no I/O.
     pub fn new(store: Store) -> Self {
         Self {
+            spools: Arc::new(Spools::new(store.clone())),
             store,
             catalogs: Arc::new(Opened(Mutex::default())),
             lanes: Arc::new(Opened(Mutex::default())),
@@ -71,15 +77,17 @@ impl Journal {
     /// Frees the space of bytes below the offset from which each source is `needed`. Only a committed
     /// checkpoint can tell that. It is cheap when there is nothing to free.
     pub async fn trim(&self, folder: &str, needed: impl Fn(&str) -> u64) -> Result<()> {
-        for (lane, names) in self.all_lanes(folder).await? {
-            lane.trim(|source| needed(&names[&source])).await?;
-        }
-        Ok(())
+        let (lanes, needed) = (self.all_lanes(folder).await?, &needed);
+        let trim = |(lane, names): (Arc<Lane>, BTreeMap<usize, String>)| async move {
+            lane.trim(|source| needed(&names[&source])).await
+        };
+        let trims: Vec<_> = lanes.into_iter().map(trim).collect();
+        stream::iter(trims).buffer_unordered(TRIMS_AT_ONCE).try_collect().await
     }
 
-    /// Deletes the logs of a job that is being removed. The objects go with the rest of its folder.
-    pub async fn remove(&self, folder: &str) -> Result<()> {
-        Ok(self.store.remove_named_logs(folder).await?)
+    /// Asks the cluster's spools, if it has any, for their room.
+    pub async fn spool_status(&self) -> Result<Option<SpoolStatus>> {
+        self.spools.status().await
     }
 
     /// The sources' seats. Those that have none yet share new lanes.
@@ -111,8 +119,11 @@ impl Journal {
     }
 
     async fn lane(&self, folder: &str, lane: usize) -> Result<Arc<Lane>> {
-        let name = format!("{folder}/journal/lane-{lane}");
-        self.lanes.get(&name, Lane::open(&self.store, name.clone())).await
+        self.lane_named(format!("{folder}/journal/lane-{lane}")).await
+    }
+
+    pub(crate) async fn lane_named(&self, name: String) -> Result<Arc<Lane>> {
+        self.lanes.get(&name, Lane::open(&self.store, &self.spools, name.clone())).await
     }
 
     /// Each lane, with the names of its sources.

@@ -26,6 +26,7 @@ mod feed;
 mod journal;
 mod lane;
 mod replica;
+mod spool;
 mod wire;
 
 use std::fmt::Display;
@@ -36,6 +37,7 @@ pub use capture::Capture;
 pub use feed::Feed;
 pub use journal::Journal;
 pub use lane::Progress;
+pub use spool::{Spool, SpoolStatus};
 
 /// A request that the journal can never meet. Trying again is of no use.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,7 @@
 //! What a lane's log says: which object holds each byte of its sources.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Result, bail};
@@ -31,6 +32,23 @@ pub struct ObjectId {
     /// The index of the last record that its writer had read. See [`Contents::sealed`].
     pub born: u64,
     pub random: u64,
+}
+
+/// Names sort by birth.
+impl fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}-{:016x}", self.born, self.random)
+    }
+}
+
+impl ObjectId {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (born, random) = name.split_once('-')?;
+        Some(Self {
+            born: u64::from_str_radix(born, 16).ok()?,
+            random: u64::from_str_radix(random, 16).ok()?,
+        })
+    }
 }
 
 /// Consecutive bytes of one source.

@@ -12,17 +12,19 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
 
-use self::contents::{Batch, Contents, ObjectId};
-pub use self::contents::{Progress, beyond};
+use self::contents::{Batch, Contents};
+pub use self::contents::{ObjectId, Progress, beyond};
 pub use self::writing::{Content, Piece, Writer, persist};
 use crate::replica::Replica;
+use crate::spool::Spools;
 
 const DELETES_AT_ONCE: usize = 16;
 
 pub struct Lane {
     store: Store,
+    spools: Arc<Spools>,
     /// The name of its log, and the folder of its objects.
-    name: String,
+    pub name: String,
     pub contents: Arc<Replica<Contents>>,
     /// The page that was read last.
     page: Mutex<Option<(ObjectId, Arc<[Batch]>)>>,
@@ -31,10 +33,11 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub async fn open(store: &Store, name: String) -> Result<Arc<Self>> {
+    pub async fn open(store: &Store, spools: &Arc<Spools>, name: String) -> Result<Arc<Self>> {
         let contents = Replica::open(store.named_log(&name).await?).await?;
         Ok(Arc::new(Self {
             store: store.clone(),
+            spools: spools.clone(),
             name,
             contents,
             page: Mutex::default(),
@@ -68,8 +71,7 @@ impl Lane {
         ObjectId { born: self.contents.view().index, random: crate::unique() }
     }
 
-    /// Names sort by birth.
-    fn object_name(&self, ObjectId { born, random }: ObjectId) -> String {
-        format!("{}/{born:016x}-{random:016x}", self.name)
+    pub fn object_name(&self, object: ObjectId) -> String {
+        format!("{}/{object}", self.name)
     }
 }

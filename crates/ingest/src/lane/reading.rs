@@ -18,6 +18,7 @@ const ENOUGH_PARTS: usize = 64;
 /// A part, with what it takes to fetch it.
 struct Found {
     object: ObjectId,
+    holders: Vec<u64>,
     part: Part,
 }
 
@@ -67,9 +68,11 @@ impl Lane {
     async fn find(&self, source: usize, offsets: Range<u64>) -> Result<Vec<Found>> {
         let search = |batches: &mut dyn Iterator<Item = &Batch>| {
             let found = batches.flat_map(|batch| {
-                batch
-                    .parts_in(source, offsets.clone())
-                    .map(|part| Found { object: batch.object, part: part.clone() })
+                batch.parts_in(source, offsets.clone()).map(|part| Found {
+                    object: batch.object,
+                    holders: batch.holders.clone(),
+                    part: part.clone(),
+                })
             });
             found.take(ENOUGH_PARTS).collect()
         };
@@ -98,19 +101,33 @@ impl Lane {
     }
 
     /// The bytes of a part that lie within `wanted`.
-    async fn fetch(&self, Found { object, part }: Found, wanted: Range<u64>) -> Result<Bytes> {
+    async fn fetch(&self, Found { object, holders, part }: Found, wanted: Range<u64>) -> Result<Bytes> {
         let (start, end) = (wanted.start.max(part.offsets.start), wanted.end.min(part.offsets.end));
         let length = (end - start) as usize;
         let Some(stored) = part.stored else { return Ok(vec![0; length].into()) };
         let first_block = (start - stored.offset) / CHECKED_BYTES;
         let from = first_block * CHECKED_BYTES;
         let to = (end - stored.offset).next_multiple_of(CHECKED_BYTES).min(part.offsets.end - stored.offset);
-        let name = self.object_name(object);
-        let bytes = self.store.get_range(&name, stored.at + from..stored.at + to).await?;
-        let mut blocks = bytes.chunks(CHECKED_BYTES as usize).zip(&stored.checksums[first_block as usize..]);
-        let is_intact =
-            bytes.len() as u64 == to - from && blocks.all(|(block, &sum)| crc32fast::hash(block) == sum);
-        ensure!(is_intact, "the journal's object {name} is corrupt");
+        let (name, range) = (self.object_name(object), stored.at + from..stored.at + to);
+        let is_intact = |bytes: &[u8]| {
+            let mut blocks =
+                bytes.chunks(CHECKED_BYTES as usize).zip(&stored.checksums[first_block as usize..]);
+            bytes.len() as u64 == to - from && blocks.all(|(block, &sum)| crc32fast::hash(block) == sum)
+        };
+        let spooled = match holders[..] {
+            [] => None,
+            _ => self.spools.get((&self.name, object), &holders, range.clone(), is_intact).await?,
+        };
+        let bytes = match spooled {
+            Some(bytes) => bytes,
+            // Spools also hand the store what too few of them can hold.
+            None => {
+                let bytes =
+                    self.store.get_range(&name, range).await.context("no copy of them is within reach")?;
+                ensure!(is_intact(&bytes), "the journal's object {name} is corrupt");
+                bytes
+            }
+        };
         Ok(bytes.slice((start - stored.offset - from) as usize..).slice(..length))
     }
 }

@@ -66,23 +66,31 @@ impl Writer {
             };
             staged.batch.parts.push(Part { source, offsets: offset..offset + length, stored });
         }
-        self.upload(&staged).await?;
+        self.upload(&mut staged).await?;
         Ok(staged)
     }
 
-    async fn upload(&self, staged: &Staged) -> Result<()> {
-        if staged.chunks.is_empty() {
+    async fn upload(&self, Staged { batch, chunks, .. }: &mut Staged) -> Result<()> {
+        if chunks.is_empty() {
             return Ok(());
         }
-        let name = self.lane.object_name(staged.batch.object);
-        persist(|| async { Ok(self.lane.store.put(&name, staged.chunks.clone()).await?) }).await
+        let (lane, object, chunks) = (&*self.lane, batch.object, &*chunks);
+        let put = || async move {
+            let holders = lane.spools.put(&lane.name, object, chunks).await?;
+            if holders.is_empty() {
+                lane.store.put(&lane.object_name(object), chunks.clone()).await?;
+            }
+            Ok(holders)
+        };
+        batch.holders = persist(put).await?;
+        Ok(())
     }
 
     /// Makes whatever the journal lacks of these pieces a part of it, for good.
     pub async fn commit(&self, mut staged: Staged) -> Result<()> {
         while !persist(|| self.try_commit(&staged)).await? {
             staged.batch.object = self.lane.new_object();
-            self.upload(&staged).await?;
+            self.upload(&mut staged).await?;
         }
         // The next commit tries again.
         if let Err(error) = self.fold().await {

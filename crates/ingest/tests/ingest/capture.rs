@@ -6,19 +6,10 @@ use kahn_ingest::{Antenna, Antennas, Capture, Refused};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
-use crate::{JOB, Site, noise, read_all};
+use crate::{JOB, Site, free_address, noise, read_all};
 
 /// Slow enough that no socket overflows on a busy machine.
 const RATE: u32 = 100_000;
-
-/// An address that is free for both TCP and UDP, and that no outgoing connection will take.
-fn free_address() -> SocketAddr {
-    let addresses = (0..100).map(|_| SocketAddr::from(([127, 0, 0, 1], fastrand::u16(10_000..30_000))));
-    addresses
-        .into_iter()
-        .find(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
-        .unwrap()
-}
 
 fn capture(listen: SocketAddr, peer: Option<SocketAddr>, seconds: u64) -> Capture {
     Capture {

@@ -149,7 +149,7 @@ async fn a_feeder_stops_when_its_job_is_removed() {
     let site = Site::new().await;
     let journal = site.journal();
     feed(&journal, 0, b"a", true).await.unwrap();
-    site.journal().remove(JOB).await.unwrap();
+    site.store.remove_named_logs(JOB).await.unwrap();
     assert!(feed(&journal, 1, b"b", true).await.is_err());
 }
 

@@ -2,6 +2,9 @@
 
 mod capture;
 mod journal;
+mod spool;
+
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 
 use bytes::Bytes;
 use kahn_ingest::Journal;
@@ -30,6 +33,15 @@ impl Site {
     async fn objects(&self) -> Vec<String> {
         self.store.list(JOB).await.unwrap()
     }
+}
+
+/// An address that is free for both TCP and UDP, and that no outgoing connection will take.
+fn free_address() -> SocketAddr {
+    let addresses = (0..100).map(|_| SocketAddr::from(([127, 0, 0, 1], fastrand::u16(10_000..30_000))));
+    addresses
+        .into_iter()
+        .find(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
+        .unwrap()
 }
 
 fn noise(length: usize) -> Bytes {

@@ -1,0 +1,206 @@
+//! A spool's directory. Every call blocks.
+//!
+//! | path | holds |
+//! | --- | --- |
+//! | `spool` | the format, the cluster and the spool's id |
+//! | `lanes/LANE/OBJECT` | an object's bytes, and then their CRC-32 |
+//! | `staging/` | objects that are being written |
+
+use std::collections::VecDeque;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use tempfile::NamedTempFile;
+
+use super::Room;
+use crate::Refused;
+use crate::lane::ObjectId;
+
+const FORMAT: &str = "kahn spool 1";
+/// What is left to others on the file system.
+const RESERVE_BYTES: u64 = 256 << 20;
+const INTAKE_OVER: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Usage {
+    bytes: u64,
+    arrivals: VecDeque<(Instant, u64)>,
+}
+
+pub struct Disk {
+    pub id: u64,
+    lanes: PathBuf,
+    staging: PathBuf,
+    size: u64,
+    usage: Mutex<Usage>,
+    /// Locked, so that no other process serves the directory.
+    root: File,
+}
+
+impl Disk {
+    pub fn open(path: &Path, cluster: &str, size: u64) -> Result<Self> {
+        let (lanes, staging, label) = (path.join("lanes"), path.join("staging"), path.join("spool"));
+        make_directory(path)?;
+        let root = File::open(path)?;
+        root.try_lock().map_err(|error| Refused(format!("another process may be serving it: {error}")))?;
+        let prefix = format!("{FORMAT} of cluster {cluster} with id ");
+        if !label.try_exists()? {
+            // Files in it would be taken for garbage.
+            let is_ours = |entry: fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".tmp");
+            let is_lost_and_found = |entry: &fs::DirEntry| entry.file_name() == "lost+found";
+            let is_empty =
+                path.read_dir()?.flatten().all(|entry| is_lost_and_found(&entry) || is_ours(entry));
+            ensure!(is_empty, Refused("it is neither empty nor a spool".into()));
+            publish(path, &label, &[format!("{prefix}{}\n", crate::unique()).as_bytes()])?;
+        }
+        let id = fs::read_to_string(&label)?.strip_prefix(&prefix).and_then(|id| id.trim_end().parse().ok());
+        let id =
+            id.ok_or_else(|| Refused("it is the spool of another cluster, or of a newer kahn".into()))?;
+        absent_is_none(fs::remove_dir_all(&staging))?;
+        [&lanes, &staging].into_iter().try_for_each(|directory| make_directory(directory))?;
+        let disk = Self { id, lanes, staging, size, usage: Mutex::default(), root };
+        for lane in disk.lanes()? {
+            for object in disk.objects(&lane)? {
+                disk.usage().bytes += disk.path(&lane, object).metadata()?.len();
+            }
+        }
+        Ok(disk)
+    }
+
+    fn usage(&self) -> MutexGuard<'_, Usage> {
+        let mut usage = self.usage.lock().expect("no holder panics");
+        while usage.arrivals.pop_front_if(|(time, _)| time.elapsed() > INTAKE_OVER).is_some() {}
+        usage
+    }
+
+    fn directory(&self, lane: &str) -> PathBuf {
+        self.lanes.join(utf8_percent_encode(lane, NON_ALPHANUMERIC).to_string())
+    }
+
+    fn path(&self, lane: &str, object: ObjectId) -> PathBuf {
+        self.directory(lane).join(object.to_string())
+    }
+
+    pub fn room(&self) -> Result<Room> {
+        let system = rustix::fs::fstatvfs(&self.root)?;
+        let available = (system.f_bavail * system.f_frsize).saturating_sub(RESERVE_BYTES);
+        let usage = self.usage();
+        let intake: u64 = usage.arrivals.iter().map(|(_, bytes)| bytes).sum();
+        Ok(Room {
+            used_bytes: usage.bytes,
+            free_bytes: available.min(self.size.saturating_sub(usage.bytes)),
+            bytes_per_second: intake as f64 / INTAKE_OVER.as_secs_f64(),
+        })
+    }
+
+    /// Returns once the object would survive a power cut.
+    pub fn put(&self, lane: &str, object: ObjectId, bytes: &[u8]) -> Result<()> {
+        let checksum = crc32fast::hash(bytes).to_le_bytes();
+        let length = (bytes.len() + checksum.len()) as u64;
+        ensure!(length <= self.room()?.free_bytes, "it is full");
+        make_directory(&self.directory(lane))?;
+        if publish(&self.staging, &self.path(lane, object), &[bytes, &checksum])? {
+            let mut usage = self.usage();
+            usage.bytes += length;
+            usage.arrivals.push_back((Instant::now(), length));
+        }
+        Ok(())
+    }
+
+    /// Some bytes of an object, for the caller to check.
+    pub fn get(&self, lane: &str, object: ObjectId, range: Range<u64>) -> Result<Option<Bytes>> {
+        let Some(file) = absent_is_none(File::open(self.path(lane, object)))? else { return Ok(None) };
+        ensure!(range.start <= range.end && range.end <= file.metadata()?.len(), "its copy is too short");
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        Ok(Some(bytes.into()))
+    }
+
+    /// A whole object, unless it is missing or damaged.
+    pub fn load(&self, lane: &str, object: ObjectId) -> Result<Option<Bytes>> {
+        let file = Bytes::from(absent_is_none(fs::read(self.path(lane, object)))?.unwrap_or_default());
+        let intact =
+            file.split_last_chunk().filter(|(bytes, sum)| crc32fast::hash(bytes).to_le_bytes() == **sum);
+        Ok(intact.map(|(bytes, _)| file.slice_ref(bytes)))
+    }
+
+    /// How long ago an object came, if it is here.
+    pub fn age(&self, lane: &str, object: ObjectId) -> Option<Duration> {
+        // If the clock has been set back, it is taken for old.
+        Some(self.path(lane, object).metadata().ok()?.modified().ok()?.elapsed().unwrap_or(Duration::MAX))
+    }
+
+    pub fn lanes(&self) -> Result<Vec<String>> {
+        Ok(names(&self.lanes)?
+            .iter()
+            .map(|name| percent_decode_str(name).decode_utf8_lossy().into())
+            .collect())
+    }
+
+    /// Oldest first.
+    pub fn objects(&self, lane: &str) -> Result<Vec<ObjectId>> {
+        let mut objects: Vec<_> =
+            names(&self.directory(lane))?.iter().filter_map(|name| ObjectId::parse(name)).collect();
+        objects.sort_unstable();
+        Ok(objects)
+    }
+
+    pub fn delete(&self, lane: &str, objects: &[ObjectId]) -> Result<()> {
+        for path in objects.iter().map(|&object| self.path(lane, object)) {
+            let length = path.metadata()?.len();
+            fs::remove_file(path)?;
+            let mut usage = self.usage();
+            usage.bytes = usage.bytes.saturating_sub(length);
+        }
+        Ok(())
+    }
+
+    pub fn delete_lane(&self, lane: &str) -> Result<()> {
+        self.delete(lane, &self.objects(lane)?)?;
+        Ok(fs::remove_dir_all(self.directory(lane))?)
+    }
+}
+
+fn names(directory: &Path) -> io::Result<Vec<String>> {
+    directory.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+}
+
+fn absent_is_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn sync_parent(path: &Path) -> Result<()> {
+    Ok(File::open(path.parent().context("a spool cannot be the root")?)?.sync_all()?)
+}
+
+/// The parent is synced even if the directory exists, since whoever made it may not have got that far.
+fn make_directory(path: &Path) -> Result<()> {
+    if let Some(parent) = path.parent().filter(|parent| !parent.exists()) {
+        make_directory(parent)?;
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    sync_parent(path)
+}
+
+/// Durably makes a file that only its owner can read, whole or not at all. Returns false if it replaced one.
+fn publish(staging: &Path, path: &Path, parts: &[&[u8]]) -> Result<bool> {
+    let mut file = NamedTempFile::new_in(staging)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.as_file().sync_all()?;
+    let is_new = match file.persist_noclobber(path) {
+        Ok(_) => true,
+        Err(taken) => taken.file.persist(path).map(|_| false)?,
+    };
+    sync_parent(path).map(|()| is_new)
+}
