@@ -48,6 +48,8 @@ pub enum Request {
     Compact { index: u64, snapshot: Bytes },
     /// Answered by [`Reply::Fed`] once there are `least` bytes, or the stream has ended.
     ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64 },
+    /// Frees what it can of each live source's bytes below an offset. Answered by [`Reply::Done`].
+    TrimJournal { folder: String, needed: BTreeMap<String, u64> },
 }
 
 /// The answer to a [`Request`].

@@ -51,6 +51,13 @@ impl Storage {
                 let (bytes, is_last) = self.journal.read(&folder, &source, offset, least, most).await?;
                 Reply::Fed(bytes, is_last)
             }
+            Request::TrimJournal { folder, needed } => {
+                // The next checkpoint tries again, and a job's end need not wait for it.
+                let trimmed =
+                    self.journal.trim(&folder, |source| needed.get(source).copied().unwrap_or(0)).await;
+                trimmed.unwrap_or_else(|error| tracing::warn!("cannot trim the journal: {error:#}"));
+                Reply::Done
+            }
         })
     }
 }

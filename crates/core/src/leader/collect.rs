@@ -1,6 +1,6 @@
-//! Deleting checkpoints that nothing can be restored from any more.
+//! Deleting checkpoints that nothing can be restored from any more, and the journal behind them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::job::{Context, Driver, Fetching};
 use crate::io::{Reply, Request};
@@ -28,12 +28,28 @@ impl Collection {
 impl Driver {
     pub fn collect(&self, context: &mut Context, collection: Collection) {
         let is_collecting = |(name, fetching): &(String, Fetching)| {
-            *name == self.name && matches!(fetching, Fetching::Collection(_))
+            *name == self.name && matches!(fetching, Fetching::Trim(_) | Fetching::Collection(_))
         };
-        if !context.requests.pending().any(|(purpose, ..)| is_collecting(purpose)) {
-            let request = Request::List { prefix: format!("{}/checkpoints", self.folder) };
-            context.requests.ask(context.io, request, (self.name.clone(), Fetching::Collection(collection)));
+        if context.requests.pending().any(|(purpose, ..)| is_collecting(purpose)) {
+            return;
         }
+        let job = self.job(context);
+        let fed: BTreeMap<_, _> = job.checkpoint.iter().flat_map(|last| last.fed.iter().copied()).collect();
+        let needed = job.submission.live_sources.iter().map(|(id, name)| match collection {
+            Collection::Before(..) => (name.clone(), fed.get(id).copied().unwrap_or(0)),
+            Collection::All => (name.clone(), u64::MAX),
+        });
+        let needed: BTreeMap<_, _> = needed.collect();
+        if needed.is_empty() {
+            return self.list_checkpoints(context, collection);
+        }
+        let request = Request::TrimJournal { folder: self.folder.clone(), needed };
+        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Trim(collection)));
+    }
+
+    pub fn list_checkpoints(&self, context: &mut Context, collection: Collection) {
+        let request = Request::List { prefix: format!("{}/checkpoints", self.folder) };
+        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Collection(collection)));
     }
 
     pub fn go_on_collecting(&mut self, context: &mut Context, collection: Collection, reply: Reply) {

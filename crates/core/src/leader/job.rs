@@ -39,6 +39,7 @@ pub(super) struct Context<'a> {
 pub(super) enum Fetching {
     Network(Extent),
     Manifest(Extent),
+    Trim(Collection),
     Collection(Collection),
 }
 
@@ -270,6 +271,7 @@ impl Driver {
             Fetching::Manifest(extent) => {
                 self.take_manifest(&extent, reply).context("its checkpoint cannot be read")
             }
+            Fetching::Trim(collection) => return self.list_checkpoints(context, collection),
             Fetching::Collection(collection) => return self.go_on_collecting(context, collection, reply),
         };
         if let Err(error) = result {
