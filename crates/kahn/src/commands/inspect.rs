@@ -5,7 +5,9 @@ use clap::Args;
 use kahn_client::Cursor;
 use kahn_client::ledger::Event;
 use kahn_network::ByteSize;
+use serde::Serialize;
 
+use super::spool::JournalStatus;
 use super::{JobArgument, StoreArgument};
 use crate::terminal::{Output, local_time, print, print_json, sink_table, state_name, table};
 
@@ -18,12 +20,21 @@ pub struct Status {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct FullStatus<'a> {
+    #[serde(flatten)]
+    status: kahn_client::Status<'a>,
+    #[serde(flatten)]
+    journal: JournalStatus,
+}
+
 impl Status {
     pub async fn run(self) -> Result<()> {
         let client = self.job.store.open().await?;
         let status = client.status(&self.job.name)?;
+        let journal = JournalStatus::of(&client, client.job(&self.job.name)?).await;
         if self.json {
-            return print_json(&status);
+            return print_json(&FullStatus { status, journal });
         }
         let facts = [
             ("state", Some(state_name(status.state))),
@@ -34,7 +45,7 @@ impl Status {
         ];
         let facts: String =
             facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:9}{}\n", fact?))).collect();
-        print(format!("{facts}\n{}", sink_table(&status)))
+        print(format!("{facts}\n{}{journal}", sink_table(&status)))
     }
 }
 

@@ -9,6 +9,7 @@ mod output;
 mod reference;
 mod run;
 mod setup;
+mod spool;
 
 use std::path::PathBuf;
 
@@ -59,6 +60,8 @@ pub enum Command {
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
     Capture(live::Capture),
+    /// Lend this machine's disk to the journal of live input
+    Spool(spool::Spool),
     /// Imitate antennas that send VDIF over UDP
     AntennaSim(live::AntennaSim),
 
@@ -103,6 +106,7 @@ impl Command {
             Self::Rm(job) => block_on(async { job.store.open().await?.remove(&job.name).await }),
             Self::Feed(feed) => block_on(feed.run()),
             Self::Capture(capture) => block_on(capture.run()),
+            Self::Spool(spool) => block_on(spool.run()),
             Self::AntennaSim(antennas) => antennas.run(),
             Self::Status(status) => block_on(status.run()),
             Self::Events(events) => block_on(events.run()),

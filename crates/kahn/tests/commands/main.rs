@@ -1,6 +1,7 @@
 //! The `kahn` binary from outside, with real worker processes.
 
 mod endings;
+mod live;
 mod observation;
 mod offline;
 mod recovery;

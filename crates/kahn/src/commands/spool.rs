@@ -1,0 +1,115 @@
+//! `spool`, and what `status` shows of the journal.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use kahn_client::Client;
+use kahn_client::ledger::Job;
+use kahn_ingest::{Journal, Progress, SpoolStatus};
+use kahn_network::{ByteSize, stage_of};
+use serde::Serialize;
+use tokio::sync::Mutex;
+
+use super::StoreArgument;
+use super::live::blame;
+use crate::terminal::table;
+
+#[derive(Args)]
+pub struct Spool {
+    /// A directory on this machine's own disk: new, empty, or a spool of this cluster
+    directory: PathBuf,
+    #[command(flatten)]
+    store: StoreArgument,
+    /// Where others reach it; across machines use 0.0.0.0:PORT. Port 0 picks a free one
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+    /// Spools with the same name never count as two copies [default: the IP address]
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    /// The most to hold [default: all but 256MiB of the file system]
+    #[arg(long, value_name = "SIZE")]
+    size: Option<ByteSize>,
+}
+
+impl Spool {
+    pub async fn run(self) -> Result<()> {
+        let client = Client::open_or_create(&self.store.location).await?;
+        let journal = Journal::new(client.store().clone());
+        let client = Mutex::new(client);
+        let folders = || async {
+            let mut client = client.lock().await;
+            client.refresh().await?;
+            Ok(client.ledger().jobs.values().map(|job| job.submission.folder.clone()).collect())
+        };
+        let Self { directory, listen, machine, size, .. } = self;
+        let spool =
+            kahn_ingest::Spool { directory, listen, machine, size: size.map_or(u64::MAX, |size| size.0) };
+        spool.run(&journal, folders).await.map_err(blame)
+    }
+}
+
+/// A job's live sources, and the spools behind them.
+#[derive(Default, Serialize)]
+pub struct JournalStatus {
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    live_sources: BTreeMap<String, Progress>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    spools: Option<SpoolStatus>,
+}
+
+impl JournalStatus {
+    /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.
+    pub async fn of(client: &Client, job: &Job) -> Self {
+        let (journal, sources) = (Journal::new(client.store().clone()), &job.submission.live_sources);
+        if sources.is_empty() {
+            return Self::default();
+        }
+        match tokio::try_join!(journal.progress(&job.submission.folder), journal.spool_status()) {
+            Ok((mut live_sources, spools)) => {
+                sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
+                Self { live_sources, spools }
+            }
+            Err(error) => {
+                tracing::warn!("cannot read the journal: {error:#}");
+                Self::default()
+            }
+        }
+    }
+}
+
+/// Like sources are folded into one row.
+impl fmt::Display for JournalStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.live_sources.is_empty() {
+            return Ok(());
+        }
+        let mut stages = BTreeMap::<_, Vec<_>>::new();
+        self.live_sources
+            .iter()
+            .for_each(|source| stages.entry(stage_of(source.0)).or_default().push(source));
+        let rows = stages.into_iter().map(|(stage, sources)| {
+            let total = |bytes: fn(&Progress) -> u64| {
+                ByteSize(sources.iter().map(|(_, progress)| bytes(progress)).sum()).to_string()
+            };
+            let ended = sources.iter().filter(|(_, progress)| progress.ended).count();
+            [
+                if let [(name, _)] = sources[..] { name.clone() } else { stage },
+                total(|progress| progress.durable),
+                total(|progress| progress.gap_bytes),
+                total(|progress| progress.durable - progress.trimmed),
+                format!("{ended} of {}", sources.len()),
+            ]
+        });
+        write!(formatter, "\n{}", table(["LIVE SOURCE", "DURABLE", "GAPS", "KEPT", "ENDED"], rows))?;
+        let Some(SpoolStatus { up, down, used_bytes, free_bytes, seconds_left }) = self.spools else {
+            return Ok(());
+        };
+        let (used, free) = (ByteSize(used_bytes), ByteSize(free_bytes));
+        let left = seconds_left.map(|seconds| format!(", enough for {seconds} s")).unwrap_or_default();
+        writeln!(formatter, "\nspools   {up} of {} up; {used} used, {free} free{left}", up + down)
+    }
+}

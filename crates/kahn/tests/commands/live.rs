@@ -1,0 +1,94 @@
+//! Input that cannot be replayed.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+
+use crate::scene::{Running, Scene, eventually};
+use crate::{RUN, scene};
+
+const NETWORK: &str = r#"
+name = "night"
+
+[processes]
+antenna_0 = { kind = "live", size = 1000 }
+out = { kind = "sink" }
+
+[[channels]]
+from = "antenna_0"
+to = "out"
+"#;
+
+fn submitted() -> Scene {
+    let scene = scene(NETWORK);
+    scene.expect(0, "submit network.toml");
+    scene
+}
+
+fn feed(scene: &Scene, flags: &str, bytes: &[u8]) -> Running {
+    fs::write(scene.path("input"), bytes).unwrap();
+    let input = File::open(scene.path("input")).unwrap();
+    Running::start(scene.command(&format!("feed night antenna_0 {flags}")).stdin(input))
+}
+
+fn progress(scene: &Scene, field: &str) -> u64 {
+    scene.status("night")["live_sources"]["antenna_0"][field].as_u64().unwrap()
+}
+
+#[test]
+fn a_feed_needs_no_worker_and_resumes_after_a_crash() {
+    let (scene, bytes) = (submitted(), (0..50_500).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    let (input, mut pipe) = std::io::pipe().unwrap();
+    let feeder = Running::start(scene.command("feed night antenna_0").stdin(Stdio::from(input)));
+    pipe.write_all(&bytes[..30_001]).unwrap();
+    eventually("the bytes to be durable", || (progress(&scene, "durable") == 30_001).then_some(()));
+    drop(feeder);
+
+    scene.expect(2, "feed night antena_0").complains_of(&["antenna_0"]);
+    feed(&scene, "--offset 30002", b"").expect(2).complains_of(&["30001"]);
+    assert_eq!(
+        feed(&scene, "--offset 20000 --acks", &bytes[20_000..]).expect(0).text().lines().last(),
+        Some("50500")
+    );
+    feed(&scene, "--offset 50500", b"more").expect(2).complains_of(&["ended"]);
+    scene.expect(0, RUN);
+    assert!(scene.expect(0, "cat night out").out == bytes);
+    assert_eq!(progress(&scene, "trimmed"), 50_500);
+}
+
+#[test]
+fn the_journal_is_trimmed_while_the_job_runs() {
+    let scene = submitted();
+    let run = scene.start(RUN);
+    feed(&scene, "--keep-open", &[7; 8000]).expect(0);
+    feed(&scene, "--keep-open --offset 8000", &[8; 500]).expect(0);
+    eventually("a trim", || (progress(&scene, "trimmed") == 8000).then_some(()));
+    drop(run);
+    feed(&scene, "--offset 8500", b"").expect(0);
+    scene.expect(0, RUN);
+    assert!(scene.expect(0, "cat night out").out == [[7; 8000].as_slice(), &[8; 500]].concat());
+}
+
+#[test]
+fn packets_reach_a_sink_through_captures_and_spools() {
+    let scene = submitted();
+    let _spools = [1, 2, 3].map(|number| scene.start(&format!("spool disk-{number} --machine {number}")));
+    eventually("the spools", || (scene.status("night")["spools"]["up"] == 3).then_some(()));
+    let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [a, b] = free.map(|socket| socket.local_addr().unwrap());
+    let streams = "--stations 0 --sample-rate 100000 --seconds 2";
+    let captures = [(a, b), (b, a)].map(|(listen, peer)| {
+        scene.start(&format!("capture night --listen {listen} --peer {peer} --senders 127.0.0.1 {streams}"))
+    });
+    eventually("the captures", || [a, b].iter().all(|to| TcpStream::connect(to).is_ok()).then_some(()));
+    scene.expect(0, &format!("antenna-sim --to {a},{b} {streams} --loss 0.3 --record sent"));
+    for capture in captures {
+        capture.expect(0);
+    }
+    assert!(
+        progress(&scene, "gap_bytes") > 0 && scene.status("night")["spools"]["used_bytes"].as_u64() > Some(0)
+    );
+    scene.expect(0, RUN);
+    assert!(scene.expect(0, "cat night out").out == fs::read(scene.path("sent/antenna_0.bin")).unwrap());
+}
