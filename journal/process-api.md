@@ -1,0 +1,40 @@
+# The process API and the queue
+
+## Problem
+
+A checkpoint must be able to save a process that is blocked, and a suspended future cannot be saved. Reads must
+still be blocking and data-dependent. And the memory promise ("a backlog that fits in half of the memory is never
+out of memory") has to hold for 8-byte tokens, so a token may cost at most a few bytes besides its payload.
+
+## Blocking reads
+
+| option | why not, or why |
+| --- | --- |
+| `async fn read(&self)`, with the future kept between polls | the future borrows the state and the queues, so it needs `unsafe` or an allocation for each firing; and it must still be thrown away at a restore |
+| reads return borrowed slices, and `fire` takes the tokens a second time | no reference counting, but every stage says what it reads twice, and the two can disagree |
+| **run `read` again from the start when the token has come** | chosen: `read` has `&self`, so it is free of effects, and plain `?` is all the control flow |
+
+Rerunning is quadratic for a join whose inputs arrive one at a time. For the observation's 120-way joins that is
+about 7,000 token clones a firing at worst, against a 7 ms firing. `read_row` looks at the queues before it takes
+anything, which removes the clones. These were reasoned, not built: the first two fail on safety and ease, not speed.
+
+A `Halt` that a stage ignores still cancels the firing, so there is no way to poll.
+
+Parameters and state are two types. One type was simpler to write, but the leader must declare 15,000 processes
+without making 1.5 GB of correlator state, and tables would need rebuilding by hand after a restore.
+
+## Tokens in queues
+
+One allocation for each token costs about 100 bytes, which is 13 times an 8-byte payload. Slices of shared pages
+cost nothing, but a token kept in a state would pin its page. So tokens under 1 KiB are copied into pages, with a
+4-byte header for each run of equal lengths, and copied out again when read; longer ones are shared. The count
+lives apart from the bytes because the allocator would round 512 KiB plus a header up to 640 KiB.
+
+Capacity is counted in payload bytes, as users state it, and memory by a ratio for each channel, which is exact
+when its tokens have one size and 1.5 otherwise. Two counters on every channel (payload and footprint) would have
+been exact always, and would have doubled the credit protocol.
+
+## Wrong guess
+
+I expected about 15 ns for a 64-byte `add` firing. The first version took 75 ns, nearly all of it in moving the
+80-byte token between the queue, `read`, `fire` and the next queue.

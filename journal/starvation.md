@@ -1,0 +1,25 @@
+# Starvation, when the reader is only slow
+
+## Problem
+
+The first rule was the textbook one: a full queue grows if a sink waits on its writer and its reader has taken nothing
+for 2 s, and later steps follow at once. It passed both conformance cases. The first full-size observation, on a machine
+that was busy with other work, then made 3,732 starvation growths in 90 s, 831 of them on queues that never deadlock,
+used up the memory that starvation may have, and reported 186 stalls.
+
+The `stall` events showed why. Each station has a `weights` sink that depends on nothing but its own ten antennas. A
+station on a fast worker got ahead, filled its dump queues, and its sink then "starved" behind a verdict that was waiting
+for the slow stations. Each growth let it run further ahead, on CPU that the slow ones needed.
+
+## Options
+
+| option | result |
+| --- | --- |
+| tell a reader that will come back from one that never will | undecidable: a sifter with an open candidate looks just like a filter that passes nothing |
+| never grow when the chain ends at something that moves | breaks the promise of the unbounded output (`starved_by_a_busy_source`) |
+| **make the writer wait the full time for every step**, unless the chain ends at something still | chosen |
+
+With it, a branch that is ahead waits long enough for the others to catch up, and the wait becomes a real deadlock or
+ends. On the same busy machine a 192-block run made 124 starvation growths and no stall. A queue that has
+been still for 30 s goes back to quick steps, so a wide fork behind a reader that really is gone does not take 2 s for
+each of its outputs.
