@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Checks kahn's promises from outside, under random faults. It exits 1 if one was broken."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from historian import hosts, memory, promises
+from historian.cluster import Cluster, await_true
+from historian.faults import Injector
+from historian.history import History
+from historian.record import Writer
+from historian.recorder import Recorder
+
+
+def recorder_for(options: argparse.Namespace, store: str) -> Recorder:
+    plan = {name: getattr(options, name) for name in ("seed", "seconds", "rate", "workers")}
+    recorder = Recorder(options.kahn, store, options.folder, **plan)
+
+    def all_are_up() -> bool:
+        recorder.poll_members()
+        return len(recorder.members) >= int(options.workers)
+
+    await_true(all_are_up, "the workers")
+    return recorder
+
+
+def local(options: argparse.Namespace) -> int:
+    """Run a cluster in network namespaces, inject faults, record and judge. Needs root and nftables."""
+    hosts.isolate()
+    # Settings for proxies, or for a real store, must not reach the programs.
+    for name in set(os.environ) - {"PATH", "KAHN_LOG"}:
+        del os.environ[name]
+    cluster = Cluster(options.kahn, options.folder, options.workers, options.minio)
+    recorder = recorder_for(options, cluster.store)
+    with ThreadPoolExecutor() as pool:
+        recording = pool.submit(recorder.run)
+        Injector(cluster, recorder, options.seed).run(options.seconds, options.faults)
+        recording.result()
+    for worker in cluster.workers:
+        worker.kill()
+    recorder.read_everything()
+    for server in cluster.etcd + cluster.minio:
+        server.kill()
+    if (code := judge(options)) == 0:
+        shutil.rmtree(cluster.data)
+    return code
+
+
+def record(options: argparse.Namespace) -> int:
+    """Load a running cluster that has no jobs yet, and record what its users see. You inject the faults."""
+    recorder = recorder_for(options, options.store)
+    recorder.run()
+    recorder.read_everything()
+    return 0
+
+
+def worker(options: argparse.Namespace) -> int:
+    """Run one worker of such a cluster, and record its peak memory."""
+    line = [options.kahn, "worker", "--store", options.store, "--listen", options.listen]
+    process = subprocess.Popen([*line, "--memory", str(options.memory)])
+    memory.watch(process, options.memory, Writer(options.folder / "memory.jsonl"))
+    return process.wait()
+
+
+def judge(options: argparse.Namespace) -> int:
+    """Check every .jsonl file under the folder against the promises. See historian/record.py."""
+    return 0 if promises.report(History(options.folder)) else 1
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    for action in local, record, worker, judge:
+        command = commands.add_parser(action.__name__, help=action.__doc__, description=action.__doc__)
+        command.set_defaults(action=action)
+        add = command.add_argument
+        add("folder", type=lambda text: Path(text).resolve(), help="where the record is kept")
+        if action is not judge:
+            add("--kahn", default=os.environ.get("KAHN", "kahn"), help="the binary (default: $KAHN)")
+        if action in (record, worker):
+            add("--store", required=True)
+        if action in (local, record):
+            add("--seed", type=int, required=True)
+            add("--seconds", type=int, default=120, help="how long the sources and the faults last")
+            add("--rate", type=int, default=1000, help="tokens a second from each source")
+            add("--workers", type=int, default=6)
+        if action is local:
+            add(
+                "--minio", type=int, default=0, choices=[0, 1, 4], help="servers, beside etcd; 0: a directory"
+            )
+            add("--faults", nargs="+", default=[], help="only these kinds, from historian/faults.py")
+        if action is worker:
+            add("--listen", required=True)
+            add("--memory", type=int, required=True, help="in bytes")
+    options = parser.parse_args()
+    return int(options.action(options))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,103 @@
+"""Workers and a store on hosts of this machine, set up as docs/deployment.md says."""
+
+import os
+import secrets
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from . import memory
+from .hosts import Hosts
+from .record import Writer
+
+WORKER_MEMORY = 256 * 2**20
+
+
+class Server:
+    def __init__(self, hosts: Hosts, host: str, line: list[str]) -> None:
+        self.hosts, self.host, self.line = hosts, host, line
+        self.start()
+
+    def start(self) -> None:
+        self.process = self.hosts.start(self.host, self.line)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Worker(Server):
+    def __init__(self, hosts: Hosts, host: str, kahn: str, store: str, record: Writer) -> None:
+        self.record = record
+        line = [kahn, "worker", "--store", store, "--listen", f"{host}:7400", "--threads", "2"]
+        super().__init__(hosts, host, [*line, "--memory", str(WORKER_MEMORY)])
+
+    def start(self) -> None:
+        super().start()
+        threading.Thread(target=self.watch, args=(self.process,), daemon=True).start()
+
+    def watch(self, process: subprocess.Popen[bytes]) -> None:
+        start = time.time()
+        memory.watch(process, WORKER_MEMORY, self.record)
+        if (code := process.wait()) != -9:
+            self.record.note("exit", command="worker", job=None, start=start, code=code, errors=self.host)
+
+
+def await_true(condition: Callable[[], bool], what: str) -> None:
+    deadline = time.time() + 60
+    while not condition():
+        if time.time() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.2)
+
+
+def await_success(*line: str) -> None:
+    await_true(lambda: subprocess.run(line, check=False).returncode == 0, " ".join(line[:2]))
+
+
+class Cluster:
+    """With no MinIO servers, the store is a directory."""
+
+    def __init__(self, kahn: str, folder: Path, workers: int, minio_servers: int) -> None:
+        self.hosts = Hosts(folder / "logs")
+        self.record = Writer(folder / "cluster.jsonl")
+        self.data = folder / "data"
+        self.etcd: list[Server] = []
+        self.minio: list[Server] = []
+        self.store = "s3://kahn/history" if minio_servers else str(self.data)
+        if minio_servers:
+            self.start_etcd([self.hosts.add(101 + index) for index in range(3)])
+            self.start_minio([self.hosts.add(111 + index) for index in range(minio_servers)])
+            members = ",".join(f"http://{server.host}:2379" for server in self.etcd)
+            await_success(kahn, "init", "--store", self.store, "--etcd", members)
+        hosts = [self.hosts.add(1 + index) for index in range(workers)]
+        self.workers = [Worker(self.hosts, host, kahn, self.store, self.record) for host in hosts]
+
+    def start_etcd(self, hosts: list[str]) -> None:
+        members = ",".join(f"{host}=http://{host}:2380" for host in hosts)
+        for host in hosts:
+            line = ["etcd", "--name", host, "--data-dir", str(self.data / host), "--pre-vote"]
+            line += [
+                f"--{flag}-urls=http://{host}:2380" for flag in ("listen-peer", "initial-advertise-peer")
+            ]
+            line += [f"--{flag}-urls=http://{host}:2379" for flag in ("listen-client", "advertise-client")]
+            self.etcd.append(Server(self.hosts, host, [*line, "--initial-cluster", members]))
+
+    def start_minio(self, hosts: list[str]) -> None:
+        secret = secrets.token_hex(16)
+        endpoints = [f"http://{host}:9000" for host in hosts]
+        os.environ.update(AWS_ACCESS_KEY_ID="kahn", AWS_SECRET_ACCESS_KEY=secret)
+        os.environ.update(AWS_ENDPOINT_URL=",".join(endpoints), MINIO_CONN_USER_TIMEOUT="2s")
+        os.environ.update(MINIO_ROOT_USER="kahn", MINIO_ROOT_PASSWORD=secret, MINIO_BROWSER="off")
+        # MINIO_CI_CD lets the servers share one disk.
+        os.environ.update(MINIO_UPDATE="off", MINIO_CALLHOME_ENABLE="off", MINIO_CI_CD="1")
+        drives = [f"http://{host}:9000{self.data / host}" for host in hosts]
+        for host in hosts:
+            line = ["minio", "server", "--address", f"{host}:9000", "--certs-dir", str(self.data / "certs")]
+            line += drives if len(hosts) > 1 else [str(self.data / host)]
+            self.minio.append(Server(self.hosts, host, line))
+        signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"kahn:{secret}"]
+        signing += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        await_success("curl", "--silent", "--fail", *signing, "--request", "PUT", f"{endpoints[0]}/kahn")

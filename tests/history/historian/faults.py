@@ -1,0 +1,148 @@
+"""Injects faults into a cluster on this machine. The seed fixes their order and lengths, not their timing."""
+
+import signal
+import time
+from collections.abc import Callable, Sequence
+from random import Random
+
+from .cluster import Cluster, Server
+from .hosts import CLIENT
+from .limits import RESUME_SECONDS
+from .recorder import STOPPED, Recorder
+
+LENGTHS = (0.3, 1.5, 3, 3, 5, 7, 12)
+# Faults through which the rest of the cluster can hold every job, and so must carry on.
+SURVIVABLE = {"kill", "kill_leader", "restart", "pause", "pause_leader", "isolate", "isolate_leader"}
+SURVIVABLE |= {"kill_etcd", "pause_etcd"}
+# It is told how long to last, and returns the hosts that it touched.
+Fault = Callable[[float], list[str]]
+
+
+def hosts_of(servers: Sequence[Server]) -> list[str]:
+    return [server.host for server in servers]
+
+
+class Injector:
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+        self.cluster, self.recorder, self.dice = cluster, recorder, Random(seed)
+        self.hosts, self.workers = cluster.hosts, cluster.workers
+        self.store = cluster.etcd + cluster.minio
+        self.everyone = hosts_of([*self.workers, *self.store])
+
+    def some(self, count: int) -> Sequence[Server]:
+        return self.dice.sample(self.workers, count)
+
+    def leader(self) -> Sequence[Server]:
+        leaders = [member["address"].split(":")[0] for member in self.recorder.members if member["is_leader"]]
+        return [worker for worker in self.workers if worker.host in leaders] or self.workers[:1]
+
+    def kill(self, servers: Sequence[Server], seconds: float) -> list[str]:
+        self.recorder.kill_feeders()
+        for server in servers:
+            server.process.kill()
+        time.sleep(seconds)
+        for server in servers:
+            server.kill()
+            server.start()
+        return hosts_of(servers)
+
+    def pause(self, servers: Sequence[Server], seconds: float) -> list[str]:
+        for server in servers:
+            server.process.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        for server in servers:
+            server.process.send_signal(signal.SIGCONT)
+        return hosts_of(servers)
+
+    def cut(self, side: Sequence[Server], seconds: float, other: list[str] | None = None) -> list[str]:
+        hosts = hosts_of(side)
+        self.hosts.cut(hosts, other or [host for host in self.everyone if host not in hosts])
+        time.sleep(seconds)
+        self.hosts.heal()
+        return hosts
+
+    def halves(self, seconds: float) -> list[str]:
+        return self.cut([*self.some(len(self.workers) // 2), *self.cluster.etcd[:1]], seconds)
+
+    def one_pair(self, seconds: float) -> list[str]:
+        first, second = self.some(2)
+        return [*self.cut([first], seconds, [second.host]), second.host]
+
+    def one_way(self, seconds: float) -> list[str]:
+        side = hosts_of(self.some(1))
+        sides = [side, [host for host in self.everyone if host not in side]]
+        self.dice.shuffle(sides)
+        self.hosts.drop(*sides)
+        time.sleep(seconds)
+        self.hosts.heal()
+        return side
+
+    def flap(self, seconds: float) -> list[str]:
+        side, period = self.some(self.dice.randint(1, 2)), self.dice.choice([0.3, 1, 3.2])
+        for _ in range(1 + int(seconds / period / 1.5)):
+            self.cut(side, period)
+            time.sleep(period / 2)
+        return hosts_of(side)
+
+    def faults(self) -> dict[str, Fault]:
+        etcd, minio, choice = self.cluster.etcd, self.cluster.minio, self.dice.choice
+        faults: dict[str, Fault] = {
+            "kill": lambda seconds: self.kill(self.some(1), seconds),
+            "kill_leader": lambda seconds: self.kill(self.leader(), seconds),
+            "kill_all": lambda seconds: self.kill(self.workers, seconds),
+            "restart": lambda _: self.kill(self.some(2), 0),
+            "pause": lambda seconds: self.pause(self.some(1), seconds),
+            "pause_leader": lambda seconds: self.pause(self.leader(), seconds),
+            "pause_all": lambda seconds: self.pause(self.workers, seconds),
+            "isolate": lambda seconds: self.cut(self.some(1), seconds),
+            "isolate_leader": lambda seconds: self.cut(self.leader(), seconds),
+            "cut_clients": lambda seconds: self.cut(self.some(2), seconds, [CLIENT]),
+            "halves": self.halves,
+            "one_pair": self.one_pair,
+            "one_way": self.one_way,
+            "flap": self.flap,
+        }
+        if self.store:
+            faults |= {
+                "kill_etcd": lambda seconds: self.kill([choice(etcd)], seconds),
+                "pause_etcd": lambda seconds: self.pause([choice(etcd)], seconds),
+                "kill_minio": lambda seconds: self.kill([choice(minio)], seconds),
+                "kill_store": lambda seconds: self.kill(self.store, seconds),
+                "cut_store": lambda seconds: self.cut(self.store, seconds, hosts_of(self.workers)),
+                "cut_leader_from_store": lambda seconds: self.cut(
+                    self.leader(), seconds, hosts_of(self.store)
+                ),
+            }
+        return faults
+
+    def await_progress(self, until: float) -> None:
+        since = time.time() + 0.5
+        while time.time() < min(until, since + RESUME_SECONDS + 2):
+            time.sleep(0.1)
+            going = [
+                job for job, status in list(self.recorder.statuses.items()) if status["state"] not in STOPPED
+            ]
+            if going and all(self.recorder.advanced_at[job] > since for job in going):
+                return
+
+    def run(self, seconds: float, only: Sequence[str]) -> None:
+        """Goes through every kind of fault in random order, over and over."""
+        until = time.time() + seconds
+        faults = self.faults()
+        kinds: list[str] = []
+        self.await_progress(until)
+        while time.time() < until:
+            kinds = kinds or self.dice.sample(list(only or faults), len(only or faults))
+            kind, start = kinds.pop(), time.time()
+            hosts = faults[kind](min(self.dice.choice(LENGTHS), until - start))
+            store = not set(hosts).isdisjoint(hosts_of(self.store))
+            fault = {"kind": kind, "hosts": hosts, "store": store, "survivable": kind in SURVIVABLE}
+            self.cluster.record.note("fault", start=start, **fault)
+            for worker in self.workers:
+                if worker.process.poll() is not None:
+                    worker.start()
+            # One fault in three lands on the recovery from the last.
+            if self.dice.random() < 1 / 3:
+                time.sleep(self.dice.random())
+            else:
+                self.await_progress(until)

@@ -1,0 +1,102 @@
+"""A record, with the right answers and the questions that several promises ask of it."""
+
+import itertools
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from . import model, record, workload
+from .record import Entry
+
+
+class Sighting(NamedTuple):
+    """A client saw a sink's bytes from `offset` to `end`. If `whole`, it was told that there were no more."""
+
+    time: float
+    start: float
+    command: str
+    offset: int
+    end: int
+    crc32: int
+    whole: bool
+
+
+Span = tuple[float, float]
+
+
+def overlap(first: Span, second: Span) -> float:
+    return min(first[1], second[1]) - max(first[0], second[0])
+
+
+def span_of(entry: Entry) -> Span:
+    return entry["start"], entry["time"]
+
+
+class History:
+    def __init__(self, folder: Path) -> None:
+        self.entries = record.load(folder)
+        (run,) = self.entries["run"]
+        self.origin, self.workers = run["time"], run["workers"]
+        self.end = max(entry["time"] for entry in self.entries["exit"] + self.entries["status"])
+        self.jobs = workload.jobs(run["seed"], run["seconds"], run["rate"], run["workers"])
+        self.faults = sorted(self.entries["fault"], key=span_of)
+        self.events = {entry["job"]: entry["events"] for entry in self.entries["events"]}
+        with ProcessPoolExecutor(4) as pool:
+            right = pool.map(
+                model.outputs, [job.network for job in self.jobs], [job.fed for job in self.jobs]
+            )
+        self.right = {
+            (job.name, sink): saved
+            for job, sinks in zip(self.jobs, right, strict=True)
+            for sink, saved in sinks.items()
+        }
+        self.sightings: dict[tuple[str, str], list[Sighting]] = {sink: [] for sink in self.right}
+        for entry in self.entries["status"]:
+            for sink, seen in entry["status"]["sinks"].items():
+                sighting = Sighting(
+                    entry["time"], entry["start"], "status", 0, seen["saved_bytes"], seen["crc32"], True
+                )
+                self.sightings[entry["job"], sink].append(sighting)
+        for entry in self.entries["read"]:
+            end = entry["offset"] + entry["length"]
+            sighting = Sighting(
+                entry["time"],
+                entry["start"],
+                entry["command"],
+                entry["offset"],
+                end,
+                entry["crc32"],
+                entry["whole"],
+            )
+            self.sightings[entry["job"], entry["sink"]].append(sighting)
+        for sightings in self.sightings.values():
+            sightings.sort()
+
+    def of(self, type: str, job: str) -> list[Entry]:
+        return [entry for entry in self.entries[type] if entry["job"] == job]
+
+    def at(self, time: float) -> str:
+        return f"{time - self.origin:.1f} s"
+
+    def gaps(self, job: workload.Job) -> Iterator[Span]:
+        """The spans in which the sink `out` got no further, from the job's first status until it had all."""
+        sightings = self.sightings[job.name, "out"]
+        times, most = [sighting.time for sighting in sightings[:1]], 0
+        for sighting in sightings:
+            if sighting.end > most:
+                times.append(sighting.time)
+                most = sighting.end
+        if most < len(self.right[job.name, "out"]):
+            times.append(self.end)
+        return itertools.pairwise(times)
+
+    def calms(self) -> Iterator[tuple[Span, str]]:
+        """The spans with no fault in force, each with the kind of the fault before it."""
+        since, kind = self.origin, "the start"
+        for fault in self.faults:
+            if fault["start"] > since:
+                yield (since, fault["start"]), kind
+            if fault["time"] > since:
+                since, kind = fault["time"], fault["kind"]
+        yield (since, self.end), kind

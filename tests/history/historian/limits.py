@@ -1,0 +1,11 @@
+"""The times that docs/promises.md states, in seconds."""
+
+STALL_SECONDS = 5
+# A job whose workers, leader and store are all well. It covers saving (1 s), the store, and polling.
+UNTOUCHED_SECONDS = 4
+# Noticing a silent worker (3 s), then resuming (5 s), then saving and polling.
+REPLACE_SECONDS = 10
+# After a fault, servers of the store must also restart or elect, and TCP must retry.
+RESUME_SECONDS = 15
+# A job with no leader shows as paused after 10 s.
+EXPLAIN_SECONDS = 12

@@ -1,0 +1,255 @@
+"""One function for each promise of docs/promises.md. Each yields a verdict on every piece of evidence."""
+
+import bisect
+import itertools
+import zlib
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from . import limits
+from .history import History, overlap, span_of
+from .model import port_of
+from .workload import Job
+
+
+class Evidence(NamedTuple):
+    holds: bool
+    what: str
+    # Where the promise is a bound: what was measured against it.
+    measured: float | None = None
+
+
+Findings = Iterator[Evidence]
+
+
+def at_most(measured: float, limit: float, what: str) -> Evidence:
+    return Evidence(measured <= limit, f"{what}: {measured:.2f}, limit {limit:g}", measured)
+
+
+def identical_output(history: History) -> Findings:
+    for (job, sink), right in history.right.items():
+        last = [entry for entry in history.of("read", job) if entry["sink"] == sink and entry["whole"]][-1:]
+        followed = [entry for entry in history.of("followed", job) if entry["sink"] == sink]
+        for reader, entries in ("cat", last), ("cat --follow", followed):
+            got = [(entry["length"], entry["crc32"]) for entry in entries]
+            wanted = len(right), zlib.crc32(right)
+            yield Evidence(
+                got == [wanted], f"{reader} of {job}.{sink} gave length and CRC {got}, not {wanted}"
+            )
+
+
+def saved_output_is_right(history: History) -> Findings:
+    for (job, sink), sightings in history.sightings.items():
+        right = memoryview(history.right[job, sink])
+        prefixes = {0: 0}
+        for before, end in itertools.pairwise(sorted({0} | {sighting.end for sighting in sightings})):
+            prefixes[end] = zlib.crc32(right[before:end], prefixes[before])
+        for seen in sightings:
+            crc32 = zlib.crc32(right[seen.offset : seen.end]) if seen.offset else prefixes[seen.end]
+            what = f"{seen.command} at {history.at(seen.time)} showed wrong bytes in {job}.{sink}"
+            yield Evidence(
+                seen.crc32 == crc32 and seen.end <= len(right), f"{what}[{seen.offset}:{seen.end}]"
+            )
+
+
+def saved_output_stays(history: History) -> Findings:
+    for (job, sink), sightings in history.sightings.items():
+        times = [sighting.time for sighting in sightings]
+        most = [0, *itertools.accumulate((sighting.end for sighting in sightings), max)]
+        for seen in sightings:
+            if seen.whole:
+                known = most[bisect.bisect_left(times, seen.start)]
+                what = f"{seen.command} at {history.at(seen.time)} showed {seen.end} bytes of {job}.{sink}"
+                yield Evidence(seen.end >= known, f"{what}, after {known} had been saved")
+
+
+def acknowledged_input_stays(history: History) -> Findings:
+    for job in history.jobs:
+        most = 0
+        for ack in history.of("ack", job.name):
+            what = (
+                f"{job.name} at {history.at(ack['time'])} acknowledged {ack['durable']} of {ack['sent']} sent"
+            )
+            yield Evidence(most <= ack["durable"] <= ack["sent"], f"{what}, after {most}")
+            most = max(most, ack["durable"])
+        if job.fed:
+            yield Evidence(most == len(job.fed), f"{job.name} acknowledged {most} of {len(job.fed)} in all")
+
+
+def deadlocks_are_true(history: History) -> Findings:
+    for job in history.jobs:
+        state, code = ("deadlocked", 3) if job.deadlock else ("finished", 0)
+        statuses = [entry["status"] for entry in history.of("status", job.name)]
+        stops = {status["state"] for status in statuses} - {"waiting", "running", "paused"}
+        last = [(status["state"], status["cause"]) for status in statuses[-1:]]
+        yield Evidence(
+            stops == {state} and last[0][0] == state, f"{job.name} stopped as {stops}; last {last}"
+        )
+        codes = [entry["code"] for entry in history.of("exit", job.name) if entry["command"] == "wait"]
+        yield Evidence(codes == [code], f"wait for {job.name} exited with {codes}")
+        reports = [
+            event for event in history.events[job.name] if event["event"] in ("deadlock", "out_of_memory")
+        ]
+        cycles = {frozenset(event["cycle"]) for event in reports}
+        yield Evidence(cycles == ({job.deadlock} if job.deadlock else set()), f"{job.name} reported {cycles}")
+
+
+def is_path(job: Job, processes: list[str]) -> bool:
+    links = [{port_of(channel["from"])[0], port_of(channel["to"])[0]} for channel in job.channels]
+    return all(set(pair) in links for pair in itertools.pairwise(processes))
+
+
+def growth_is_needed(history: History) -> Findings:
+    for job in history.jobs:
+        growths = [event for event in history.events[job.name] if event["event"] == "grow"]
+        for event in growths:
+            path = event["cycle"] + (event["cycle"][:1] if event["reason"] == "deadlock" else [])
+            needed = job.growing is None or event["channel"] in job.growing
+            yield Evidence(
+                needed and is_path(job, path), f"{job.name} at {history.at(event['time'])}: {event}"
+            )
+        if job.growing is not None:
+            yield Evidence(bool(growths) == bool(job.growing), f"{job.name} reported {len(growths)} growths")
+
+
+def stalls_are_short(history: History) -> Findings:
+    for job, events in history.events.items():
+        for event in events:
+            if event["event"] == "grow":
+                what = f"seconds that {job} stalled at {history.at(event['time'])}"
+                yield at_most(event["stalled_ms"] / 1000, limits.STALL_SECONDS, what)
+
+
+def memory_is_bounded(history: History) -> Findings:
+    for entry in history.entries["memory"]:
+        what = f"a worker's peak MiB at {history.at(entry['time'])}"
+        yield at_most(entry["peak"] / 2**20, entry["limit"] / 2**20, what)
+
+
+def pauses_end(history: History) -> Findings:
+    calms = list(history.calms())
+    for job in history.jobs:
+        for gap in history.gaps(job):
+            for calm, kind in calms:
+                if (still := overlap(gap, calm)) > 0:
+                    settled = gap[0] > calm[0] + limits.RESUME_SECONDS
+                    what = f"seconds that {job.name} stood still from {history.at(max(gap[0], calm[0]))}"
+                    limit = limits.STALL_SECONDS if settled else limits.RESUME_SECONDS
+                    yield at_most(still, limit, f"{what}, with no fault since {kind}")
+
+
+def pauses_are_explained(history: History) -> Findings:
+    for job in history.jobs:
+        statuses = history.of("status", job.name)
+        for entry in statuses:
+            if entry["status"]["state"] == "paused":
+                yield Evidence(bool(entry["status"]["cause"]), f"{job.name} paused with no cause")
+        for start, end in history.gaps(job):
+            if end - start > limits.EXPLAIN_SECONDS:
+                causes = [entry["status"]["cause"] for entry in statuses if start < entry["time"] < end]
+                causes += [
+                    event.get("cause") for event in history.events[job.name] if start < event["time"] < end
+                ]
+                # A store that is down can't be told, or asked.
+                causes += [
+                    fault["store"] for fault in history.faults if overlap(span_of(fault), (start, end)) > 0
+                ]
+                what = (
+                    f"{job.name} stood still from {history.at(start)} to {history.at(end)} and gave no cause"
+                )
+                yield Evidence(any(causes), what)
+
+
+def stillness_during_faults(history: History, job: Job) -> Iterator[tuple[int, float]]:
+    """For each fault, by index, that found the job running: the longest that it then saved nothing."""
+    gaps = list(history.gaps(job))
+    for index, fault in enumerate(history.faults):
+        healed = max((other["time"] for other in history.faults[:index]), default=history.origin)
+        during = [gap for gap in gaps if overlap(gap, span_of(fault)) > 0]
+        if during and healed + 0.5 < during[0][0] < fault["start"]:
+            yield index, max(overlap(gap, span_of(fault)) for gap in during)
+
+
+def lost_workers_are_replaced(history: History) -> Findings:
+    for job in history.jobs:
+        for index, still in stillness_during_faults(history, job):
+            if (fault := history.faults[index])["survivable"]:
+                what = (
+                    f"seconds that {job.name} stood still in {fault['kind']} at {history.at(fault['start'])}"
+                )
+                yield at_most(still, limits.REPLACE_SECONDS, what)
+
+
+def untouched_jobs_go_on(history: History) -> Findings:
+    for job in history.jobs:
+        statuses = history.of("status", job.name)
+        for index, still in stillness_during_faults(history, job):
+            fault = history.faults[index]
+            workers = [entry["status"]["workers"] for entry in statuses if entry["time"] < fault["start"]][-1]
+            members = [
+                entry["workers"] for entry in history.entries["members"] if entry["time"] < fault["start"]
+            ]
+            leaders = [member["address"] for last in members[-1:] for member in last if member["is_leader"]]
+            needed = {address.split(":")[0] for address in workers + leaders}
+            # A feeder may be sending through any worker.
+            if (
+                workers
+                and leaders
+                and not job.fed
+                and not fault["store"]
+                and needed.isdisjoint(fault["hosts"])
+            ):
+                what = (
+                    f"seconds that {job.name} stood still in {fault['kind']} at {history.at(fault['start'])}"
+                )
+                yield at_most(still, limits.UNTOUCHED_SECONDS, what)
+
+
+def commands_ride_out_faults(history: History) -> Findings:
+    for entry in history.entries["exit"]:
+        command, code = entry["command"], entry["code"]
+        recent = entry["start"] - limits.RESUME_SECONDS, entry["time"]
+        store_was_down = any(
+            fault["store"] and overlap(span_of(fault), recent) > 0 for fault in history.faults
+        )
+        # The check itself kills with signal 9; `workers` needs a leader to answer.
+        excused = code in (0, -9) or command == "workers" or (command, code) == ("wait", 3)
+        excused |= store_was_down and code == 1 and command not in ("wait", "follow")
+        what = f"{command} {entry['job'] or ''} exited with {code} at {history.at(entry['time'])}"
+        yield Evidence(excused, f"{what}: {entry['errors'].strip()}")
+
+
+PROMISES: list[Callable[[History], Findings]] = [
+    identical_output,
+    saved_output_is_right,
+    saved_output_stays,
+    acknowledged_input_stays,
+    deadlocks_are_true,
+    growth_is_needed,
+    stalls_are_short,
+    memory_is_bounded,
+    pauses_end,
+    pauses_are_explained,
+    lost_workers_are_replaced,
+    untouched_jobs_go_on,
+    commands_ride_out_faults,
+]
+
+
+def report(history: History) -> bool:
+    """Prints a verdict on each promise, and returns whether none was broken."""
+    kinds = sorted(fault["kind"] for fault in history.faults)
+    counts = ", ".join(f"{len(list(same))} {kind}" for kind, same in itertools.groupby(kinds))
+    print(f"{len(history.jobs)} jobs, {len(kinds)} faults: {counts}")
+    all_held = True
+    for promise in PROMISES:
+        evidence = list(promise(history))
+        broken = [each.what for each in evidence if not each.holds]
+        measured = [each.measured for each in evidence if each.measured is not None]
+        verdict = "BROKEN" if broken else "held" if evidence else "untested"
+        worst = f", worst {max(measured):.2f}" if measured else ""
+        print(f"{verdict:9}{promise.__name__}: {len(broken)} of {len(evidence)} against{worst}")
+        for what in broken[:8]:
+            print(f"           {what}")
+        all_held &= not broken
+    return all_held

@@ -1,0 +1,197 @@
+"""Acts as a cluster's users, through the command line alone, and notes all that they see."""
+
+import json
+import subprocess
+import tempfile
+import threading
+import time
+import zlib
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from random import Random
+from typing import IO, Any, cast
+
+from . import workload
+from .record import Entry, Writer
+from .workload import Job
+
+# How long after the sources' end the jobs may take to stop.
+SETTLE_SECONDS = 60
+STOPPED = {"finished", "deadlocked", "out_of_memory", "failed", "cancelled"}
+Client = subprocess.Popen[bytes]
+
+
+def output_of(client: Client) -> IO[bytes]:
+    return cast(IO[bytes], client.stdout)
+
+
+class Recorder:
+    def __init__(self, kahn: str, store: str, folder: Path, **plan: int) -> None:
+        self.kahn, self.store, self.folder, self.plan = kahn, store, folder, plan
+        self.jobs = workload.jobs(**plan)
+        self.record = Writer(folder / "clients.jsonl")
+        self.statuses: dict[str, Entry] = {}
+        self.members: list[Entry] = []
+        self.advanced_at: dict[str, float] = {}
+        self.clients: set[Client] = set()
+        self.doomed_feeders: set[Client] = set()
+        self.over = threading.Event()
+
+    @contextmanager
+    def client(self, command: str, job: str | None, *arguments: str) -> Iterator[Client]:
+        start = time.time()
+        line = [self.kahn, command, *([job] if job else []), *arguments, "--store", self.store]
+        with tempfile.TemporaryFile() as errors:
+            client = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors)
+            self.clients.add(client)
+            with suppress(BrokenPipeError), client:
+                yield client
+            code = client.wait()
+            self.clients.discard(client)
+            errors.seek(0)
+            if code != 0 or command in ("wait", "feed"):
+                name = "follow" if "--follow" in arguments else command
+                text = errors.read().decode(errors="replace")[-2000:]
+                self.record.note("exit", command=name, job=job, start=start, code=code, errors=text)
+
+    def ask(self, command: str, job: str | None, *arguments: str) -> bytes | None:
+        with self.client(command, job, *arguments) as client:
+            answer = output_of(client).read()
+        return answer if client.returncode == 0 else None
+
+    def note_status(self, status: Entry, start: float) -> None:
+        status.pop("usage", None)
+        self.record.note("status", job=status["name"], start=start, status=status)
+
+    def poll_jobs(self) -> None:
+        start = time.time()
+        for status in map(json.loads, (self.ask("jobs", None, "--json") or b"").splitlines()):
+            status.pop("usage", None)
+            before = self.statuses.get(status["name"], {})
+            if status != before or status["state"] not in STOPPED:
+                self.note_status(status, start)
+            if status["sinks"] != before.get("sinks"):
+                self.advanced_at[status["name"]] = start
+            self.statuses[status["name"]] = status
+
+    def poll_members(self) -> None:
+        start = time.time()
+        if answer := self.ask("workers", None, "--json"):
+            self.members = json.loads(answer)["workers"]
+            self.record.note("members", start=start, workers=self.members)
+
+    def read(self, job: str, sink: str, offset: int = 0, most: int | None = None) -> None:
+        start = time.time()
+        limit = ["--length", str(most)] if most else []
+        saved = self.ask("cat", job, sink, "--offset", str(offset), *limit)
+        if saved is not None:
+            seen = {"offset": offset, "length": len(saved), "crc32": zlib.crc32(saved)}
+            whole = len(saved) != most
+            self.record.note("read", command="cat", job=job, sink=sink, start=start, whole=whole, **seen)
+
+    def audit(self, dice: Random) -> None:
+        """Reads back a sink: either its newest bytes, or old ones that compaction may have moved."""
+        start = time.time()
+        known = dict(self.statuses)
+        job = dice.choice([name for name in known if known[name]["state"] not in STOPPED] or [None])
+        if job and (answer := self.ask("status", job, "--json")):
+            self.note_status(json.loads(answer), start)
+            sink, progress = dice.choice(sorted(known[job]["sinks"].items()))
+            saved = progress["saved_bytes"]
+            self.read(job, sink, dice.choice([max(0, saved - 4096), dice.randint(0, saved)]), 2**18)
+
+    def follow(self, job: Job, sink: str) -> None:
+        start, length, crc32 = time.time(), 0, 0
+        with self.client("cat", job.name, sink, "--follow") as client:
+            while piece := cast(Any, client.stdout).read1(2**20):
+                length, crc32 = length + len(piece), zlib.crc32(piece, crc32)
+                seen = {"job": job.name, "sink": sink, "offset": 0, "length": length, "crc32": crc32}
+                self.record.note("read", command="follow", start=start, whole=False, **seen)
+        if client.returncode == 0:
+            seen = {"job": job.name, "sink": sink, "offset": 0, "length": length, "crc32": crc32}
+            self.record.note("followed", **seen)
+
+    def feed(self, job: Job) -> None:
+        """Like an antenna, it forgets what was acknowledged: each feeder starts from the highest ack."""
+        origin, durable, sent = time.time(), 0, 0
+
+        def send(client: Client, position: int) -> None:
+            nonlocal sent
+            with suppress(BrokenPipeError, ValueError), cast(IO[bytes], client.stdin) as pipe:
+                while position < len(job.fed):
+                    time.sleep(0.05)
+                    due = min(len(job.fed), int((time.time() - origin) / job.seconds * len(job.fed)))
+                    sent = max(sent, due)
+                    if due == len(job.fed):
+                        self.doomed_feeders.discard(client)
+                    pipe.write(job.fed[position:due])
+                    pipe.flush()
+                    position = max(position, due)
+
+        while not self.over.is_set():
+            start = time.time()
+            with self.client("feed", job.name, "antenna", "--acks", "--offset", str(durable)) as client:
+                if job.feeder_is_killed:
+                    self.doomed_feeders.add(client)
+                sender = threading.Thread(target=send, args=(client, durable))
+                sender.start()
+                for line in output_of(client):
+                    self.record.note("ack", job=job.name, start=start, durable=int(line), sent=sent)
+                    durable = max(durable, int(line))
+                sender.join()
+            self.doomed_feeders.discard(client)
+            if client.returncode == 0:
+                return
+            time.sleep(0.3)
+
+    def kill_feeders(self) -> None:
+        for feeder in list(self.doomed_feeders):
+            feeder.kill()
+
+    def use(self, job: Job, pool: ThreadPoolExecutor) -> None:
+        path = self.folder / "networks" / f"{job.name}.json"
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(json.dumps(job.network))
+        self.over.wait(job.submit_after)
+        while self.ask("submit", str(path), "--workers", str(job.workers)) is None:
+            if self.over.wait(1):
+                return
+        tasks = [pool.submit(self.follow, job, sink) for sink in job.sinks]
+        if job.fed:
+            tasks.append(pool.submit(self.feed, job))
+        self.ask("wait", job.name)
+        for task in tasks:
+            task.result()
+
+    def repeat(self, action: Callable[[], None], seconds: float) -> None:
+        while not self.over.wait(seconds):
+            action()
+
+    def run(self) -> None:
+        """Returns when every job has stopped, or should have."""
+        self.record.note("run", **self.plan)
+        dice = Random(self.plan["seed"])
+        routines = [(self.poll_jobs, 0.3), (self.poll_members, 1), (lambda: self.audit(dice), 0.7)]
+        routines.append((self.kill_feeders, 6.1))
+        with ThreadPoolExecutor(4 * len(self.jobs) + len(routines)) as pool:
+            background: list[Future[None]] = [pool.submit(self.repeat, *routine) for routine in routines]
+            users = [pool.submit(self.use, job, pool) for job in self.jobs]
+            try:
+                wait(users, self.plan["seconds"] + SETTLE_SECONDS)
+            finally:
+                self.over.set()
+                while wait(users + background, 1).not_done:
+                    for client in list(self.clients):
+                        client.kill()
+        for task in users + background:
+            task.result()
+
+    def read_everything(self) -> None:
+        self.poll_jobs()
+        for job in self.jobs:
+            events = (self.ask("events", job.name, "--json") or b"").splitlines()
+            self.record.note("events", job=job.name, events=[json.loads(line) for line in events])
+            for sink in job.sinks:
+                self.read(job.name, sink)
