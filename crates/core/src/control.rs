@@ -6,7 +6,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Extent, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
+use crate::ledger::{Extent, Job, Ledger, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
 use crate::plan::{Contact, WorkerPlan};
 use crate::shard::{Directive, Notice, Usage};
 use crate::time::{MILLISECOND, SECOND, Time};
@@ -52,6 +52,17 @@ pub struct Profile {
     pub memory: u64,
     /// Its build's kinds, with their versions.
     pub kinds: BTreeMap<String, u32>,
+}
+
+impl Profile {
+    pub(crate) fn can_run(&self, job: &Job) -> bool {
+        job.submission.kinds.iter().all(|(kind, version)| self.kinds.get(kind) == Some(version))
+    }
+
+    /// Placing a job takes its kinds, so a leader needs those of every job.
+    pub(crate) fn can_lead(&self, ledger: &Ledger) -> bool {
+        ledger.jobs.values().all(|job| job.state.has_stopped() || self.can_run(job))
+    }
 }
 
 /// What a worker tells the leader about a run.

@@ -16,6 +16,8 @@ const READ_PERIOD: Time = 200 * MILLISECOND;
 /// How long the leader's beat must be missing from the log, if it is silent and if it refuses connections.
 const LOG_SILENCE: Time = 1800 * MILLISECOND;
 const LOG_SILENCE_IF_REFUSED: Time = SECOND;
+/// A worker that lacks some job's kinds leaves the others time to claim first.
+const LOG_SILENCE_IF_UNFIT: Time = 5 * SECOND;
 /// Workers take turns to claim, about this far apart.
 const STAGGER: Time = 2 * MILLISECOND;
 
@@ -226,7 +228,10 @@ impl Election {
         let is_dead = self.is_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED);
         let is_silent = log_silence >= LOG_SILENCE && io.now >= self.heard_at + SILENCE;
         match &mut self.search {
-            Some(search) if leader.is_none() || is_dead || is_silent => {
+            Some(search)
+                if (leader.is_none() || is_dead || is_silent)
+                    && (self.profile.can_lead(&search.ledger) || log_silence >= LOG_SILENCE_IF_UNFIT) =>
+            {
                 let contact = self.profile.contact;
                 let record =
                     Record { author: contact.id, time: io.unix, changes: vec![Change::Lead(contact)] };

@@ -114,7 +114,7 @@ impl Node {
                 next = next.min(self.election.next_due());
             }
             if let Some(leader) = self.leader.take_if(|leader| leader.is_deposed()) {
-                tracing::info!("another worker has taken the lead");
+                tracing::info!("this worker no longer leads");
                 leader.step_down(&mut self.io);
                 self.election = Election::deposed(self.profile.clone(), self.io.now);
                 self.worker.stop_all(&mut self.io);

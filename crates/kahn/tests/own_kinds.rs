@@ -7,12 +7,15 @@ mod scene;
 use std::process::ExitCode;
 
 use kahn::prelude::*;
-use scene::{Scene, eventually};
+use scene::{Running, Scene, eventually};
 
-/// Adds its OS process's id to each value, and panics at one value.
+/// Adds its OS process's id to each value, or else a count that it fails to save, and panics at one value.
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Faulty {
     panic_at: u64,
+    counts: bool,
+    #[serde(skip)]
+    unsaved: u64,
 }
 
 const IN: In<u64> = In::new(0, "in");
@@ -35,31 +38,46 @@ impl Kind for Faulty {
 
     fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
         assert!(token[0] != self.panic_at, "an unlucky number");
-        writes.write(OUT, Token::from_slice(&[token[0] + u64::from(std::process::id())]));
+        self.unsaved += 1;
+        let added = if self.counts { self.unsaved } else { std::process::id().into() };
+        writes.write(OUT, Token::from_slice(&[token[0] + added]));
         Ok(())
     }
 }
 
 const RUN: &str = "run network.toml --workers 2 --threads 1 --memory 128MiB";
 
-fn scene(panic_at: u64) -> Scene {
+fn scene(panic_at: u64, counts: bool) -> Scene {
     let network = format!(
         r#"name = "job"
         channels = [{{ from = "numbers", to = "culprit" }}, {{ from = "culprit", to = "results" }}]
         [processes]
         numbers = {{ kind = "count", rate = 1000 }}
-        culprit = {{ kind = "faulty", panic_at = {panic_at} }}
+        culprit = {{ kind = "faulty", panic_at = {panic_at}, counts = {counts} }}
         results = {{ kind = "sink" }}"#
     );
     Scene::new(std::env::current_exe().unwrap(), &network)
 }
 
 fn a_panic_fails_the_job_by_name() {
-    scene(13).expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
+    scene(13, false).expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
 }
 
-fn a_replay_that_differs_fails_the_job_and_leaves_saved_output_alone() {
-    let scene = scene(1 << 62);
+fn a_worker_that_lacks_the_kind_gives_up_the_lead() {
+    let scene = scene(13, false);
+    let mut plain = std::process::Command::new(env!("CARGO_BIN_EXE_kahn"));
+    let like = scene.command("worker --threads 1 --memory 128MiB");
+    plain.args(like.get_args()).envs(like.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    let _plain = Running::start(plain.current_dir(like.get_current_dir().unwrap()));
+    eventually("a leader", || {
+        scene.command("workers").output().ok().filter(|workers| workers.stdout.len() > 60)
+    });
+    scene.expect(1, RUN).complains_of(&["an unlucky number"]);
+}
+
+/// The job fails with these words, and its saved output is left alone.
+fn a_replay_differs(counts: bool, words: &[&str]) {
+    let scene = scene(1 << 62, counts);
     let mut saved = Vec::new();
     // Nothing is replayed if the kill comes just after a checkpoint, so it may take another.
     eventually("the job to fail", || {
@@ -74,12 +92,12 @@ fn a_replay_that_differs_fails_the_job_and_leaves_saved_output_alone() {
         });
         has_failed.then_some(())
     });
-    scene.expect(1, "wait job").complains_of(&["`results`", "determin"]);
+    scene.expect(1, "wait job").complains_of(words);
 }
 
 fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
-    if ["run", "worker", "wait", "status", "cat"].contains(&command.as_str()) {
+    if ["run", "worker", "wait", "status", "cat", "workers"].contains(&command.as_str()) {
         let mut registry = kahn::registry();
         registry.add::<Faulty>();
         return kahn::main(registry);
@@ -93,9 +111,13 @@ fn main() -> ExitCode {
     let tests = vec![
         test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),
         test(
-            "a_replay_that_differs_fails_the_job",
-            a_replay_that_differs_fails_the_job_and_leaves_saved_output_alone,
+            "a_worker_that_lacks_the_kind_gives_up_the_lead",
+            a_worker_that_lacks_the_kind_gives_up_the_lead,
         ),
+        test("a_replay_that_differs_fails_the_job", || a_replay_differs(false, &["`results`", "determin"])),
+        test("a_process_that_does_not_repeat_itself_is_named", || {
+            a_replay_differs(true, &["`culprit`", "determin"])
+        }),
     ];
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), tests).exit_code()
 }

@@ -25,6 +25,7 @@ use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds};
 const LINK_GRACE: Time = 150 * MILLISECOND;
 /// A worker that the store has failed for this long, while it serves others, is blamed.
 const STORE_GRACE: Time = 7 * SECOND;
+const AUDIT_TIME: Time = 20 * SECOND;
 
 /// The rest of the leader, as a job sees it.
 pub(super) struct Context<'a> {
@@ -86,6 +87,12 @@ pub(super) struct Pause {
     pub cause: String,
 }
 
+/// A last run, after a replay went wrong. It saves nothing, and tries to catch the process at fault.
+pub(super) struct Audit {
+    divergence: String,
+    until: Time,
+}
+
 pub(super) struct Driver {
     pub name: String,
     pub folder: String,
@@ -101,6 +108,7 @@ pub(super) struct Driver {
     pub deadlocks: BTreeSet<ProcessId>,
     /// It ran out of memory on this many workers, after losing some.
     pub too_few_workers: usize,
+    pub audit: Option<Audit>,
     last_usage: Usage,
 }
 
@@ -144,6 +152,7 @@ impl Driver {
             hold: None,
             deadlocks: BTreeSet::new(),
             too_few_workers: 0,
+            audit: None,
             last_usage: Usage::default(),
         };
         driver.fetch(context, network, Fetching::Network);
@@ -317,6 +326,7 @@ impl Driver {
             News::Unreadable(error) => {
                 self.stop(context, JobState::Failed, Some(format!("its checkpoint cannot be read: {error}")));
             }
+            News::Output(..) | News::Part(_) if self.audit.is_some() => {}
             News::Output(output, ended) => {
                 placed.waves.note_output();
                 output.into_iter().for_each(|output| self.commit(context, RunChange::Save(output)));
@@ -337,8 +347,19 @@ impl Driver {
                 }
             }
             News::Notice(Notice::Failed(process, error)) => {
-                let cause = format!("process `{}` failed: {error}", name(process));
+                let found =
+                    self.audit.as_ref().map_or(String::new(), |audit| format!("{}; ", audit.divergence));
+                let cause = format!("{found}process `{}` failed: {error}", name(process));
                 self.stop(context, JobState::Failed, Some(cause));
+            }
+            News::Notice(Notice::Diverged(sink)) if self.audit.is_none() => {
+                let divergence =
+                    format!("on replay, sink `{}` did not get the bytes that it has saved", name(sink));
+                self.audit = Some(Audit { divergence: divergence.clone(), until: now + AUDIT_TIME });
+                self.restart(context, divergence);
+            }
+            News::Notice(Notice::Diverged(_)) => {
+                self.audit.iter_mut().for_each(|audit| audit.until = audit.until.min(now + SECOND))
             }
             News::Notice(Notice::Over(processes)) => placed.findings.note_over(now, &processes),
             News::Notice(Notice::Finding(finding)) => self.take_finding(context, finding),
@@ -379,7 +400,7 @@ impl Driver {
         let workers = placed.workers.clone();
         self.commit(context, RunChange::Running { workers, origin });
         self.has_run = true;
-        if let Some(Pause { since, mut lost, cause }) = self.pause.take() {
+        if let Some(Pause { since, mut lost, cause }) = self.pause.take().filter(|_| self.audit.is_none()) {
             let gone = before.iter().filter(|worker| context.members.link_of(worker.id).is_none());
             lost.extend(gone.map(|worker| worker.address.to_string()));
             let lost = BTreeSet::from_iter(lost).into_iter().collect();
@@ -394,6 +415,14 @@ impl Driver {
         if self.job(context).sinks.values().all(|sink| sink.ending.is_some()) {
             self.retire(context);
             return self.collect(context, Collection::All);
+        }
+        if let Some(Audit { divergence, .. }) =
+            self.audit.as_ref().filter(|audit| context.io.now >= audit.until)
+        {
+            let cause = format!(
+                "{divergence}, so a process that feeds it is not deterministic, or differs between machines"
+            );
+            return self.stop(context, JobState::Failed, Some(cause));
         }
         let Phase::Placed(placed) = &mut self.phase else { return self.launch(context) };
         if let Some(([from, to], _)) = placed.broken_link.filter(|(_, due)| context.io.now >= *due) {

@@ -8,7 +8,7 @@ use super::job::{Context, Driver, Fetching, Phase, Placed};
 use super::members::Member;
 use crate::control::Control;
 use crate::io::Link;
-use crate::ledger::{EventKind, Job, JobState, RunChange};
+use crate::ledger::{EventKind, JobState, RunChange};
 use crate::plan::{Contact, Layout, Planner, Unfit};
 use crate::time::{MILLISECOND, SECOND, Time};
 
@@ -18,17 +18,14 @@ const RETRY: Time = SECOND;
 /// The leader's memory for each process and channel of a job.
 const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);
 
-fn has_kinds(member: &Member, job: &Job) -> bool {
-    job.submission.kinds.iter().all(|(kind, version)| member.profile.kinds.get(kind) == Some(version))
-}
-
 impl Driver {
     /// The workers that a run would get now: those it had, then the least loaded, and the leader last.
     pub fn choose_workers<'a>(&self, context: &'a Context) -> Vec<(Link, &'a Member)> {
         let job = self.job(context);
         let before: BTreeMap<Contact, usize> = job.workers.iter().copied().zip(0..).collect();
         let is_fit = |member: &Member| {
-            has_kinds(member, job) && !context.members.is_shunned(member.profile.contact.id, context.io.now)
+            member.profile.can_run(job)
+                && !context.members.is_shunned(member.profile.contact.id, context.io.now)
         };
         let mut chosen: Vec<_> = context
             .members
@@ -49,7 +46,7 @@ impl Driver {
         let up: BTreeSet<Contact> = context
             .members
             .iter()
-            .filter(|(_, member)| has_kinds(member, job))
+            .filter(|(_, member)| member.profile.can_run(job))
             .map(|(_, member)| member.profile.contact)
             .collect();
         let is_settled = context.io.now >= context.members.changed_at + SETTLE;
@@ -112,8 +109,16 @@ impl Driver {
         let workers: Vec<Contact> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let is_shared = chosen.iter().any(|(_, member)| !member.reserved.is_empty());
         let links: Vec<Link> = chosen.iter().map(|&(link, _)| link).collect();
-        match (Planner { job, graph, classes: &loaded.classes, pieces, workers: &workers, hosts: &hosts })
-            .plan()
+        match (Planner {
+            job,
+            graph,
+            classes: &loaded.classes,
+            pieces,
+            workers: &workers,
+            hosts: &hosts,
+            audit: self.audit.is_some(),
+        })
+        .plan()
         {
             Ok((Layout { places, reserved }, plans)) => {
                 let mut busy = BTreeMap::new();

@@ -44,8 +44,12 @@ impl Leader {
         Self { registry, members, writer, drivers: BTreeMap::new(), requests: Requests::default() }
     }
 
+    /// Whether another worker has taken the lead, or should: its build has kinds that a job needs and this
+    /// one's lacks.
     pub fn is_deposed(&self) -> bool {
-        self.writer.is_deposed()
+        let mut fit = self.members.iter().filter(|(_, member)| member.profile.can_lead(self.writer.ledger()));
+        let is_unfit = self.drivers.values().any(|driver| driver.is_held() && driver.loaded.is_none());
+        self.writer.is_deposed() || (is_unfit && fit.any(|(&link, _)| link != Link::Own))
     }
 
     pub fn step_down(mut self, io: &mut Io) {

@@ -67,6 +67,8 @@ pub struct ShardPlan {
     pub restored: u64,
     /// Whether it looks for deadlocks.
     pub detect: bool,
+    /// Whether it tries every firing twice, to find a process that is not deterministic.
+    pub audit: bool,
 }
 
 /// One process.

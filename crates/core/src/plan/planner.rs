@@ -44,6 +44,7 @@ pub(crate) struct Planner<'a> {
     pub pieces: &'a [PieceEntry],
     pub workers: &'a [Contact],
     pub hosts: &'a [Host],
+    pub audit: bool,
 }
 
 impl Planner<'_> {
@@ -134,9 +135,16 @@ impl Planner<'_> {
         seats: &[Seat],
         restored: &BTreeMap<(ChannelId, ProcessId), u64>,
     ) -> (BTreeMap<Seat, ShardPlan>, Vec<Place>) {
-        let detect = self.job.options.detect;
-        let empty =
-            |seat| ShardPlan { seat, processes: vec![], ends: vec![], reserved: 0, restored: 0, detect };
+        let (detect, audit) = (self.job.options.detect, self.audit);
+        let empty = |seat| ShardPlan {
+            seat,
+            processes: vec![],
+            ends: vec![],
+            reserved: 0,
+            restored: 0,
+            detect,
+            audit,
+        };
         let mut shards: BTreeMap<Seat, ShardPlan> =
             BTreeSet::from_iter(seats).into_iter().map(|&seat| (seat, empty(seat))).collect();
         let channel_ends = self.add_channels(&mut shards, seats, restored);

@@ -215,6 +215,8 @@ pub struct Hunger {
 pub enum Notice {
     /// A process failed, which fails the job.
     Failed(ProcessId, String),
+    /// A sink's replayed output differs from what it has saved.
+    Diverged(ProcessId),
     /// These processes will never fire again.
     Over(Vec<ProcessId>),
     /// This checkpoint cannot be completed.

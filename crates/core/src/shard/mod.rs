@@ -101,6 +101,7 @@ pub struct Shard {
     restoring: start::Restoring,
     wave: cut::Wave,
     detector: detector::Detector,
+    is_auditing: bool,
     token_bytes: u64,
     outbox: Outbox,
 }
@@ -181,9 +182,13 @@ impl Shard {
 
     /// Stops the shard for good. The leader then fails the job.
     fn fail(&mut self, slot: usize, error: &anyhow::Error) {
+        self.halt(Notice::Failed(self.slots[slot].id, format!("{error:#}")));
+    }
+
+    fn halt(&mut self, why: Notice) {
         self.started = None;
         self.wave.void();
-        self.notify(Notice::Failed(self.slots[slot].id, format!("{error:#}")));
+        self.notify(why);
     }
 
     /// Processes are in order of id.

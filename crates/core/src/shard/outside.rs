@@ -1,10 +1,9 @@
 //! The queues at the edge of a network: from a sink to the store, and from the journal to a live source.
 
-use anyhow::anyhow;
 use kahn_process::engine::{Batch, Ending};
 
 use super::channel::Far;
-use super::{Hunger, Output, Report, Shard};
+use super::{Hunger, Notice, Output, Report, Shard};
 use crate::ledger::SinkPosition;
 
 /// What a batch costs while it is staged, besides its tokens.
@@ -83,11 +82,7 @@ impl Shard {
         queue.drop_below(queue.pushed());
         let from = sink.advance(&batch);
         let Some(from) = from.filter(|_| ending.is_none() || sink.written.bytes >= sink.saved.bytes) else {
-            let saved = sink.saved.bytes;
-            let error = anyhow!(
-                "on replay its first {saved} bytes differ from those saved, so a process that feeds it is not deterministic"
-            );
-            return self.fail(slot, &error);
+            return self.halt(Notice::Diverged(self.slots[slot].id));
         };
         sink.ending_reported = ending.is_some();
         if from.bytes < sink.written.bytes || ending.is_some() {

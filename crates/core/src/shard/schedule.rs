@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kahn_network::ProcessId;
 use kahn_process::engine::{Blocked, Ending, Ports, Process, Quantum, Queue, guarded};
 
@@ -203,7 +203,25 @@ impl Shard {
         if is_held {
             self.block(slot, Wait::Saving);
         }
+        if self.is_auditing && !is_held {
+            self.audit(slot);
+        }
         !is_held && self.started.is_some()
+    }
+
+    /// A sink is left out, since it may write outside the store.
+    fn audit(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        let Some(process) = slot.process.as_mut().filter(|_| !slot.watch.is_sink()) else { return };
+        let checked = guarded(|| {
+            let is_repeatable = process.is_repeatable(&mut self.queues, &mut slot.ports)?;
+            ensure!(
+                is_repeatable,
+                "it is not deterministic: from the same state and tokens it wrote different bytes"
+            );
+            Ok(())
+        });
+        checked.unwrap_or_else(|error| self.fail(index, &error));
     }
 
     pub(super) fn block_if_overfull(&mut self, slot: usize) -> bool {
@@ -220,7 +238,7 @@ impl Shard {
     fn run_burst(&mut self, index: usize, clock: &impl Clock) {
         let (began, elapsed) = (self.now, self.job_age());
         let slot = &mut self.slots[index];
-        let most = if slot.cut.is_logging() { 1 } else { QUANTUM_FIRINGS };
+        let most = if slot.cut.is_logging() || self.is_auditing { 1 } else { QUANTUM_FIRINGS };
         let quantum = Quantum {
             firings: (QUANTUM / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
             bytes: if slot.ports.inputs.is_empty() { SOURCE_BURST_BYTES } else { STAGE_BURST_BYTES },

@@ -56,6 +56,7 @@ impl Shard {
             restoring: Restoring { reserved: plan.restored, ..Restoring::default() },
             wave: Default::default(),
             detector: Detector::new(plan.detect),
+            is_auditing: plan.audit,
             token_bytes: 0,
             outbox: Default::default(),
         };

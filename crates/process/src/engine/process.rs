@@ -55,6 +55,10 @@ pub trait Process: Send {
     /// Does the fire phase that follows [`Process::read`]. It touches only the outputs' queues.
     fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()>;
 
+    /// Tries the next firing twice, each time from the saved state, and leaves all as it was. Returns
+    /// whether both tries wrote the same tokens.
+    fn is_repeatable(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<bool>;
+
     /// Calls [`Kind::due`].
     fn due(&self) -> Option<Duration>;
 
@@ -141,6 +145,28 @@ impl<K: Kind> Process for Instance<K> {
     fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()> {
         let input = self.input.take().expect("a read phase comes first");
         self.kind.fire(&mut self.state, input, &mut Writes { queues, ports, allowance: 0 })
+    }
+
+    fn is_repeatable(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<bool> {
+        let saved = self.save()?;
+        let mut attempt = || -> Result<Vec<Vec<u8>>> {
+            let mut reads = Reads { queues, ports, halted: None };
+            let input = self.kind.read(&self.state, &mut reads).ok().filter(|_| reads.halted.is_none());
+            ports.rewind(queues);
+            let Some(input) = input else { return Ok(vec![]) };
+            let (mut ports, mut queues) = ports.detached_outputs();
+            self.kind.fire(
+                &mut self.state,
+                input,
+                &mut Writes { queues: &mut queues, ports: &mut ports, allowance: 0 },
+            )?;
+            self.restore(&saved)?;
+            Ok(queues
+                .iter()
+                .map(|queue| queue.runs().flat_map(|run| run.bytes()).copied().collect())
+                .collect())
+        };
+        Ok(attempt()? == attempt()?)
     }
 
     fn due(&self) -> Option<Duration> {
