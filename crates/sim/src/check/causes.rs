@@ -1,0 +1,90 @@
+//! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
+
+use kahn_core::ledger::{GrowthReason, RunId};
+use kahn_core::plan::Footprint;
+use kahn_core::shard::detector::{Finding, Grew};
+use kahn_core::time::Time;
+use kahn_network::GraphChannel;
+use kahn_process::Role;
+
+use super::Checker;
+use super::picture::{Picture, from_least};
+
+/// More than the runtime needs for one process or channel, and for one peer or live source.
+const ITEM_BYTES: u64 = 8 << 10;
+const PEER_BYTES: u64 = 320 << 10;
+
+impl Checker<'_> {
+    pub fn judge(&mut self, now: Time, run: RunId, finding: &Finding) {
+        trace!(self.trace, now, "run {run} FINDS {finding:?}");
+        let picture = self.runs.get_mut(&run).expect("the run has started");
+        match finding {
+            Finding::Grew(growths) => {
+                for (index, grew) in growths.iter().enumerate() {
+                    self.tally.add(judge_growth(picture, grew, index > 0), 1);
+                }
+            }
+            Finding::Deadlock(hops) => {
+                let cycle = from_least(hops.iter().map(|hop| hop.process).collect());
+                let is_real = picture.episodes.iter().any(|episode| episode.is_true && episode.cycle == cycle);
+                assert!(is_real, "a false deadlock is reported: {cycle:?}");
+            }
+            _ => {}
+        }
+    }
+
+    /// The job stops for lack of memory, in this run if it got as far as to start.
+    pub(super) fn judge_out_of_memory(&mut self, run: RunId) {
+        let (scenario, picture) = (self.scenario, self.runs.get(&run));
+        self.tally.add(if picture.is_some() { "out of memory: running" } else { "out of memory: placing" }, 1);
+        let Some(picture) = picture.filter(|picture| picture.processes.iter().all(|process| process.host.is_some())) else {
+            return;
+        };
+        // No backlog is longer than all that the reference wrote.
+        let backlog = |channel: &GraphChannel| {
+            let firings = scenario.paces[channel.writer as usize].needed + 2;
+            let tokens = firings * u64::from(channel.write_tokens) + u64::from(channel.read_tokens);
+            let weight = (tokens + channel.initial.len() as u64) * channel.sizes.heaviest();
+            Footprint { sizes: channel.sizes, read_tokens: 0, write_tokens: 0 }.memory(weight) + ITEM_BYTES
+        };
+        let fixed = scenario.graph.processes.len() as u64 * ITEM_BYTES
+            + (scenario.machines.len() - 1 + scenario.feeds.len()) as u64 * PEER_BYTES;
+        let enough = 2 * scenario.graph.channels.iter().map(backlog).sum::<u64>() + fixed;
+        let least = picture.processes.iter().flat_map(|process| &process.host).map(|(_, budget)| budget.limit()).min();
+        assert!(least < Some(enough), "out of memory with {least:?} bytes, though {enough} hold every token");
+    }
+}
+
+/// Returns what to count it as.
+fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
+    let Grew { channel, from, to, reason, .. } = *grew;
+    let still_rises = &mut picture.channels[channel as usize].still_rises;
+    let was_still = std::mem::replace(still_rises, still_rises.saturating_sub(1)) > 0;
+    assert!(to > from, "channel {channel} grew from {from} to {to}");
+    assert!(grew.cycle.contains(&picture.graph.channel(channel).writer) || reason == GrowthReason::Predicted);
+    let cycle = from_least(grew.cycle.clone());
+    match reason {
+        GrowthReason::Deadlock => {
+            // One growth can leave a fork blocked on its next output, and a shard can prove and break that
+            // deadlock too within the same call, unseen.
+            let seat = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
+            let may_be_unseen = follows_another && cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
+            let mut causes = picture.episodes.iter_mut().filter(|episode| !episode.is_true && episode.cycle == cycle);
+            match causes.find(|episode| !episode.is_spent) {
+                Some(episode) => episode.is_spent = true,
+                None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
+            }
+            "growths: deadlock"
+        }
+        GrowthReason::Starvation => {
+            assert!(was_still, "channel {channel} grew as starved, but it was moving");
+            assert_eq!(picture.graph.process(grew.cycle[0]).role, Role::Sink, "no sink was starved");
+            "growths: starvation"
+        }
+        GrowthReason::Predicted => {
+            let proofs = picture.episodes.iter().filter(|episode| !episode.is_true).count();
+            assert!(proofs >= 2, "channel {channel} grew as predicted, after {proofs} deadlocks");
+            "growths: predicted"
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What is in the log and the store: right when it is committed, and never lost or changed after.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kahn_core::checkpoint::{Piece, PieceEntry};
+use kahn_core::ledger::{self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record};
+use kahn_core::ledger::{RunChange, SavedObject};
+use kahn_core::time::Time;
+use serde::de::DeserializeOwned;
+
+use super::Checker;
+use super::picture::from_least;
+use crate::Tally;
+
+type Objects = BTreeMap<String, Bytes>;
+
+fn read<'a>(objects: &'a Objects, extent: &Extent) -> &'a [u8] {
+    let object = objects.get(&extent.object).unwrap_or_else(|| panic!("the object {} is missing", extent.object));
+    let bytes = &object[extent.range.start as usize..extent.range.end as usize];
+    extent.verify(bytes).expect("the store holds what the log names");
+    bytes
+}
+
+fn read_part<T: DeserializeOwned>(objects: &Objects, extent: &Extent) -> T {
+    postcard::from_bytes(&read(objects, extent)[1..]).expect("a part of a checkpoint follows its version")
+}
+
+impl Checker<'_> {
+    /// Takes in the next record of the log. Returns whether it commits a checkpoint.
+    pub fn read_record(&mut self, now: Time, record: &[u8], objects: &Objects) -> bool {
+        trace!(self.trace, now, "LOG {:.2000}", String::from_utf8_lossy(record));
+        let Record { author, time, changes } = ledger::decode(record).expect("a record can be read");
+        let is_from_leader = self.ledger.leader.is_some_and(|leader| leader.id == author);
+        let is_claim = matches!(changes[..], [Change::Lead(_)]);
+        assert!(author == 0 || is_from_leader || is_claim, "a deposed leader has appended");
+        self.tally.add("leaders", is_claim.into());
+        let mut has_checkpoint = false;
+        for change in changes {
+            if let Change::Job(_, JobChange::InRun(run, change)) = &change
+                && *run == self.job().run
+                && !self.job().state.has_stopped()
+            {
+                self.check_change(now, change, objects);
+                has_checkpoint |= matches!(change, RunChange::Checkpoint(_));
+            }
+            self.ledger.apply(&Record { author, time, changes: vec![change] });
+        }
+        has_checkpoint
+    }
+
+    fn check_change(&mut self, now: Time, change: &RunChange, objects: &Objects) {
+        match change {
+            RunChange::Save(output) => self.check_output(output, objects),
+            RunChange::EndSink { sink, at, ending } => {
+                let name = &self.scenario.graph.process(*sink).name;
+                let right = (self.scenario.outputs[*sink as usize].len() as u64, self.scenario.meaning.sinks[name].ending);
+                assert_eq!((at.bytes, Some(*ending)), right, "{name} ends wrongly");
+            }
+            // Once every sink has ended nothing is restored, and the objects may be gone already.
+RunChange::Checkpoint(_) if self.has_ended() => {}
+RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
+            RunChange::Event(event) => match &event.kind {
+                EventKind::Deadlock { cycle, .. } => drop(self.reported.insert(from_least(cycle.clone()))),
+                EventKind::Stall { chain, .. } => {
+                    self.tally.add("stalls reported", 1);
+                    self.stalls.extend(chain.first().map(|sink| (sink.clone(), now)));
+                }
+                EventKind::Recovery { .. } => self.tally.add("recoveries", 1),
+                _ => {}
+            },
+            RunChange::Stop { state: JobState::OutOfMemory, .. } => self.judge_out_of_memory(self.job().run),
+            RunChange::Stop { state, cause, .. } => assert!(state.is_final(), "the job is {state:?}: {cause:?}"),
+            RunChange::Running { .. } => {
+                self.tally.add("restores", self.job().checkpoint.is_some().into());
+            }
+            RunChange::Hold(_) => {}
+        }
+    }
+
+    fn check_output(&self, output: &SavedObject, objects: &Objects) {
+        let object = objects.get(&output.object).expect("saved output is in the store");
+        for (segment, range) in output.ranges() {
+            let right = self.scenario.outputs[segment.sink as usize].get(segment.from.bytes as usize..segment.to.bytes as usize);
+            let saved = &object[range.start as usize..range.end as usize];
+            assert!(right == Some(saved), "sink {} saves wrong bytes from {}", segment.sink, segment.from.bytes);
+        }
+    }
+
+    /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
+    fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
+        let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
+        self.needed = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
+        for entry in checkpoint.manifests.iter().flat_map(|manifest| read_part::<Vec<PieceEntry>>(objects, manifest)) {
+            match read_part(objects, &entry.extent) {
+                Piece::Cut(cut) => assert!(cuts.insert(entry.process, cut).is_none(), "a process is cut twice"),
+                Piece::Tokens { .. } => spans.extend(entry.tokens),
+            }
+            self.needed.insert(entry.extent.object);
+        }
+        assert_eq!(cuts.len(), self.scenario.graph.processes.len(), "a checkpoint lacks cuts");
+        spans.sort_by_key(|span| span.indexes.start);
+        for (id, channel) in (0..).zip(&self.scenario.graph.channels) {
+            let written = cuts[&channel.writer].outputs[channel.writer_port as usize].position;
+            let read = cuts[&channel.reader].inputs[channel.reader_port as usize].position;
+            let saved = spans.iter().filter(|span| span.channel == id).fold(read, |end, span| {
+                if span.indexes.start <= end { end.max(span.indexes.end) } else { end }
+            });
+            assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
+        }
+        for (id, sink) in &self.job().sinks {
+            assert!(cuts[id].written.bytes <= sink.position.bytes, "a checkpoint is ahead of {}", sink.name);
+        }
+        self.tally.add("checkpoints", 1);
+        self.tally.add("checkpoints with tokens", (!spans.is_empty()).into());
+    }
+
+    fn has_ended(&self) -> bool {
+        self.job().sinks.values().all(|sink| sink.ending.is_some())
+    }
+
+    pub fn allow_deletion(&self, object: &str) {
+        assert!(self.has_ended() || !self.needed.contains(object), "{object} is deleted, but the checkpoint needs it");
+    }
+
+    pub fn allow_trimming(&self, source: &str, offset: u64) {
+        let mut fed = self.job().checkpoint.iter().flat_map(|checkpoint| &checkpoint.fed);
+        let needed = fed.find(|(id, _)| self.scenario.graph.process(*id).name == source).map_or(0, |(_, from)| *from);
+        assert!(self.has_ended() || offset <= needed, "{source} is trimmed to {offset}, but needed from {needed}");
+    }
+
+    /// Reads the whole job back as a client would, once it has stopped for good.
+    pub fn conclude(mut self, objects: &Objects) -> Tally {
+        let (job, meaning) = (self.job(), &self.scenario.meaning);
+        let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
+        assert_eq!(job.state, right, "the job stops in the wrong state");
+        for cycle in &meaning.cycles {
+            assert!(self.reported.contains(cycle), "the deadlock {cycle:?} is not reported");
+        }
+
+        let earlier = |chapter: &Chapter| {
+            Some(ledger::decode(read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
+        };
+        let chapters: Vec<Chapter> = std::iter::successors(Some(job.recent.clone()), earlier).collect();
+        let mut lengths = vec![0; self.scenario.outputs.len()];
+        for output in chapters.iter().rev().flat_map(|chapter| &chapter.outputs) {
+            self.check_output(output, objects);
+            for segment in &output.segments {
+                let length = std::mem::replace(&mut lengths[segment.sink as usize], segment.to.bytes);
+                assert_eq!(length, segment.from.bytes, "sink {} has a gap or an overlap", segment.sink);
+            }
+        }
+        assert!(lengths.into_iter().eq(self.scenario.outputs.iter().map(|bytes| bytes.len() as u64)), "output is lost");
+        self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
+        self.tally
+    }
+}

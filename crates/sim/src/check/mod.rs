@@ -1,0 +1,79 @@
+//! The checker, which sees every shard and the log at once, and panics when a promise is broken.
+//!
+//! - `picture`: where every process and queue of a run really stands, and which cycles are deadlocked.
+//! - `causes`: nothing grows, and nothing is reported, without cause.
+//! - `promptness`: no deadlock lasts, and no sink waits in silence.
+//! - `durable`: what the log and the store hold is right, and stays so.
+
+mod causes;
+mod durable;
+mod picture;
+mod promptness;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kahn_core::budget::Budget;
+use kahn_core::ledger::{Job, Ledger, RunId};
+use kahn_core::plan::ShardPlan;
+use kahn_core::shard::Shard;
+use kahn_core::time::Time;
+
+use self::picture::Picture;
+use crate::Tally;
+use crate::scenario::Scenario;
+
+pub struct Checker<'a> {
+    scenario: &'a Scenario,
+    trace: bool,
+    pub tally: Tally,
+    runs: BTreeMap<RunId, Picture<'a>>,
+    ledger: Ledger,
+    /// The objects of the committed checkpoint.
+    needed: BTreeSet<String>,
+    /// The true deadlocks in the log, each from its least name.
+    reported: BTreeSet<Vec<String>>,
+    /// By sink: when a stall of it was last logged.
+    stalls: BTreeMap<String, Time>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(scenario: &'a Scenario, index: u64, trace: bool) -> Self {
+        let (tally, runs, needed, reported, stalls) = Default::default();
+        Self { scenario, trace, tally, runs, ledger: Ledger { index, ..Ledger::default() }, needed, reported, stalls }
+    }
+
+    /// The job, as the log has it.
+    pub fn job(&self) -> &Job {
+        self.ledger.jobs.values().next().expect("the job has been submitted")
+    }
+
+    pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) {
+        self.runs.entry(run).or_insert_with(|| Picture::new(&self.scenario.graph)).place(plan, budget);
+    }
+
+    pub fn go(&mut self, now: Time, run: RunId, shard: &Shard) {
+        self.picture(run).go(now, shard);
+    }
+
+    /// One of the run's shards is gone. The rest may still act on what they saw of it.
+    pub fn halt(&mut self, run: RunId) {
+        self.picture(run).is_whole = false;
+    }
+
+    pub fn observe(&mut self, now: Time, run: RunId, shard: &Shard) {
+        if self.picture(run).observe(now, shard) {
+            trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        let job = self.job();
+        let picture = self.runs.get(&job.run).map(Picture::to_string);
+        format!("it is {:?} ({:?}) at {picture:?}", job.state, job.cause)
+    }
+
+    fn picture(&mut self, run: RunId) -> &mut Picture<'a> {
+        self.runs.get_mut(&run).expect("the run has started")
+    }
+}

@@ -1,0 +1,272 @@
+//! One run as it really is: both ends of every channel at the same instant.
+
+use std::fmt;
+use std::sync::Arc;
+
+use kahn_core::budget::Budget;
+use kahn_core::plan::{Footprint, ShardPlan};
+use kahn_core::shard::{QueueView, Shard, WaitView};
+use kahn_core::time::{SECOND, Time};
+use kahn_network::placement::Seat;
+use kahn_network::{ChannelId, Graph, ProcessId};
+
+/// A queue from which nothing is taken for this long has stopped moving. A shard's clock runs a little
+/// ahead of the checker's within a step.
+const STILL_AFTER: Time = SECOND * 19 / 10;
+
+#[derive(Clone)]
+pub struct Process {
+    pub wait: WaitView,
+    /// When it last read or wrote.
+    pub moved_at: Time,
+    pub host: Option<(Seat, Arc<Budget>)>,
+    is_going: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct End {
+    head: u64,
+    pushed: u64,
+    wanted: u64,
+    weight: u64,
+    next_weight: u64,
+    share: u64,
+    pub reserved: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Channel {
+    /// The writer's and the reader's. In one shard they are the same.
+    pub ends: [End; 2],
+    footprints: [Option<Footprint>; 2],
+    is_local: bool,
+    read_at: Time,
+    written_at: Time,
+    /// When a read last ended a long stillness.
+    stirred_at: Option<Time>,
+    /// How often its capacity has risen while it was still, less the growths reported.
+    pub still_rises: u32,
+}
+
+/// A deadlock, from its forming until anything on it changes.
+pub struct Episode {
+    /// From its least process.
+    pub cycle: Vec<ProcessId>,
+    state: Vec<(WaitView, [u64; 3])>,
+    pub is_true: bool,
+    pub is_open: bool,
+    /// A queue has grown because of it.
+    pub is_spent: bool,
+    /// Since when the audits have found that it ought to be broken or reported.
+    pub due_since: Option<Time>,
+}
+
+pub struct Picture<'a> {
+    pub graph: &'a Graph,
+    pub processes: Vec<Process>,
+    pub channels: Vec<Channel>,
+    pub episodes: Vec<Episode>,
+    pub is_whole: bool,
+    /// Scratch, by process: the walk that first reached it.
+    walks: Vec<ProcessId>,
+}
+
+impl<'a> Picture<'a> {
+    pub fn new(graph: &'a Graph) -> Self {
+        let process = Process { wait: WaitView::Free, moved_at: 0, host: None, is_going: false };
+        Self {
+            graph,
+            processes: vec![process; graph.processes.len()],
+            channels: vec![Channel::default(); graph.channels.len()],
+            episodes: vec![],
+            is_whole: true,
+            walks: vec![0; graph.processes.len()],
+        }
+    }
+
+    pub fn place(&mut self, plan: &ShardPlan, budget: Arc<Budget>) {
+        for process in &plan.processes {
+            self.processes[process.id as usize].host = Some((plan.seat, budget.clone()));
+        }
+    }
+
+    pub fn go(&mut self, now: Time, shard: &Shard) {
+        for view in shard.processes() {
+            let process = &mut self.processes[view.id as usize];
+            (process.is_going, process.moved_at) = (true, now);
+            for &input in &self.graph.process(view.id).inputs {
+                self.channels[input as usize].read_at = now;
+            }
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.is_whole && self.processes.iter().all(|process| process.is_going)
+    }
+
+    /// Takes in one shard's present state. Returns whether that has changed.
+    pub fn observe(&mut self, now: Time, shard: &Shard) -> bool {
+        let mut has_changed = false;
+        for view in shard.processes() {
+            let process = &mut self.processes[view.id as usize];
+            if !process.is_going {
+                return false;
+            }
+            has_changed |= std::mem::replace(&mut process.wait, view.wait) != view.wait;
+        }
+        shard.queues().for_each(|view| has_changed |= self.observe_queue(now, view));
+        if has_changed {
+            self.find_deadlocks();
+        }
+        has_changed
+    }
+
+    fn observe_queue(&mut self, now: Time, view: QueueView) -> bool {
+        let QueueView { queue, share, reserved, footprint, .. } = view;
+        let (head, pushed, wanted, weight) = (queue.head(), queue.pushed(), queue.wanted(), queue.weight());
+        let end = End { head, pushed, wanted, weight, share, reserved, next_weight: 0 };
+        let channel = view.channel.map(|id| &mut self.channels[id as usize]);
+        let side = usize::from(view.writer.is_none());
+        let is_same = |known: &Channel| known.footprints[side].is_some() && End { next_weight: 0, ..known.ends[side] } == end;
+        if channel.as_deref().is_some_and(is_same) {
+            return false;
+        }
+        let memory = footprint.memory(weight);
+        assert!(memory <= reserved, "channel {:?} holds {memory} bytes in {reserved} reserved", view.channel);
+        let Some(channel) = channel else { return false };
+
+        let before = channel.ends[side];
+        if share > before.share && channel.footprints[side].is_some() && channel.is_still(now) {
+            channel.still_rises += 1;
+        }
+        let end = End { next_weight: queue.first_weight().unwrap_or(0), ..end };
+        channel.is_local = view.writer.is_some() && view.reader.is_some();
+        if let Some(writer) = view.writer {
+            (channel.ends[0], channel.footprints[0]) = (end, Some(footprint));
+            if pushed != before.pushed {
+                (channel.written_at, self.processes[writer as usize].moved_at) = (now, now);
+            }
+        }
+        if let Some(reader) = view.reader {
+            (channel.ends[1], channel.footprints[1]) = (end, Some(footprint));
+            if head != before.head {
+                channel.stirred_at = (now >= channel.read_at + STILL_AFTER).then_some(now).or(channel.stirred_at);
+                (channel.read_at, self.processes[reader as usize].moved_at) = (now, now);
+            }
+        }
+        true
+    }
+
+    /// The process that must move first, if this one waits for something that is not already on its way.
+    pub fn awaited(&self, process: ProcessId) -> Option<ProcessId> {
+        match self.processes[process as usize].wait {
+            WaitView::Read(id) => {
+                let [writer, reader] = &self.channels[id as usize].ends;
+                (writer.pushed < reader.wanted).then(|| self.graph.channel(id).writer)
+            }
+            WaitView::Write(id) => self.channels[id as usize].is_full().then(|| self.graph.channel(id).reader),
+            WaitView::Free | WaitView::Over(_) => None,
+        }
+    }
+
+    /// A process, and all that it waits on in turn.
+    pub fn chain(&self, process: ProcessId) -> Vec<ProcessId> {
+        let mut chain = vec![process];
+        while let Some(next) = self.awaited(chain[chain.len() - 1]).filter(|next| !chain.contains(next)) {
+            chain.push(next);
+        }
+        chain
+    }
+
+    fn find_deadlocks(&mut self) {
+        let mut standing = vec![];
+        self.walks.fill(ProcessId::MAX);
+        for start in 0..self.processes.len() as ProcessId {
+            let mut next = Some(start);
+            while let Some(at) = next.filter(|&at| self.walks[at as usize] == ProcessId::MAX) {
+                self.walks[at as usize] = start;
+                next = self.awaited(at);
+            }
+            if let Some(member) = next.filter(|&member| self.walks[member as usize] == start) {
+                standing.push(self.episode_of(from_least(self.chain(member))));
+            }
+        }
+        for (index, episode) in self.episodes.iter_mut().enumerate() {
+            episode.is_open = standing.contains(&index);
+        }
+    }
+
+    fn episode_of(&mut self, cycle: Vec<ProcessId>) -> usize {
+        let state = |&process: &ProcessId| {
+            let wait = self.processes[process as usize].wait;
+            let (WaitView::Read(id) | WaitView::Write(id)) = wait else { unreachable!() };
+            let [writer, reader] = self.channels[id as usize].ends;
+            (wait, [writer.pushed, reader.pushed, reader.head])
+        };
+        let state: Vec<_> = cycle.iter().map(state).collect();
+        self.episodes.iter().rposition(|episode| episode.is_open && episode.state == state).unwrap_or_else(|| {
+            let is_true = state.iter().all(|(wait, _)| matches!(wait, WaitView::Read(_)));
+            self.episodes.push(Episode { cycle, state, is_true, is_open: true, is_spent: false, due_since: None });
+            self.episodes.len() - 1
+        })
+    }
+
+    /// For each end of each full queue that these processes wait on: the memory with which it would let its
+    /// writer go on, and its worker's budget.
+    pub fn remedies(&self, processes: &[ProcessId]) -> Vec<(u64, &Budget)> {
+        let full = processes.iter().filter_map(|&process| match self.processes[process as usize].wait {
+            WaitView::Write(id) => Some(id),
+            _ => None,
+        });
+        let remedy = |id: ChannelId, side: usize| {
+            let (channel, spec) = (&self.channels[id as usize], self.graph.channel(id));
+            let ([writer, reader], footprint) = (channel.ends, channel.footprints[side]?);
+            let is_far = side == 1 && !channel.is_local;
+            let share = if is_far { reader.weight + writer.weight.saturating_sub(writer.share) } else { writer.weight };
+            let weight = |tokens: u32| u64::from(tokens) * footprint.sizes.heaviest();
+            let memory = footprint.memory(share.max(weight(footprint.read_tokens)) + weight(footprint.write_tokens));
+            let (_, budget) = self.processes[[spec.writer, spec.reader][side] as usize].host.as_ref()?;
+            Some((memory.saturating_sub(channel.ends[side].reserved), &**budget))
+        };
+        full.flat_map(|id| [remedy(id, 0), remedy(id, 1)]).flatten().collect()
+    }
+}
+
+impl Channel {
+    /// Whether a blocked writer would stay so when everything in flight has arrived.
+    fn is_full(&self) -> bool {
+        let [writer, reader] = &self.ends;
+        let has_all_it_asked_for = reader.pushed > reader.head && reader.pushed >= reader.wanted;
+        let lacks_room = match self.is_local {
+            true => reader.weight > reader.share,
+            false => reader.pushed == writer.head && reader.weight + writer.next_weight > reader.share,
+        };
+        has_all_it_asked_for && lacks_room
+    }
+
+    /// It has stopped moving, or had when its writer last wrote.
+    fn is_still(&self, now: Time) -> bool {
+        now >= self.read_at + STILL_AFTER || self.stirred_at.is_some_and(|at| at >= self.written_at)
+    }
+}
+
+/// A cycle in the one form in which it can be compared.
+pub fn from_least<T: Ord>(mut cycle: Vec<T>) -> Vec<T> {
+    let least = (0..cycle.len()).min_by_key(|&index| &cycle[index]).unwrap_or(0);
+    cycle.rotate_left(least);
+    cycle
+}
+
+impl fmt::Display for Picture<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (id, process) in self.processes.iter().enumerate() {
+            write!(f, "p{id}:{:?}", process.wait)?;
+            if let WaitView::Read(channel) | WaitView::Write(channel) = process.wait {
+                let [writer, reader] = self.channels[channel as usize].ends;
+                write!(f, "[{}>{}>{} in {}+{}]", writer.pushed, reader.pushed, reader.head, writer.share, reader.share)?;
+            }
+            write!(f, " ")?;
+        }
+        self.episodes.iter().filter(|episode| episode.is_open).try_for_each(|episode| write!(f, "{:?}", episode.cycle))
+    }
+}

@@ -1,0 +1,101 @@
+//! What can go wrong, and when.
+//!
+//! A fault at a random time would mostly find nothing under way. So each is a trap, which springs shortly
+//! after some occasion has come a few times, and then sets the next.
+
+use fastrand::Rng;
+use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+
+use crate::{pick, spread};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// A quarter of a second has passed.
+    Tick,
+    /// A message of the detector is sent.
+    Probe,
+    Growth,
+    Output,
+    /// A process is cut, or tokens are saved.
+    Piece,
+    /// A checkpoint is in the log.
+    Commit,
+    /// A run's shard is started.
+    Start,
+    /// A piece of a checkpoint is restored.
+    Restore,
+    /// A process ends or gets stuck.
+    Over,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    /// The worker dies, and its peers are told.
+    Crash,
+    /// The machine goes silent.
+    PowerCut,
+    CrashAll,
+    Pause,
+    /// One of the worker's threads stands still.
+    Freeze,
+    /// One connection breaks, with whatever is in it.
+    Reset,
+    Isolate,
+    Halves,
+    /// The machine can hear and not speak, or the other way round.
+    OneWay,
+    Pair,
+    SlowMessages,
+    LogCutOff,
+    StoreCutOff,
+    /// Every machine's requests fail at random, before or after they take effect, or take seconds.
+    FlakyStore,
+    ClockJump,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Trap {
+    pub occasion: Occasion,
+    /// How many of them it lets pass.
+    pub skips: u64,
+    pub delay: Time,
+    pub fault: Fault,
+    pub length: Time,
+}
+
+impl Trap {
+    pub fn draw(random: &mut Rng) -> Self {
+        use {Fault::*, Occasion::*};
+        let (occasion, most) = pick(
+            random,
+            &[(Tick, 6), (Tick, 20), (Probe, 60), (Growth, 4), (Output, 40), (Piece, 40), (Commit, 3), (Commit, 1)]
+                .into_iter()
+                .chain([(Start, 6), (Restore, 10), (Over, 4)])
+                .collect::<Vec<_>>(),
+        );
+        let deaths = [Crash, Crash, Crash, PowerCut, CrashAll, Pause, Pause, Freeze, ClockJump];
+        let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SlowMessages];
+        Self {
+            occasion,
+            skips: spread(random, 1, most) - 1,
+            delay: spread(random, 10 * MICROSECOND, 100 * MILLISECOND),
+            fault: pick(random, &[&deaths[..], &network, &[LogCutOff, StoreCutOff, FlakyStore]].concat()),
+            length: spread(random, 100 * MILLISECOND, 12 * SECOND),
+        }
+    }
+}
+
+impl Fault {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Crash | Self::PowerCut => "faults: one worker dies",
+            Self::CrashAll => "faults: every worker dies",
+            Self::Pause | Self::Freeze => "faults: pause",
+            Self::Reset => "faults: broken connection",
+            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair => "faults: partition",
+            Self::SlowMessages => "faults: slow messages",
+            Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore => "faults: log or store",
+            Self::ClockJump => "faults: clock jump",
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The kinds that simulated networks use, each wrapped so that its firings take virtual time.
+
+use std::cell::RefCell;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use kahn_core::time::{MICROSECOND, MILLISECOND, Time};
+use kahn_kinds as general;
+use kahn_process::Registry;
+use kahn_process::prelude::*;
+
+pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
+    let mut registry = Registry::default();
+    macro_rules! add {
+        ($($kind:ident)*) => { $(registry.add::<Timed<general::$kind>>();)* };
+    }
+    add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Fork Deal Switch Gather Select Merge);
+    registry.add::<Timed<Churn>>();
+    Arc::new(registry)
+});
+
+thread_local! {
+    /// A kind cannot be handed a context, and a seed runs on one thread.
+    pub static METER: RefCell<Meter> = RefCell::default();
+}
+
+/// Counts firings, and the virtual time that they take.
+#[derive(Default)]
+pub struct Meter {
+    /// By process.
+    pub paces: Vec<Pace>,
+    pub spent: Time,
+}
+
+/// How long one process's firings take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace {
+    pub firing_time: Time,
+    /// One firing, by number, that takes this much longer.
+    pub nap: Option<(u64, Time)>,
+    /// Its firings in the reference run.
+    pub needed: u64,
+    /// Its firings since the job last started.
+    pub fired: u64,
+}
+
+impl Pace {
+    /// A process that goes far past what is needed of it tires, or endless work would cost endless steps.
+    fn fire(&mut self) -> Time {
+        self.fired += 1;
+        let fatigue = (self.fired.saturating_sub(self.needed + 100) * 20 * MICROSECOND).min(20 * MILLISECOND);
+        let nap = self.nap.take_if(|(firing, _)| *firing == self.fired).map_or(0, |(_, length)| length);
+        self.firing_time.max(fatigue) + nap
+    }
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[schemars(inline)]
+struct Timed<K> {
+    /// The process's index in the graph.
+    id: usize,
+    #[serde(flatten)]
+    kind: K,
+}
+
+impl<K: Kind> Kind for Timed<K> {
+    const NAME: &str = K::NAME;
+    type State = K::State;
+    type Input = K::Input;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        self.kind.declare(declare)
+    }
+
+    fn open(&mut self) -> Result<()> {
+        self.kind.open()
+    }
+
+    fn read(&self, state: &K::State, reads: &mut Reads) -> Read<K::Input> {
+        self.kind.read(state, reads)
+    }
+
+    fn fire(&mut self, state: &mut K::State, input: K::Input, writes: &mut Writes) -> Result<()> {
+        METER.with_borrow_mut(|meter| meter.spent += meter.paces[self.id].fire());
+        self.kind.fire(state, input, writes)
+    }
+
+    fn due(&self, state: &K::State) -> Option<Duration> {
+        self.kind.due(state)
+    }
+
+    fn is_cheap_to_save(&self, state: &K::State) -> bool {
+        self.kind.is_cheap_to_save(state)
+    }
+}
+
+/// Reads and writes several tokens of many sizes in one firing. How many, and on which ports, depends on
+/// everything that it has read.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Churn {
+    /// The most tokens that a firing reads from each input.
+    reads: u32,
+    /// The most tokens that a firing writes to each output.
+    writes: u32,
+    /// The longest token that it writes.
+    size: usize,
+}
+
+impl Churn {
+    const IN: In = In::new(0, "in");
+    const OUT: Out = Out::new(0, "out");
+}
+
+impl Kind for Churn {
+    const NAME: &str = "churn";
+    type State = u64;
+    type Input = u64;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input_row(Self::IN, declare.connected.inputs).tokens(self.reads);
+        declare.output_row(Self::OUT, declare.connected.outputs, Size::AtMost(self.size)).tokens(self.writes);
+        Ok(())
+    }
+
+    fn read(&self, state: &u64, reads: &mut Reads) -> Read<u64> {
+        let mut random = fastrand::Rng::with_seed(*state);
+        for _ in 0..random.u32(1..=self.reads) {
+            let (inputs, first) = (reads.input_count(), random.usize(..reads.input_count()));
+            for port in first..first + inputs {
+                let token = reads.read(Self::IN.nth(port % inputs))?;
+                random = fastrand::Rng::with_seed(random.u64(..) ^ u64::from(crc32fast::hash(&token)));
+            }
+        }
+        Ok(random.u64(..))
+    }
+
+    fn fire(&mut self, state: &mut u64, seed: u64, writes: &mut Writes) -> Result<()> {
+        let mut random = fastrand::Rng::with_seed(seed);
+        for port in 0..writes.output_count() {
+            for _ in 0..random.u32(..=self.writes) {
+                let mut token = Token::zeroed(random.usize(..=self.size));
+                random.fill(token.make_mut());
+                writes.write(Self::OUT.nth(port), token);
+            }
+        }
+        *state = random.u64(..);
+        Ok(())
+    }
+
+    fn is_cheap_to_save(&self, state: &u64) -> bool {
+        !state.is_multiple_of(8)
+    }
+}

@@ -1,0 +1,46 @@
+//! Runs a range of seeds, and lists those that break a promise.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use clap::Parser;
+use kahn_sim::{Tally, simulate};
+use rayon::iter::{ParallelBridge, ParallelIterator};
+
+/// Simulates kahn clusters on random networks, under random faults.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    first: u64,
+    /// The seed after the last. Without it, one seed runs and prints all that happens.
+    end: Option<u64>,
+    /// Threads to use; 0 is one for each core.
+    #[arg(long, default_value_t = 0)]
+    threads: usize,
+    /// Start no more seeds after this many have failed.
+    #[arg(long, default_value_t = 20)]
+    failures: u64,
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let Arguments { first, end, threads, failures } = Arguments::parse();
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
+    if end.is_some() {
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    let (began, ran, failed) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
+    let run = |seed| {
+        ran.fetch_add(1, Relaxed);
+        let report = |error: &anyhow::Error| {
+            failed.fetch_add(1, Relaxed);
+            println!("seed {seed} {error:#}");
+        };
+        Some(simulate(seed, end.is_none()).inspect_err(report).ok()?.tally)
+    };
+    let seeds = (first..end.unwrap_or(first + 1)).take_while(|_| failed.load(Relaxed) < failures);
+    print!("{}", seeds.par_bridge().filter_map(run).reduce(Tally::default, Tally::merge));
+    let (ran, failed) = (ran.into_inner(), failed.into_inner());
+    println!("{ran} seeds in {:.1} s, {failed} failed", began.elapsed().as_secs_f64());
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,116 @@
+//! All that a seed settles before the first step: the network and its meaning, the machines and the faults.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use fastrand::Rng;
+use kahn_core::ledger::JobOptions;
+use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use kahn_network::reference::{self, Meaning};
+use kahn_network::{Graph, Network};
+
+use crate::faults::Trap;
+use crate::kinds::{METER, Meter, Pace, REGISTRY};
+use crate::networks::{self, Feed};
+use crate::{pick, spread};
+
+/// A network that needs more is drawn again: it is endless, or its seed would be slow.
+const MOST_FIRINGS: u64 = 4000;
+pub const AMPLE_MEMORY: u64 = 256 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    pub threads: u32,
+    pub memory: u64,
+    pub staging: u64,
+}
+
+pub struct Scenario {
+    pub network: Network,
+    pub graph: Graph,
+    pub feeds: BTreeMap<String, Feed>,
+    pub meaning: Meaning,
+    /// By process: what it saves, if it is a sink.
+    pub outputs: Vec<Vec<u8>>,
+    pub paces: Vec<Pace>,
+    pub options: JobOptions,
+    pub machines: Vec<Hardware>,
+    /// The longest that a message and a request to the store take, when nothing is wrong.
+    pub message_time: Time,
+    pub store_time: Time,
+    pub traps: Vec<Trap>,
+}
+
+impl Scenario {
+    pub fn draw(random: &mut Rng) -> Self {
+        let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
+        loop {
+            if let Some(scenario) = Self::attempt(random, machines, is_tight) {
+                return scenario;
+            }
+        }
+    }
+
+    fn attempt(random: &mut Rng, machines: u32, is_tight: bool) -> Option<Self> {
+        let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
+        let (network, feeds) = networks::draw(random, workers, is_tight);
+        let graph = network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
+
+        METER.set(Meter { paces: vec![Pace::default(); graph.processes.len()], spent: 0 });
+        let fed = feeds.iter().map(|(name, feed)| (name.clone(), feed.bytes.clone())).collect();
+        let mut outputs = vec![vec![]; graph.processes.len()];
+        let meaning = reference::stream(&graph, &REGISTRY, &fed, Some(MOST_FIRINGS), |sink, bytes| {
+            outputs[sink as usize].extend_from_slice(bytes);
+            Ok(())
+        });
+        let meaning = meaning.expect("the reference runs");
+        if meaning.sinks.values().any(|sink| sink.ending.is_none()) {
+            return None;
+        }
+        let paces = METER.take().paces.iter().map(|counted| draw_pace(random, counted.fired)).collect();
+
+        let tight_memory = spread(random, 100 << 10, 1 << 20) + u64::from(workers - 1) * (100 << 10);
+        let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);
+        let machine = |_| Hardware {
+            threads: pick(random, &[1, 1, 2, 3]),
+            memory: if is_tight { random.u64(tight_memory..tight_memory * 3 / 2) } else { AMPLE_MEMORY },
+            staging,
+        };
+        Some(Self {
+            machines: (0..machines).map(machine).collect(),
+            options: JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() },
+            message_time: spread(random, 50 * MICROSECOND, 10 * MILLISECOND),
+            store_time: spread(random, 200 * MICROSECOND, 20 * MILLISECOND),
+            traps: (0..pick(random, &[0, 1, 1, 2, 3, 4, 8])).map(|_| Trap::draw(random)).collect(),
+            network,
+            graph,
+            feeds,
+            meaning,
+            outputs,
+            paces,
+        })
+    }
+}
+
+fn draw_pace(random: &mut Rng, needed: u64) -> Pace {
+    let slow = (spread(random, 100 * MILLISECOND, 2 * SECOND) / needed.max(20)).max(100 * MICROSECOND);
+    let (firing_time, nap) = match random.u32(..100) {
+        0 => (slow, Some((random.u64(1..=needed.max(1)), spread(random, SECOND / 2, 8 * SECOND)))),
+        1..20 => (slow, None),
+        _ => (spread(random, MICROSECOND, 120 * MICROSECOND), None),
+    };
+    Pace { firing_time, nap, needed, fired: 0 }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.network.to_toml().map_err(|_| fmt::Error)?)?;
+        for (process, pace) in self.graph.processes.iter().zip(&self.paces) {
+            writeln!(f, "{}: {pace:?}", process.name)?;
+        }
+        for id in 0..self.graph.channels.len() as u32 {
+            writeln!(f, "channel {id}: {}", self.graph.channel_name(id))?;
+        }
+        write!(f, "{:?}\n{:?}\n{:?}\n{:?}", self.meaning, self.options, self.machines, self.traps)
+    }
+}

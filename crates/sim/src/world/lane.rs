@@ -1,0 +1,191 @@
+//! A thread that runs shards, in the same order of calls as the runtime's.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kahn_core::io::Input;
+use kahn_core::ledger::RunId;
+use kahn_core::plan::Contact;
+use kahn_core::shard::detector::Finding;
+use kahn_core::shard::{Directive, Firing, Message, Notice, Order, Report, Shard, ShardSeed, Turn};
+use kahn_core::time::{Clock, MICROSECOND, MILLISECOND, NEVER, Time};
+
+use super::{Event, World};
+use crate::faults::Occasion;
+use crate::kinds::{METER, REGISTRY};
+
+/// How late an alarm may be noticed during a long firing.
+const WATCH_PERIOD: Time = 20 * MILLISECOND;
+
+pub(super) enum Mail {
+    Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
+    Order(RunId, Order),
+    Message(RunId, Message),
+    Stop(RunId),
+}
+
+struct Hosted {
+    shard: Box<Shard>,
+    workers: Arc<[Contact]>,
+    /// By the peer's index in the run. A run never takes a second connection to a peer.
+    connections: BTreeMap<u32, usize>,
+}
+
+pub(super) struct Lane {
+    inbox: Vec<Mail>,
+    shards: BTreeMap<RunId, Hosted>,
+    /// A long firing, and when it returns.
+    firing: Option<(RunId, Box<Firing>, Time)>,
+    /// It holds its shards' lock until then.
+    pub busy_until: Time,
+    wake_at: Time,
+}
+
+impl Lane {
+    pub fn new() -> Self {
+        Self { inbox: vec![], shards: BTreeMap::new(), firing: None, busy_until: 0, wake_at: NEVER }
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = RunId> {
+        self.shards.keys().copied()
+    }
+}
+
+/// Moves on by what the firings have taken, and a little at each reading.
+struct LaneClock(Cell<Time>);
+
+impl Clock for LaneClock {
+    fn now(&self) -> Time {
+        self.0.update(|now| now + 100 + METER.with_borrow_mut(|meter| std::mem::take(&mut meter.spent)));
+        self.0.get()
+    }
+}
+
+impl World<'_> {
+    pub(super) fn post(&mut self, worker: usize, thread: u32, mail: Mail) {
+        self.worker(worker).lanes[thread as usize].inbox.push(mail);
+        let delay = self.random.u64(..50 * MICROSECOND);
+        self.wake_lane(worker, thread as usize, self.now + delay);
+    }
+
+    fn wake_lane(&mut self, worker: usize, thread: usize, time: Time) {
+        let time = time.max(self.now).max(self.worker(worker).paused_until);
+        let lane = &mut self.worker(worker).lanes[thread];
+        let time = time.max(lane.busy_until);
+        if time < lane.wake_at {
+            lane.wake_at = time;
+            self.schedule(time, Event::Lane { worker, thread });
+        }
+    }
+
+    pub(super) fn step_lane(&mut self, index: usize, thread: usize) {
+        let now = self.now;
+        let Some(worker) = self.workers[index].as_mut().filter(|worker| worker.lanes[thread].wake_at == now) else {
+            return;
+        };
+        let (born, lane) = (worker.born, &mut worker.lanes[thread]);
+        lane.wake_at = NEVER;
+        if now < worker.paused_until.max(lane.busy_until) {
+            return self.wake_lane(index, thread, now);
+        }
+        let (mut shards, mut firing) = (std::mem::take(&mut lane.shards), lane.firing.take());
+        let (inbox, clock) = (std::mem::take(&mut lane.inbox), LaneClock(Cell::new(now - born)));
+        let mut has_changed = !inbox.is_empty();
+        if let Some((run, done, _)) = firing.take_if(|(.., until)| *until <= now)
+            && let Some(hosted) = shards.get_mut(&run)
+        {
+            hosted.shard.complete(clock.now(), *done);
+            has_changed = true;
+        }
+        inbox.into_iter().for_each(|mail| self.open_mail(index, &mut shards, &clock, mail));
+
+        let mut next = NEVER;
+        for (&run, hosted) in &mut shards {
+            if has_changed {
+                self.checker.observe(now, run, &hosted.shard);
+            }
+            let turn = match firing {
+                Some(_) => {
+                    hosted.shard.attend(&clock);
+                    Turn::Idle
+                }
+                None => hosted.shard.run(&clock, |_| {}),
+            };
+            self.checker.observe(now, run, &hosted.shard);
+            self.empty_outbox(index, run, hosted);
+            let alarm = hosted.shard.next_alarm().saturating_add(born);
+            next = next.min(if matches!(turn, Turn::Busy) { now } else { alarm });
+            if let Turn::Fire(mut long) = turn {
+                long.fire();
+                firing = Some((run, Box::new(long), born + LaneClock(clock.0.clone()).now()));
+            }
+        }
+        if let Some((.., until)) = firing {
+            next = next.checked_next_multiple_of(WATCH_PERIOD).unwrap_or(NEVER).min(until);
+        }
+        let lane = &mut self.worker(index).lanes[thread];
+        (lane.shards, lane.firing, lane.busy_until) = (shards, firing, born + clock.now());
+        self.wake_lane(index, thread, next);
+    }
+
+    fn open_mail(&mut self, index: usize, shards: &mut BTreeMap<RunId, Hosted>, clock: &LaneClock, mail: Mail) {
+        match mail {
+            Mail::Start(run, seed, workers) => {
+                let budget = self.worker(index).budget.clone();
+                self.checker.start(run, &seed.plan, budget);
+                let shard = Box::new(Shard::new(*seed, &REGISTRY));
+                shards.insert(run, Hosted { shard, workers, connections: BTreeMap::new() });
+            }
+            Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker.halt(run)),
+            Mail::Order(run, order) => {
+                let Some(Hosted { shard, .. }) = shards.get_mut(&run) else { return };
+                if matches!(order, Order::Directive(Directive::Go(_))) {
+                    self.checker.go(self.now, run, shard);
+                    METER.with_borrow_mut(|meter| {
+                        shard.processes().for_each(|process| meter.paces[process.id as usize].fired = 0);
+                    });
+                }
+                shard.obey(clock.now(), order);
+            }
+            Mail::Message(run, message) => {
+                let Some(Hosted { shard, .. }) = shards.get_mut(&run) else { return };
+                trace!(self.trace, self.now, "run {run} {:?} gets {:.400}", shard.seat(), format!("{message:?}"));
+                shard.receive(clock.now(), message);
+            }
+        }
+    }
+
+    fn empty_outbox(&mut self, index: usize, run: RunId, Hosted { shard, workers, connections }: &mut Hosted) {
+        let own = shard.seat();
+        for (seat, message) in shard.outbox().messages.drain(..) {
+            if matches!(message, Message::Detector(_)) {
+                self.occasion(Occasion::Probe, Some(index));
+            }
+            if seat.worker == own.worker {
+                self.post(index, seat.thread, Mail::Message(run, message));
+            } else {
+                let connect = || self.connection_to(index, workers[seat.worker as usize]);
+                let connection = *connections.entry(seat.worker).or_insert_with(connect);
+                self.send_message(connection, run, seat, message);
+            }
+        }
+        for report in shard.outbox().reports.drain(..) {
+            match &report {
+                Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
+                Report::Piece { .. } => self.occasion(Occasion::Piece, Some(index)),
+                Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
+                Report::Notice(Notice::Spoiled(_)) => self.checker.tally.add("checkpoints spoiled", 1),
+                Report::Notice(Notice::Failed(process, error)) => panic!("process {process} failed: {error}"),
+                Report::Notice(Notice::Finding(finding)) => {
+                    self.checker.judge(self.now, run, finding);
+                    if matches!(finding, Finding::Grew(_)) {
+                        self.occasion(Occasion::Growth, Some(index));
+                    }
+                }
+                _ => {}
+            }
+            self.give(index, Input::Report(run, own.thread, report));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Springing the traps, and what is wrong at present. Every fault heals by itself.
+
+use kahn_core::time::{SECOND, Time};
+
+use super::{Event, World};
+use crate::faults::{Fault, Occasion, Trap};
+use crate::scenario::Scenario;
+use crate::spread;
+
+pub(super) struct Mishaps {
+    /// The next is last.
+    traps: Vec<Trap>,
+    /// By the machine that sends, and the one that would receive.
+    cut_until: Vec<Vec<Time>>,
+    /// By machine, for the store and for the log.
+    cut_off_until: Vec<[Time; 2]>,
+    pub slow_until: Time,
+    pub flaky_until: Time,
+    /// When the last fault so far has healed, or will.
+    pub calm_since: Time,
+}
+
+impl Mishaps {
+    pub fn new(scenario: &Scenario) -> Self {
+        let machines = scenario.machines.len();
+        Self {
+            traps: scenario.traps.iter().rev().copied().collect(),
+            cut_until: vec![vec![0; machines]; machines],
+            cut_off_until: vec![[0; 2]; machines],
+            slow_until: 0,
+            flaky_until: 0,
+            calm_since: 0,
+        }
+    }
+
+    pub fn is_cut(&self, now: Time, from: usize, to: usize) -> bool {
+        now < self.cut_until[from][to]
+    }
+
+    pub fn storage_reachable_at(&self, machine: usize, is_for_log: bool) -> Time {
+        self.cut_off_until[machine][usize::from(is_for_log)]
+    }
+
+    pub fn disturb(&mut self, until: Time) {
+        self.calm_since = self.calm_since.max(until);
+    }
+
+    fn cut(&mut self, until: Time, is_cut: impl Fn(usize, usize) -> bool) {
+        for (from, row) in self.cut_until.iter_mut().enumerate() {
+            let paths = row.iter_mut().enumerate().filter(|&(to, _)| from != to && is_cut(from, to));
+            paths.for_each(|(_, cut_until)| *cut_until = until.max(*cut_until));
+        }
+    }
+
+    fn cut_off(&mut self, until: Time, is_for_log: bool, is_cut_off: impl Fn(usize) -> bool) {
+        for (_, both) in self.cut_off_until.iter_mut().enumerate().filter(|&(machine, _)| is_cut_off(machine)) {
+            both[usize::from(is_for_log)] = until.max(both[usize::from(is_for_log)]);
+        }
+    }
+}
+
+impl World<'_> {
+    /// Half of the traps hit the worker that gave the occasion.
+    pub(super) fn occasion(&mut self, occasion: Occasion, worker: Option<usize>) {
+        let Some(trap) = self.mishaps.traps.last_mut().filter(|trap| trap.occasion == occasion) else { return };
+        if trap.skips > 0 {
+            trap.skips -= 1;
+        } else if let Some(trap) = self.mishaps.traps.pop() {
+            let worker = worker.and_then(|worker| self.workers[worker].as_ref()).filter(|_| self.random.bool());
+            let machine = worker.map_or(self.random.usize(..self.machines.len()), |worker| worker.machine);
+            self.schedule(self.now + trap.delay, Event::Strike { trap, machine });
+        }
+    }
+
+    pub(super) fn strike(&mut self, Trap { fault, length, .. }: Trap, machine: usize) {
+        let (until, count) = (self.now + length, self.machines.len());
+        trace!(self.trace, self.now, "FAULT {fault:?} on machine {machine} for {:.3} s", length as f64 / 1e9);
+        self.checker.tally.add(fault.name(), 1);
+        let (mishaps, random) = (&mut self.mishaps, &mut self.random);
+        let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
+        let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
+        mishaps.disturb(if matches!(fault, Fault::Reset | Fault::ClockJump) { self.now } else { until });
+        match fault {
+            Fault::Crash => self.restart(machine, until),
+            Fault::PowerCut => {
+                mishaps.cut(until, |from, to| from == machine || to == machine);
+                self.restart(machine, until);
+            }
+            Fault::CrashAll => {
+                for machine in 0..count {
+                    let until = self.now + spread(&mut self.random, length / 8, length);
+                    self.restart(machine, until);
+                }
+            }
+            Fault::Pause => worker.into_iter().for_each(|worker| worker.paused_until = until.max(worker.paused_until)),
+            Fault::Freeze => {
+                let lane = worker.and_then(|worker| random.choice(&mut worker.lanes));
+                lane.into_iter().for_each(|lane| lane.busy_until = until.max(lane.busy_until));
+            }
+            Fault::Reset => self.break_any_connection(),
+            Fault::Isolate => {
+                mishaps.cut(until, |from, to| from == machine || to == machine);
+                [false, true].into_iter().for_each(|log| mishaps.cut_off(until, log, |cut| coin && cut == machine));
+            }
+            Fault::Halves => mishaps.cut(until, |from, to| (sides >> from ^ sides >> to) & 1 == 1),
+            Fault::OneWay => mishaps.cut(until, |from, to| machine == if coin { from } else { to }),
+            Fault::Pair => {
+                mishaps.cut(until, |from, to| (from, to) == (machine, other) || coin && (to, from) == (machine, other));
+            }
+            Fault::SlowMessages => {
+                mishaps.slow_until = until.max(mishaps.slow_until);
+                mishaps.disturb(until + SECOND);
+            }
+            Fault::LogCutOff => mishaps.cut_off(until, true, |cut| coin || cut == machine),
+            Fault::StoreCutOff => mishaps.cut_off(until, false, |cut| coin || cut == machine),
+            Fault::FlakyStore => mishaps.flaky_until = until.max(mishaps.flaky_until),
+            Fault::ClockJump => self.machines[machine].skew += spread(random, 1, 100_000) as f64 * if coin { 1.0 } else { -1.0 },
+        }
+    }
+
+    fn restart(&mut self, machine: usize, time: Time) {
+        self.kill(machine);
+        self.schedule(time, Event::Boot { machine });
+    }
+}

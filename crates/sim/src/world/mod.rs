@@ -1,0 +1,148 @@
+//! The simulated cluster, and the loop that steps it from one event to the next.
+
+mod client;
+mod lane;
+mod mishaps;
+mod storage;
+mod wires;
+mod worker;
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use kahn_core::io::{Input, Request, Ticket};
+use kahn_core::time::{MILLISECOND, SECOND, Time};
+
+use self::mishaps::Mishaps;
+use self::storage::Storage;
+use self::wires::Connection;
+use self::worker::Worker;
+use crate::check::Checker;
+use crate::faults::{Occasion, Trap};
+use crate::kinds::{METER, Meter};
+use crate::scenario::{Hardware, Scenario};
+use crate::{Summary, spread};
+
+const TICK: Time = 250 * MILLISECOND;
+/// The job must stop within this long of the last fault, and within this many steps.
+const PATIENCE: Time = 600 * SECOND;
+const MOST_STEPS: u64 = 5_000_000;
+
+/// Workers and connections are named by their indexes, which are never reused.
+enum Event {
+    Tick,
+    Boot { machine: usize },
+    Node { worker: usize },
+    Lane { worker: usize, thread: usize },
+    /// The oldest packet that this side of a connection has sent is due.
+    Arrive { connection: usize, side: usize },
+    /// This side learns that the connection is broken.
+    Broken { connection: usize, side: usize, refused: bool },
+    /// A request reaches the store. Without a ticket, its sender has been told that it failed.
+    Perform { worker: usize, ticket: Option<Ticket>, request: Box<Request> },
+    Give { worker: usize, input: Box<Input> },
+    Strike { trap: Trap, machine: usize },
+}
+
+struct Machine {
+    hardware: Hardware,
+    worker: Option<usize>,
+    /// Its wall clock's error, in seconds.
+    skew: f64,
+}
+
+pub struct World<'a> {
+    scenario: &'a Scenario,
+    random: Rng,
+    trace: bool,
+    now: Time,
+    /// By time, and then in the order of scheduling.
+    events: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+    machines: Vec<Machine>,
+    workers: Vec<Option<Box<Worker>>>,
+    connections: Vec<Connection>,
+    storage: Storage,
+    mishaps: Mishaps,
+    checker: Checker<'a>,
+    /// When the job was first seen stopped for good.
+    stopped_at: Option<Time>,
+    digest: u64,
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario, mut random: Rng, trace: bool) -> Self {
+        METER.set(Meter { paces: scenario.paces.clone(), spent: 0 });
+        let machine = |&hardware| Machine { hardware, worker: None, skew: 0.0 };
+        // An old log, so that it is soon compacted.
+        let log_length = random.u64(150..256);
+        Self {
+            scenario,
+            random,
+            trace,
+            now: 0,
+            events: BTreeMap::new(),
+            scheduled: 0,
+            machines: scenario.machines.iter().map(machine).collect(),
+            workers: vec![],
+            connections: vec![],
+            storage: Storage::new(log_length),
+            mishaps: Mishaps::new(scenario),
+            checker: Checker::new(scenario, log_length, trace),
+            stopped_at: None,
+            digest: 0,
+        }
+    }
+
+    pub fn run(mut self) -> Summary {
+        for machine in 0..self.machines.len() {
+            let delay = spread(&mut self.random, MILLISECOND / 10, 100 * MILLISECOND);
+            self.schedule(delay, Event::Boot { machine });
+        }
+        self.submit();
+        self.schedule(TICK, Event::Tick);
+        for steps in 0..MOST_STEPS {
+            let ((now, _), event) = self.events.pop_first().expect("the tick goes on");
+            self.now = now;
+            self.note_in_digest(now);
+            let is_tick = matches!(event, Event::Tick);
+            self.step(event);
+            if is_tick && self.is_done() {
+                let mut tally = self.checker.conclude(&self.storage.objects);
+                tally.add("steps", steps);
+                tally.add("virtual seconds", now / SECOND);
+                return Summary { digest: self.digest, tally };
+            }
+        }
+        panic!("the job has not stopped after {MOST_STEPS} steps");
+    }
+
+    fn step(&mut self, event: Event) {
+        match event {
+            Event::Tick => {
+                self.schedule(self.now + TICK, Event::Tick);
+                self.occasion(Occasion::Tick, None);
+                let calm_since = self.mishaps.calm_since;
+                self.checker.audit(self.now, calm_since);
+                assert!(self.now < calm_since + PATIENCE, "the job never stops: {}", self.checker.describe());
+            }
+            Event::Boot { machine } => self.boot(machine),
+            Event::Node { worker } => self.step_node(worker),
+            Event::Lane { worker, thread } => self.step_lane(worker, thread),
+            Event::Arrive { connection, side } => self.arrive(connection, side),
+            Event::Broken { connection, side, refused } => self.notice_break(connection, side, refused),
+            Event::Perform { worker, ticket, request } => self.perform(worker, ticket, request),
+            Event::Give { worker, input } => self.give(worker, *input),
+            Event::Strike { trap, machine } => self.strike(trap, machine),
+        }
+    }
+
+    fn schedule(&mut self, time: Time, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((time.max(self.now), self.scheduled), event);
+    }
+
+    fn note_in_digest(&mut self, value: u64) {
+        self.digest = (self.digest.rotate_left(23) ^ value).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    }
+}

@@ -1,0 +1,144 @@
+//! The store, the log and the journal, in memory.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kahn_core::io::{Input, Reply, Request, Ticket};
+use kahn_core::ledger::{self, Ledger, LogTail};
+use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+
+use super::{Event, World};
+use crate::faults::Occasion;
+use crate::spread;
+
+pub(super) struct Storage {
+    pub objects: BTreeMap<String, Bytes>,
+    /// The log is trimmed up to this index.
+    snapshot: (u64, Bytes),
+    records: Vec<Bytes>,
+/// By live source: its journal is trimmed below this offset.
+journal_starts: BTreeMap<String, u64>,
+}
+
+impl Storage {
+    pub fn new(index: u64) -> Self {
+        let snapshot = (index, ledger::encode(&Ledger { index, ..Ledger::default() }));
+        Self { objects: BTreeMap::new(), snapshot, records: vec![], journal_starts: BTreeMap::new() }
+    }
+}
+
+impl World<'_> {
+    /// Sends a request on its way. One that fails may take effect before its sender is told, after, or never.
+    pub(super) fn request(&mut self, worker: usize, ticket: Ticket, request: Request) {
+        self.worker(worker).tickets.insert(ticket);
+        let is_for_log = matches!(request, Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. });
+        let machine = self.worker(worker).machine;
+        let reachable_at = self.mishaps.storage_reachable_at(machine, is_for_log).max(self.now);
+        let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
+        let delay = if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
+        let fails = (is_flaky || reachable_at > self.now) && self.random.u32(..3) > 0;
+        if fails {
+            let input = Box::new(Input::Answer(ticket, Err("no answer".into())));
+            let time = self.now + spread(&mut self.random, MILLISECOND, 4 * SECOND);
+            self.mishaps.disturb(time);
+            self.schedule(time, Event::Give { worker, input });
+        } else if is_flaky {
+            self.mishaps.disturb(reachable_at + delay);
+        }
+        if !fails || self.random.bool() {
+            let (ticket, request) = ((!fails).then_some(ticket), Box::new(request));
+            self.schedule(reachable_at + delay, Event::Perform { worker, ticket, request });
+        }
+    }
+
+    fn store_delay(&mut self) -> Time {
+        spread(&mut self.random, 50 * MICROSECOND, self.scenario.store_time)
+    }
+
+    pub(super) fn perform(&mut self, worker: usize, ticket: Option<Ticket>, request: Box<Request>) {
+        let reply = match *request {
+            Request::ReadJournal { ref source, offset, least, most, .. } => {
+                let feed = &self.scenario.feeds[source];
+                let (total, now) = (feed.bytes.len() as u64, self.now);
+                let is_enough = |&&(_, length): &&(Time, u64)| length >= total.min(offset + least);
+                let (due, _) = *feed.arrivals.iter().find(is_enough).expect("the whole feed arrives");
+                if now < due {
+                    return self.schedule(due, Event::Perform { worker, ticket, request });
+                }
+                let (_, arrived) = *feed.arrivals.iter().rfind(|(time, _)| *time <= now).expect("some has");
+                let range = offset.min(total) as usize..arrived.min(offset + most) as usize;
+                match self.storage.journal_starts.get(source).is_some_and(|&start| offset < start) {
+                    true => Err("that part of the journal is trimmed".into()),
+                    false => Ok(Reply::Fed(feed.bytes[range.clone()].to_vec().into(), range.end as u64 == total)),
+                }
+            }
+            request => Ok(self.carry_out_on_storage(worker, request)),
+        };
+        if let Some(ticket) = ticket {
+            let time = self.now + self.store_delay();
+            self.schedule(time, Event::Give { worker, input: Box::new(Input::Answer(ticket, reply)) });
+        }
+    }
+
+    fn carry_out_on_storage(&mut self, worker: usize, request: Request) -> Reply {
+        let Storage { objects, snapshot, records, journal_starts } = &mut self.storage;
+        let position = |index: u64| index.checked_sub(snapshot.0 + 1).map(|position| position as usize);
+        match request {
+            Request::Put { name, chunks } => {
+                let bytes = if let [only] = &chunks[..] { only.clone() } else { chunks.concat().into() };
+                assert!(objects.get(&name).is_none_or(|old| *old == bytes), "the object {name} is overwritten");
+                objects.insert(name, bytes);
+            }
+            Request::Get { name, range } => {
+                let range = range.start as usize..range.end as usize;
+                return objects.get(&name).map_or(Reply::Missing, |bytes| Reply::Bytes(bytes.slice(range)));
+            }
+            Request::List { prefix } => {
+                let names = objects.range(prefix.clone()..).map(|(name, _)| name);
+                return Reply::Names(names.take_while(|name| name.starts_with(&prefix)).cloned().collect());
+            }
+            Request::Delete { names } => {
+                for name in names {
+                    self.checker.allow_deletion(&name);
+                    objects.remove(&name);
+                }
+            }
+            Request::ReadLog { from } => {
+                let records = records[position(from).unwrap_or(0)..].to_vec();
+                return Reply::Tail(LogTail { snapshot: position(from).is_none().then(|| snapshot.clone()), records });
+            }
+            Request::Append { index, record } if position(index) == Some(records.len()) => {
+                if self.append(record) {
+                    self.occasion(Occasion::Commit, Some(worker));
+                }
+                return Reply::Appended(true);
+            }
+            Request::Append { index, record } => {
+                return Reply::Appended(position(index).is_some_and(|position| records[position] == record));
+            }
+            Request::Compact { index, snapshot: state } => {
+                if let Some(position) = position(index) {
+                    self.checker.tally.add("log compactions", 1);
+                    records.drain(..=position);
+                    *snapshot = (index, state);
+                }
+            }
+            Request::TrimJournal { needed, .. } => {
+                for (source, offset) in needed {
+                    self.checker.allow_trimming(&source, offset);
+                    let start = journal_starts.entry(source).or_default();
+                    *start = offset.max(*start);
+                }
+            }
+            Request::ReadJournal { .. } => unreachable!("it may have to wait"),
+        }
+        Reply::Done
+    }
+
+    /// Returns whether the record commits a checkpoint.
+    pub(super) fn append(&mut self, record: Bytes) -> bool {
+        self.note_in_digest(crc32fast::hash(&record).into());
+        self.storage.records.push(record.clone());
+        self.checker.read_record(self.now, &record, &self.storage.objects)
+    }
+}

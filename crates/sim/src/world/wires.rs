@@ -1,0 +1,198 @@
+//! Connections, which behave like TCP: packets arrive in order and wait out a partition, until a path has
+//! been dead too long. A break loses whatever is on its way, and each side learns of it in its own time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+
+use kahn_core::control::Control;
+use kahn_core::io::{Input, Link};
+use kahn_core::ledger::RunId;
+use kahn_core::plan::Contact;
+use kahn_core::shard::Message;
+use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use kahn_network::placement::Seat;
+
+use super::lane::Mail;
+use super::{Event, World};
+use crate::spread;
+
+const CONNECT_TIMEOUT: Time = 3 * SECOND;
+const DEAD_PATH_TIMEOUT: Time = 5 * SECOND;
+
+enum Packet {
+    Open,
+    Control(Control),
+    Message(RunId, u32, Message),
+    Close,
+}
+
+/// Side 0 has dialled.
+pub(super) struct Connection {
+    to: Contact,
+    machines: [usize; 2],
+    workers: [Option<usize>; 2],
+    /// `None` if it is for shards' messages.
+    links: Option<[Link; 2]>,
+    /// What each side has sent, and when each packet is due.
+    packets: [VecDeque<(Time, Packet)>; 2],
+    /// The runs that have sent on it, each with its index for the peer.
+    users: BTreeMap<RunId, u32>,
+    is_broken: bool,
+    is_known_broken: bool,
+}
+
+fn machine_at(address: SocketAddr) -> usize {
+    let IpAddr::V4(address) = address.ip() else { unreachable!() };
+    address.octets()[3].into()
+}
+
+impl World<'_> {
+    fn open(&mut self, worker: usize, to: Contact, link: Option<Link>) -> usize {
+        let (index, machine) = (self.connections.len(), self.worker(worker).machine);
+        self.connections.push(Connection {
+            to,
+            machines: [machine, machine_at(to.address)],
+            workers: [Some(worker), None],
+            links: link.map(|link| [link, Link::Accepted(index as u64)]),
+            packets: Default::default(),
+            users: BTreeMap::new(),
+            is_broken: false,
+            is_known_broken: false,
+        });
+        self.transmit(index, 0, Packet::Open);
+        index
+    }
+
+    pub(super) fn dial(&mut self, worker: usize, link: Link, to: Contact) {
+        let connection = self.open(worker, to, Some(link));
+        self.worker(worker).links.insert(link, (connection, 0));
+    }
+
+    pub(super) fn send_control(&mut self, worker: usize, link: Link, message: Control) {
+        if let Some(&(connection, side)) = self.worker(worker).links.get(&link) {
+            self.transmit(connection, side, Packet::Control(message));
+        }
+    }
+
+    pub(super) fn hang_up(&mut self, worker: usize, link: Link) {
+        if let Some((connection, side)) = self.worker(worker).links.remove(&link) {
+            self.transmit(connection, side, Packet::Close);
+        }
+    }
+
+    pub(super) fn connection_to(&mut self, worker: usize, to: Contact) -> usize {
+        let known = self.worker(worker).peers.get(&to).copied();
+        let connection = known.filter(|&known| !self.connections[known].is_known_broken);
+        let connection = connection.unwrap_or_else(|| self.open(worker, to, None));
+        self.worker(worker).peers.insert(to, connection);
+        connection
+    }
+
+    pub(super) fn send_message(&mut self, index: usize, run: RunId, seat: Seat, message: Message) {
+        let connection = &mut self.connections[index];
+        if let (true, Some(sender)) = (connection.is_known_broken, connection.workers[0]) {
+            return self.give(sender, Input::PeerLost(run, seat.worker));
+        }
+        connection.users.insert(run, seat.worker);
+        self.transmit(index, 0, Packet::Message(run, seat.thread, message));
+    }
+
+    fn message_delay(&mut self) -> Time {
+        let is_slow = self.now < self.mishaps.slow_until && self.random.u32(..4) == 0;
+        spread(&mut self.random, 20 * MICROSECOND, if is_slow { SECOND } else { self.scenario.message_time })
+    }
+
+    fn transmit(&mut self, index: usize, side: usize, packet: Packet) {
+        let due = self.now + self.message_delay();
+        let connection = &mut self.connections[index];
+        if !connection.is_broken {
+            connection.packets[side].push_back((due, packet));
+            if connection.packets[side].len() == 1 {
+                self.schedule(due, Event::Arrive { connection: index, side });
+            }
+        }
+    }
+
+    pub(super) fn arrive(&mut self, index: usize, side: usize) {
+        let again = Event::Arrive { connection: index, side };
+        while let Some((due, packet)) = self.connections[index].packets[side].front() {
+            let (machines, is_opening) = (self.connections[index].machines, matches!(packet, Packet::Open));
+            let is_cut = |side: usize| self.mishaps.is_cut(self.now, machines[side], machines[1 - side]);
+            if self.now < *due {
+                return self.schedule(*due, again);
+            } else if !is_cut(side) && !(is_opening && is_cut(1)) {
+                let (_, packet) = self.connections[index].packets[side].pop_front().expect("one is due");
+                self.deliver(index, 1 - side, packet);
+            } else if self.now > due + if is_opening { CONNECT_TIMEOUT } else { DEAD_PATH_TIMEOUT } {
+                return self.break_connection(index, false);
+            } else {
+                let retransmission = self.random.u64(50 * MILLISECOND..200 * MILLISECOND);
+                return self.schedule(self.now + retransmission, again);
+            }
+        }
+    }
+
+    fn deliver(&mut self, index: usize, side: usize, packet: Packet) {
+        let Connection { to, machines, workers, links, .. } = self.connections[index];
+        let is_opening = matches!(packet, Packet::Open);
+        let receiver = if is_opening { self.machines[machines[1]].worker } else { workers[side] };
+        let is_listening = |&receiver: &usize| {
+            self.workers[receiver].as_ref().is_some_and(|worker| !is_opening || worker.contact.address == to.address)
+        };
+        let Some(receiver) = receiver.filter(is_listening) else { return self.break_connection(index, is_opening) };
+        match (packet, links.map(|links| links[side])) {
+            (Packet::Open, None) if self.worker(receiver).contact != to => self.break_connection(index, false),
+            (Packet::Open, link) => {
+                self.connections[index].workers[1] = Some(receiver);
+                self.worker(receiver).links.extend(link.map(|link| (link, (index, 1))));
+            }
+            (Packet::Control(message), Some(link)) => self.give(receiver, Input::Received(link, message)),
+            (Packet::Message(run, thread, message), _) => self.post(receiver, thread, Mail::Message(run, message)),
+            (Packet::Close, Some(link)) => {
+                self.give(receiver, Input::Closed { link, refused: false });
+                self.break_connection(index, false);
+            }
+            (_, None) => self.break_connection(index, false),
+        }
+    }
+
+    /// The system closes a dead worker's sockets, after what it had sent or instead.
+    pub(super) fn close_sockets(&mut self, worker: usize) {
+        for index in 0..self.connections.len() {
+            let connection = &mut self.connections[index];
+            if let Some(side) = connection.workers.iter().position(|&end| end == Some(worker)) {
+                let packets = &mut connection.packets[side];
+                packets.truncate(self.random.usize(1..=packets.len().max(1)));
+                self.transmit(index, side, Packet::Close);
+            }
+        }
+    }
+
+    pub(super) fn break_any_connection(&mut self) {
+        let open: Vec<usize> = (0..self.connections.len()).filter(|&index| !self.connections[index].is_broken).collect();
+        self.random.choice(open).into_iter().for_each(|index| self.break_connection(index, false));
+    }
+
+    fn break_connection(&mut self, index: usize, refused: bool) {
+        let connection = &mut self.connections[index];
+        (connection.is_broken, connection.packets) = (true, Default::default());
+        for side in 0..2 {
+            let time = self.now + self.message_delay();
+            self.schedule(time, Event::Broken { connection: index, side, refused });
+        }
+    }
+
+    pub(super) fn notice_break(&mut self, index: usize, side: usize, refused: bool) {
+        let connection = &mut self.connections[index];
+        match (connection.workers[side], connection.links) {
+            (Some(worker), Some(links)) => self.give(worker, Input::Closed { link: links[side], refused }),
+            (Some(worker), None) if side == 0 => {
+                connection.is_known_broken = true;
+                for (run, peer) in std::mem::take(&mut connection.users) {
+                    self.give(worker, Input::PeerLost(run, peer));
+                }
+            }
+            _ => {}
+        }
+    }
+}

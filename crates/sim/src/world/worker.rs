@@ -1,0 +1,162 @@
+//! One start of a worker: its node, and the carrying out of what that asks for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use kahn_core::budget::Budget;
+use kahn_core::io::{Action, Input, Link, Ticket};
+use kahn_core::ledger::RunId;
+use kahn_core::plan::Contact;
+use kahn_core::shard::Order;
+use kahn_core::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
+use kahn_core::{Node, NodeConfig};
+
+use super::lane::{Lane, Mail};
+use super::{Event, World};
+use crate::faults::Occasion;
+use crate::kinds::REGISTRY;
+
+const UNIX_AT_START: f64 = 1.8e9;
+
+pub(super) struct Worker {
+    pub machine: usize,
+    pub contact: Contact,
+    pub budget: Arc<Budget>,
+    pub node: Node,
+    pub lanes: Vec<Lane>,
+    /// Its monotonic clock starts then.
+    pub born: Time,
+    pub paused_until: Time,
+    /// The connection and its side.
+    pub links: BTreeMap<Link, (usize, usize)>,
+    /// The connections for shards' messages.
+    pub peers: BTreeMap<Contact, usize>,
+    pub tickets: BTreeSet<Ticket>,
+    runs: BTreeMap<RunId, Arc<[Contact]>>,
+    inbox: Vec<Input>,
+    /// Events for other times are stale.
+    wake_at: Time,
+}
+
+impl World<'_> {
+    pub(super) fn boot(&mut self, machine: usize) {
+        if self.machines[machine].worker.is_some() {
+            return;
+        }
+        let (index, hardware) = (self.workers.len(), self.machines[machine].hardware);
+        // Half of all workers take over the address of the one before.
+        let port = if self.random.bool() { 7000 } else { 7001 + index as u16 };
+        let contact = Contact { id: self.random.u64(1..), address: SocketAddr::from(([10, 0, 0, machine as u8], port)) };
+        trace!(self.trace, self.now, "w{index} starts as {contact:?}");
+        let budget = Arc::new(Budget::new(hardware.memory, hardware.staging));
+        let config = NodeConfig { contact, threads: hardware.threads, budget: budget.clone(), registry: REGISTRY.clone() };
+        self.workers.push(Some(Box::new(Worker {
+            machine,
+            contact,
+            budget,
+            node: Node::new(config, self.moment(machine, self.now)),
+            lanes: (0..hardware.threads).map(|_| Lane::new()).collect(),
+            born: self.now,
+            paused_until: 0,
+            links: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            tickets: BTreeSet::new(),
+            runs: BTreeMap::new(),
+            inbox: vec![],
+            wake_at: NEVER,
+        })));
+        self.machines[machine].worker = Some(index);
+        self.wake_node(index, self.now);
+    }
+
+    pub(super) fn kill(&mut self, machine: usize) {
+        let Some(index) = self.machines[machine].worker.take() else { return };
+        trace!(self.trace, self.now, "w{index} dies");
+        let worker = self.workers[index].take().expect("a machine's worker is alive");
+        worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.checker.halt(run));
+        self.close_sockets(index);
+    }
+
+    pub(super) fn worker(&mut self, index: usize) -> &mut Worker {
+        self.workers[index].as_mut().expect("the worker is alive")
+    }
+
+    fn moment(&self, machine: usize, born: Time) -> Moment {
+        let unix = UNIX_AT_START + self.now as f64 / SECOND as f64 + self.machines[machine].skew;
+        Moment { now: self.now - born, unix }
+    }
+
+    pub(super) fn give(&mut self, index: usize, input: Input) {
+        let Some(worker) = &mut self.workers[index] else { return };
+        worker.inbox.push(input);
+        let delay = self.random.u64(..100 * MICROSECOND);
+        self.wake_node(index, self.now + delay);
+    }
+
+    fn wake_node(&mut self, index: usize, time: Time) {
+        let time = time.max(self.now).max(self.worker(index).paused_until);
+        if time < self.worker(index).wake_at {
+            self.worker(index).wake_at = time;
+            self.schedule(time, Event::Node { worker: index });
+        }
+    }
+
+    pub(super) fn step_node(&mut self, index: usize) {
+        let now = self.now;
+        let Some(worker) = self.workers[index].as_mut().filter(|worker| worker.wake_at == now) else { return };
+        worker.wake_at = NEVER;
+        if now < worker.paused_until {
+            return self.wake_node(index, now);
+        }
+        let (machine, born) = (worker.machine, worker.born);
+        let (moment, trace) = (self.moment(machine, born), self.trace);
+        let worker = self.worker(index);
+        for input in worker.inbox.drain(..) {
+            let is_wanted = match &input {
+                Input::Answer(ticket, _) => worker.tickets.remove(ticket),
+                Input::Received(link, _) => worker.links.contains_key(link),
+                Input::Closed { link, .. } => worker.links.remove(link).is_some(),
+                _ => true,
+            };
+            if is_wanted {
+                trace!(trace, now, "w{index} gets {:.600}", format!("{input:?}"));
+                worker.node.handle(moment, input);
+            }
+        }
+        let due = worker.node.advance(moment);
+        while let Some(action) = self.worker(index).node.action() {
+            trace!(trace, now, "w{index} does {:.300}", format!("{action:?}"));
+            self.carry_out(index, action);
+        }
+        self.wake_node(index, due.saturating_add(born).max(now + MICROSECOND));
+    }
+
+    fn carry_out(&mut self, index: usize, action: Action) {
+        match action {
+            Action::Request(ticket, request) => self.request(index, ticket, request),
+            Action::Cancel(ticket) => drop(self.worker(index).tickets.remove(&ticket)),
+            Action::Dial(link, to) => self.dial(index, link, to),
+            Action::Send(link, message) => self.send_control(index, link, message),
+            Action::HangUp(link) => self.hang_up(index, link),
+            Action::StartRun(run, workers) => drop(self.worker(index).runs.insert(run, workers.into())),
+            Action::StartShard(run, seed) => {
+                self.occasion(Occasion::Start, Some(index));
+                let (thread, workers) = (seed.plan.seat.thread, self.worker(index).runs[&run].clone());
+                self.post(index, thread, Mail::Start(run, Box::new(seed), workers));
+            }
+            Action::Order(run, thread, order) => {
+                if matches!(order, Order::Restore(..)) {
+                    self.occasion(Occasion::Restore, Some(index));
+                }
+                self.post(index, thread, Mail::Order(run, order));
+            }
+            Action::StopRun(run) => {
+                self.worker(index).runs.remove(&run);
+                for thread in 0..self.worker(index).lanes.len() as u32 {
+                    self.post(index, thread, Mail::Stop(run));
+                }
+            }
+        }
+    }
+}
