@@ -68,7 +68,7 @@ impl Shard {
         let index = end.index as usize;
         let (still_holds, unsent) = match self.ends[index].writer.map(|writer| &self.slots[writer]) {
             Some(writer) => (writer.wait == Wait::Write(index) && writer.wait_number == wait_number, 0),
-            None => (self.holds(index, full.evidence), full.near.fill - full.near.share),
+            None => (self.holds(index, full.evidence), full.excess),
         };
         if !still_holds {
             return;

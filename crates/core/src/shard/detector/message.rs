@@ -129,6 +129,8 @@ pub struct Full {
     /// The reader's end, if that is in another shard.
     pub far: Option<Side>,
     pub(super) evidence: Evidence,
+    /// The weight of the whole tokens that must leave the writer's end, for it to go on.
+    pub(super) excess: u64,
     /// By the writer's clock.
     pub(super) seen_at: Time,
     /// Weight written and read in this run.

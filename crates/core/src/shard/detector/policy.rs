@@ -37,7 +37,7 @@ pub(super) fn candidates(
             .filter(|&((&index, full), _)| may_grow(&hops[index], full))
         {
             for side in [Some(full.near), full.far].into_iter().flatten() {
-                let lacks_room = side.room < 2 * (full.near.fill - full.near.share.min(full.near.fill));
+                let lacks_room = side.room < 2 * full.excess;
                 let rank = (lacks_room, bytes, (price.log2() / 2.0).round() as i32, Reverse(side.room));
                 let candidate = Candidate {
                     end: side.place,

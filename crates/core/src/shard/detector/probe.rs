@@ -4,8 +4,10 @@
 //! process, the cycle is deadlocked whenever each was seen: the first to move would have needed its
 //! successor to move earlier. Only a growth can spoil that, and the second lap catches it.
 
+use kahn_process::engine::Queue;
+
 use super::message::*;
-use crate::shard::channel::Far;
+use crate::shard::channel::{End, Far};
 use crate::shard::{Shard, Wait};
 use crate::time::{MILLISECOND, SECOND, Time};
 
@@ -178,6 +180,7 @@ impl Shard {
                 near: self.side(end),
                 far: None,
                 evidence: self.evidence(index, end),
+                excess: excess(queue, &self.ends[end]),
                 seen_at: self.now,
                 written: queue.consumed_weight() + queue.weight(),
                 consumed: queue.consumed_weight(),
@@ -199,6 +202,19 @@ impl Shard {
         let (share, fill) = (self.ends[end].share.limit, self.queues[end].weight());
         Side { place: self.place(end), share, fill, room: self.account.budget().room() }
     }
+}
+
+fn excess(queue: &Queue, end: &End) -> u64 {
+    let over = queue.weight().saturating_sub(end.share.limit);
+    let mut excess = 0;
+    let mut runs = queue.runs();
+    while excess < over
+        && let Some((len, count)) = runs.next().map(|run| run.shape())
+    {
+        let each = end.footprint.sizes.lightest().max(len as u64);
+        excess += each * (over - excess).div_ceil(each).min(count as u64);
+    }
+    excess
 }
 
 pub(super) fn signature(hops: &[Hop]) -> u64 {
