@@ -255,7 +255,9 @@ impl Shard {
             self.outbox.messages.push(to(ChannelMessage::End(ending)));
         }
         // A burst may run on for as long as there is credit for what it writes.
-        queue.pause_above = end.share.limit + weight_limit.saturating_sub(outbound.sent_weight);
+        let (room, sizes) = (weight_limit.saturating_sub(outbound.sent_weight), end.footprint.sizes);
+        let unusable = if sizes.uniform { room % sizes.heaviest() } else { sizes.heaviest() - 1 };
+        queue.pause_above = end.share.limit + room.saturating_sub(unusable);
         let (has_sent, writer) = (queue.head() > first, end.writer);
         self.save_tokens(index);
         // What a probe saw of this wait no longer holds, so if it goes on it is a new wait.
