@@ -57,7 +57,7 @@ impl Findings {
         Self {
             is_over: vec![false; processes],
             over_at: 0,
-            prune_at: NEVER,
+            prune_at: 0,
             proofs: BTreeMap::new(),
             predicted: BTreeMap::new(),
             held: BTreeMap::new(),
