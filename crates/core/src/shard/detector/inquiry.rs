@@ -35,6 +35,8 @@ const STALL_AFTER: Time = 4900 * MILLISECOND;
 #[derive(Default)]
 pub(super) struct SinkWatch {
     starving_until: Time,
+    /// The start of the last firing that was reported for keeping it from its thread.
+    held_up_since: Option<Time>,
     /// The wait to which `current` belongs.
     wait_number: u32,
     current: Findings,
@@ -87,6 +89,25 @@ impl Shard {
         if let Some(slot) = self.slot_of(process) {
             let asker = Asker { place: self.place(slot), wait_number: 0, question: Some(question) };
             self.walk(slot, Errand::Inquiry { asker, hops: vec![] });
+        }
+    }
+
+    /// A sink that could run has no wait to ask about, so the shard reports a firing that keeps it from that.
+    pub(in crate::shard) fn report_held_up_sinks(&mut self) {
+        let Some(firing) = self.agenda.firing.map(|firing| &self.slots[firing]) else { return };
+        let (culprit, since, now) = (firing.id, firing.since, self.now);
+        if now + PERIOD < since + STALL_AFTER {
+            return;
+        }
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            if let (Some(watch), Wait::Ready | Wait::Firing) = (&mut slot.watch.sink, slot.wait)
+                && watch.held_up_since.replace(since) != Some(since)
+            {
+                let (sink, end) =
+                    (slot.id, ChainEnd::Process(slot.id, Activity::HeldUpBy(culprit), now - since));
+                self.report(Finding::Stall { sink, chain: Chain { hops: vec![], end }, lacks_memory: false });
+            }
         }
     }
 
