@@ -68,10 +68,19 @@ impl Trap {
         use {Fault::*, Occasion::*};
         let (occasion, most) = pick(
             random,
-            &[(Tick, 6), (Tick, 20), (Probe, 60), (Growth, 4), (Output, 40), (Piece, 40), (Commit, 3), (Commit, 1)]
-                .into_iter()
-                .chain([(Start, 6), (Restore, 10), (Over, 4)])
-                .collect::<Vec<_>>(),
+            &[
+                (Tick, 6),
+                (Tick, 20),
+                (Probe, 60),
+                (Growth, 4),
+                (Output, 40),
+                (Piece, 40),
+                (Commit, 3),
+                (Commit, 1),
+            ]
+            .into_iter()
+            .chain([(Start, 6), (Restore, 10), (Over, 4)])
+            .collect::<Vec<_>>(),
         );
         let deaths = [Crash, Crash, Crash, PowerCut, CrashAll, Pause, Pause, Freeze, ClockJump];
         let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SlowMessages];

@@ -32,7 +32,8 @@ struct Builder<'a> {
 pub fn draw(random: &mut Rng, workers: u32, has_large_tokens: bool) -> (Network, BTreeMap<String, Feed>) {
     let mut network = Network::new("job");
     network.capacity = pick(random, &[Some(1), Some(1), Some(24), Some(64), Some(1024), None]).map(ByteSize);
-    let sizes: &[u64] = if has_large_tokens { &[8, 512, 1024, 4096, 4096] } else { &[8, 8, 8, 8, 64, 72, 1024] };
+    let sizes: &[u64] =
+        if has_large_tokens { &[8, 512, 1024, 4096, 4096] } else { &[8, 8, 8, 8, 64, 72, 1024] };
     let groups = pick(random, &[0, workers, workers, workers + 2]);
     let (feeds, streams, loops) = Default::default();
     let mut builder = Builder { random, network, feeds, streams, loops, groups, sizes };
@@ -65,12 +66,17 @@ impl Builder<'_> {
             14 | 15 => {
                 let (reads, writes) = (self.random.u32(1..=6), self.random.u32(1..=6));
                 let (inputs, outputs) = (self.random.usize(1..=2), self.random.usize(1..=2));
-                self.stage("churn", json!({ "reads": reads, "writes": writes, "size": size }), inputs, outputs);
+                self.stage(
+                    "churn",
+                    json!({ "reads": reads, "writes": writes, "size": size }),
+                    inputs,
+                    outputs,
+                );
             }
             16 | 17 => {
                 let (counts, input) = (self.counts(2), self.take());
                 let kind = pick(self.random, &["zip", "zip", "gather"]);
-let name = self.add(kind, json!({ "counts": counts }), [input]);
+                let name = self.add(kind, json!({ "counts": counts }), [input]);
                 self.loops.push(format!("{name}.1"));
                 let fork = self.add("fork", json!({}), [name]);
                 self.streams.extend(ports(&fork, 2));
@@ -85,7 +91,8 @@ let name = self.add(kind, json!({ "counts": counts }), [input]);
 
     fn join(&mut self, ways: usize) {
         let kind = pick(self.random, &["zip", "zip", "gather", "merge", "select"]);
-        let params = if matches!(kind, "zip" | "gather") { json!({ "counts": self.counts(ways) }) } else { json!({}) };
+        let params =
+            if matches!(kind, "zip" | "gather") { json!({ "counts": self.counts(ways) }) } else { json!({}) };
         self.stage(kind, params, ways, 1);
     }
 
@@ -115,7 +122,14 @@ let name = self.add(kind, json!({ "counts": counts }), [input]);
         } else {
             let endless = self.add("count", json!({}), []);
             let busy = self.add("gather", json!({ "counts": [1u64 << 40, 1] }), [endless, neglected]);
-            self.waste(busy);
+            if self.random.bool() {
+                return self.waste(busy);
+            }
+            // A sink could be reached from here, so this work cannot be stopped as useless.
+            let nothing = self.add("slice", json!({ "skip": 1u64 << 40 }), [busy]);
+            let (control, wanted) = (self.add("count", json!({ "step": 0 }), []), self.take());
+            let select = self.add("select", json!({}), [control, wanted, nothing]);
+            self.streams.push(select);
         }
     }
 
@@ -147,7 +161,8 @@ let name = self.add(kind, json!({ "counts": counts }), [input]);
 
     fn source(&mut self) -> String {
         let (tokens, size) = (spread(self.random, 8, 250), pick(self.random, self.sizes));
-        let mut params = json!({ "seed": self.random.u32(..), "run": pick(self.random, &[1, 1, 20]), "size": size });
+        let mut params =
+            json!({ "seed": self.random.u32(..), "run": pick(self.random, &[1, 1, 20]), "size": size });
         match self.random.u32(..10) {
             0 => return self.live_source(tokens, size),
             1 | 2 => {}

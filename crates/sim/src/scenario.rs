@@ -54,7 +54,8 @@ impl Scenario {
     fn attempt(random: &mut Rng, machines: u32, is_tight: bool) -> Option<Self> {
         let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
         let (network, feeds) = networks::draw(random, workers, is_tight);
-        let graph = network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
+        let graph =
+            network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
 
         METER.set(Meter { paces: vec![Pace::default(); graph.processes.len()], spent: 0 });
         let fed = feeds.iter().map(|(name, feed)| (name.clone(), feed.bytes.clone())).collect();
@@ -78,7 +79,10 @@ impl Scenario {
         };
         Some(Self {
             machines: (0..machines).map(machine).collect(),
-            options: JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() },
+            options: JobOptions {
+                workers: (random.u32(..8) > 0).then_some(workers),
+                ..JobOptions::default()
+            },
             message_time: spread(random, 50 * MICROSECOND, 10 * MILLISECOND),
             store_time: spread(random, 200 * MICROSECOND, 20 * MILLISECOND),
             traps: (0..pick(random, &[0, 1, 1, 2, 3, 4, 8])).map(|_| Trap::draw(random)).collect(),

@@ -26,7 +26,8 @@ impl Checker<'_> {
             }
             Finding::Deadlock(hops) => {
                 let cycle = from_least(hops.iter().map(|hop| hop.process).collect());
-                let is_real = picture.episodes.iter().any(|episode| episode.is_true && episode.cycle == cycle);
+                let is_real =
+                    picture.episodes.iter().any(|episode| episode.is_true && episode.cycle == cycle);
                 assert!(is_real, "a false deadlock is reported: {cycle:?}");
             }
             _ => {}
@@ -36,8 +37,11 @@ impl Checker<'_> {
     /// The job stops for lack of memory, in this run if it got as far as to start.
     pub(super) fn judge_out_of_memory(&mut self, run: RunId) {
         let (scenario, picture) = (self.scenario, self.runs.get(&run));
-        self.tally.add(if picture.is_some() { "out of memory: running" } else { "out of memory: placing" }, 1);
-        let Some(picture) = picture.filter(|picture| picture.processes.iter().all(|process| process.host.is_some())) else {
+        self.tally
+            .add(if picture.is_some() { "out of memory: running" } else { "out of memory: placing" }, 1);
+        let Some(picture) =
+            picture.filter(|picture| picture.processes.iter().all(|process| process.host.is_some()))
+        else {
             return;
         };
         // No backlog is longer than all that the reference wrote.
@@ -50,7 +54,12 @@ impl Checker<'_> {
         let fixed = scenario.graph.processes.len() as u64 * ITEM_BYTES
             + (scenario.machines.len() - 1 + scenario.feeds.len()) as u64 * PEER_BYTES;
         let enough = 2 * scenario.graph.channels.iter().map(backlog).sum::<u64>() + fixed;
-        let least = picture.processes.iter().flat_map(|process| &process.host).map(|(_, budget)| budget.limit()).min();
+        let least = picture
+            .processes
+            .iter()
+            .flat_map(|process| &process.host)
+            .map(|(_, budget)| budget.limit())
+            .min();
         assert!(least < Some(enough), "out of memory with {least:?} bytes, though {enough} hold every token");
     }
 }
@@ -68,8 +77,10 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             // One growth can leave a fork blocked on its next output, and a shard can prove and break that
             // deadlock too within the same call, unseen.
             let seat = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
-            let may_be_unseen = follows_another && cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
-            let mut causes = picture.episodes.iter_mut().filter(|episode| !episode.is_true && episode.cycle == cycle);
+            let may_be_unseen =
+                follows_another && cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
+            let mut causes =
+                picture.episodes.iter_mut().filter(|episode| !episode.is_true && episode.cycle == cycle);
             match causes.find(|episode| !episode.is_spent) {
                 Some(episode) => episode.is_spent = true,
                 None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),

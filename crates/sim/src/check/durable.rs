@@ -16,7 +16,8 @@ use crate::Tally;
 type Objects = BTreeMap<String, Bytes>;
 
 fn read<'a>(objects: &'a Objects, extent: &Extent) -> &'a [u8] {
-    let object = objects.get(&extent.object).unwrap_or_else(|| panic!("the object {} is missing", extent.object));
+    let object =
+        objects.get(&extent.object).unwrap_or_else(|| panic!("the object {} is missing", extent.object));
     let bytes = &object[extent.range.start as usize..extent.range.end as usize];
     extent.verify(bytes).expect("the store holds what the log names");
     bytes
@@ -54,12 +55,15 @@ impl Checker<'_> {
             RunChange::Save(output) => self.check_output(output, objects),
             RunChange::EndSink { sink, at, ending } => {
                 let name = &self.scenario.graph.process(*sink).name;
-                let right = (self.scenario.outputs[*sink as usize].len() as u64, self.scenario.meaning.sinks[name].ending);
+                let right = (
+                    self.scenario.outputs[*sink as usize].len() as u64,
+                    self.scenario.meaning.sinks[name].ending,
+                );
                 assert_eq!((at.bytes, Some(*ending)), right, "{name} ends wrongly");
             }
             // Once every sink has ended nothing is restored, and the objects may be gone already.
-RunChange::Checkpoint(_) if self.has_ended() => {}
-RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
+            RunChange::Checkpoint(_) if self.has_ended() => {}
+            RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
             RunChange::Event(event) => match &event.kind {
                 EventKind::Deadlock { cycle, .. } => drop(self.reported.insert(from_least(cycle.clone()))),
                 EventKind::Stall { chain, .. } => {
@@ -70,7 +74,9 @@ RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
                 _ => {}
             },
             RunChange::Stop { state: JobState::OutOfMemory, .. } => self.judge_out_of_memory(self.job().run),
-            RunChange::Stop { state, cause, .. } => assert!(state.is_final(), "the job is {state:?}: {cause:?}"),
+            RunChange::Stop { state, cause, .. } => {
+                assert!(state.is_final(), "the job is {state:?}: {cause:?}")
+            }
             RunChange::Running { .. } => {
                 self.tally.add("restores", self.job().checkpoint.is_some().into());
             }
@@ -81,9 +87,15 @@ RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
     fn check_output(&self, output: &SavedObject, objects: &Objects) {
         let object = objects.get(&output.object).expect("saved output is in the store");
         for (segment, range) in output.ranges() {
-            let right = self.scenario.outputs[segment.sink as usize].get(segment.from.bytes as usize..segment.to.bytes as usize);
+            let right = self.scenario.outputs[segment.sink as usize]
+                .get(segment.from.bytes as usize..segment.to.bytes as usize);
             let saved = &object[range.start as usize..range.end as usize];
-            assert!(right == Some(saved), "sink {} saves wrong bytes from {}", segment.sink, segment.from.bytes);
+            assert!(
+                right == Some(saved),
+                "sink {} saves wrong bytes from {}",
+                segment.sink,
+                segment.from.bytes
+            );
         }
     }
 
@@ -91,9 +103,13 @@ RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
     fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
         let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
         self.needed = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
-        for entry in checkpoint.manifests.iter().flat_map(|manifest| read_part::<Vec<PieceEntry>>(objects, manifest)) {
+        for entry in
+            checkpoint.manifests.iter().flat_map(|manifest| read_part::<Vec<PieceEntry>>(objects, manifest))
+        {
             match read_part(objects, &entry.extent) {
-                Piece::Cut(cut) => assert!(cuts.insert(entry.process, cut).is_none(), "a process is cut twice"),
+                Piece::Cut(cut) => {
+                    assert!(cuts.insert(entry.process, cut).is_none(), "a process is cut twice")
+                }
                 Piece::Tokens { .. } => spans.extend(entry.tokens),
             }
             self.needed.insert(entry.extent.object);
@@ -120,13 +136,20 @@ RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
     }
 
     pub fn allow_deletion(&self, object: &str) {
-        assert!(self.has_ended() || !self.needed.contains(object), "{object} is deleted, but the checkpoint needs it");
+        assert!(
+            self.has_ended() || !self.needed.contains(object),
+            "{object} is deleted, but the checkpoint needs it"
+        );
     }
 
     pub fn allow_trimming(&self, source: &str, offset: u64) {
         let mut fed = self.job().checkpoint.iter().flat_map(|checkpoint| &checkpoint.fed);
-        let needed = fed.find(|(id, _)| self.scenario.graph.process(*id).name == source).map_or(0, |(_, from)| *from);
-        assert!(self.has_ended() || offset <= needed, "{source} is trimmed to {offset}, but needed from {needed}");
+        let needed =
+            fed.find(|(id, _)| self.scenario.graph.process(*id).name == source).map_or(0, |(_, from)| *from);
+        assert!(
+            self.has_ended() || offset <= needed,
+            "{source} is trimmed to {offset}, but needed from {needed}"
+        );
     }
 
     /// Reads the whole job back as a client would, once it has stopped for good.
@@ -150,7 +173,10 @@ RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
                 assert_eq!(length, segment.from.bytes, "sink {} has a gap or an overlap", segment.sink);
             }
         }
-        assert!(lengths.into_iter().eq(self.scenario.outputs.iter().map(|bytes| bytes.len() as u64)), "output is lost");
+        assert!(
+            lengths.into_iter().eq(self.scenario.outputs.iter().map(|bytes| bytes.len() as u64)),
+            "output is lost"
+        );
         self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
         self.tally
     }

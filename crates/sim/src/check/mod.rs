@@ -11,6 +11,7 @@ mod picture;
 mod promptness;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use kahn_core::budget::Budget;
@@ -35,12 +36,27 @@ pub struct Checker<'a> {
     reported: BTreeSet<Vec<String>>,
     /// By sink: when a stall of it was last logged.
     stalls: BTreeMap<String, Time>,
+    /// When a firing that holds up its thread last began, and when all of them are over.
+    naps: Range<Time>,
+    /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
+    pub is_starved_of_memory: bool,
 }
 
 impl<'a> Checker<'a> {
     pub fn new(scenario: &'a Scenario, index: u64, trace: bool) -> Self {
         let (tally, runs, needed, reported, stalls) = Default::default();
-        Self { scenario, trace, tally, runs, ledger: Ledger { index, ..Ledger::default() }, needed, reported, stalls }
+        Self {
+            scenario,
+            trace,
+            tally,
+            runs,
+            ledger: Ledger { index, ..Ledger::default() },
+            needed,
+            reported,
+            stalls,
+            naps: 0..0,
+            is_starved_of_memory: false,
+        }
     }
 
     /// The job, as the log has it.

@@ -127,7 +127,9 @@ impl<'a> Picture<'a> {
         let end = End { head, pushed, wanted, weight, share, reserved, next_weight: 0 };
         let channel = view.channel.map(|id| &mut self.channels[id as usize]);
         let side = usize::from(view.writer.is_none());
-        let is_same = |known: &Channel| known.footprints[side].is_some() && End { next_weight: 0, ..known.ends[side] } == end;
+        let is_same = |known: &Channel| {
+            known.footprints[side].is_some() && End { next_weight: 0, ..known.ends[side] } == end
+        };
         if channel.as_deref().is_some_and(is_same) {
             return false;
         }
@@ -150,7 +152,8 @@ impl<'a> Picture<'a> {
         if let Some(reader) = view.reader {
             (channel.ends[1], channel.footprints[1]) = (end, Some(footprint));
             if head != before.head {
-                channel.stirred_at = (now >= channel.read_at + STILL_AFTER).then_some(now).or(channel.stirred_at);
+                channel.stirred_at =
+                    (now >= channel.read_at + STILL_AFTER).then_some(now).or(channel.stirred_at);
                 (channel.read_at, self.processes[reader as usize].moved_at) = (now, now);
             }
         }
@@ -164,7 +167,9 @@ impl<'a> Picture<'a> {
                 let [writer, reader] = &self.channels[id as usize].ends;
                 (writer.pushed < reader.wanted).then(|| self.graph.channel(id).writer)
             }
-            WaitView::Write(id) => self.channels[id as usize].is_full().then(|| self.graph.channel(id).reader),
+            WaitView::Write(id) => {
+                self.channels[id as usize].is_full().then(|| self.graph.channel(id).reader)
+            }
             WaitView::Free | WaitView::Over(_) => None,
         }
     }
@@ -204,11 +209,20 @@ impl<'a> Picture<'a> {
             (wait, [writer.pushed, reader.pushed, reader.head])
         };
         let state: Vec<_> = cycle.iter().map(state).collect();
-        self.episodes.iter().rposition(|episode| episode.is_open && episode.state == state).unwrap_or_else(|| {
-            let is_true = state.iter().all(|(wait, _)| matches!(wait, WaitView::Read(_)));
-            self.episodes.push(Episode { cycle, state, is_true, is_open: true, is_spent: false, due_since: None });
-            self.episodes.len() - 1
-        })
+        self.episodes.iter().rposition(|episode| episode.is_open && episode.state == state).unwrap_or_else(
+            || {
+                let is_true = state.iter().all(|(wait, _)| matches!(wait, WaitView::Read(_)));
+                self.episodes.push(Episode {
+                    cycle,
+                    state,
+                    is_true,
+                    is_open: true,
+                    is_spent: false,
+                    due_since: None,
+                });
+                self.episodes.len() - 1
+            },
+        )
     }
 
     /// For each end of each full queue that these processes wait on: the memory with which it would let its
@@ -221,10 +235,14 @@ impl<'a> Picture<'a> {
         let remedy = |id: ChannelId, side: usize| {
             let (channel, spec) = (&self.channels[id as usize], self.graph.channel(id));
             let ([writer, reader], footprint) = (channel.ends, channel.footprints[side]?);
+            // Only whole tokens can leave the writer's end.
+            let unsent =
+                (writer.weight.saturating_sub(writer.share) + footprint.sizes.heaviest()).min(writer.weight);
             let is_far = side == 1 && !channel.is_local;
-            let share = if is_far { reader.weight + writer.weight.saturating_sub(writer.share) } else { writer.weight };
+            let share = if is_far { reader.weight + unsent } else { writer.weight };
             let weight = |tokens: u32| u64::from(tokens) * footprint.sizes.heaviest();
-            let memory = footprint.memory(share.max(weight(footprint.read_tokens)) + weight(footprint.write_tokens));
+            let memory =
+                footprint.memory(share.max(weight(footprint.read_tokens)) + weight(footprint.write_tokens));
             let (_, budget) = self.processes[[spec.writer, spec.reader][side] as usize].host.as_ref()?;
             Some((memory.saturating_sub(channel.ends[side].reserved), &**budget))
         };
@@ -263,10 +281,17 @@ impl fmt::Display for Picture<'_> {
             write!(f, "p{id}:{:?}", process.wait)?;
             if let WaitView::Read(channel) | WaitView::Write(channel) = process.wait {
                 let [writer, reader] = self.channels[channel as usize].ends;
-                write!(f, "[{}>{}>{} in {}+{}]", writer.pushed, reader.pushed, reader.head, writer.share, reader.share)?;
+                write!(
+                    f,
+                    "[{}>{}>{} in {}+{}]",
+                    writer.pushed, reader.pushed, reader.head, writer.share, reader.share
+                )?;
             }
             write!(f, " ")?;
         }
-        self.episodes.iter().filter(|episode| episode.is_open).try_for_each(|episode| write!(f, "{:?}", episode.cycle))
+        self.episodes
+            .iter()
+            .filter(|episode| episode.is_open)
+            .try_for_each(|episode| write!(f, "{:?}", episode.cycle))
     }
 }

@@ -35,14 +35,16 @@ impl World<'_> {
     /// Whether the job has stopped for good, and every worker has let go of its memory.
     pub(super) fn is_done(&mut self) -> bool {
         let state = self.checker.job().state;
-        if state == JobState::OutOfMemory {
+        if state == JobState::OutOfMemory || std::mem::take(&mut self.checker.is_starved_of_memory) {
             self.add_memory();
         }
         if !state.is_final() {
             return false;
         }
-        let is_free = self.workers.iter().flatten().all(|worker| worker.budget.room() == worker.budget.limit());
-        let waited = self.now.saturating_sub(self.mishaps.calm_since.max(*self.stopped_at.get_or_insert(self.now)));
+        let is_free =
+            self.workers.iter().flatten().all(|worker| worker.budget.room() == worker.budget.limit());
+        let waited =
+            self.now.saturating_sub(self.mishaps.calm_since.max(*self.stopped_at.get_or_insert(self.now)));
         assert!(is_free || waited < 15 * SECOND, "a worker keeps memory after the job has stopped");
         is_free
     }

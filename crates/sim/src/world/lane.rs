@@ -81,7 +81,8 @@ impl World<'_> {
 
     pub(super) fn step_lane(&mut self, index: usize, thread: usize) {
         let now = self.now;
-        let Some(worker) = self.workers[index].as_mut().filter(|worker| worker.lanes[thread].wake_at == now) else {
+        let Some(worker) = self.workers[index].as_mut().filter(|worker| worker.lanes[thread].wake_at == now)
+        else {
             return;
         };
         let (born, lane) = (worker.born, &mut worker.lanes[thread]);
@@ -118,7 +119,9 @@ impl World<'_> {
             next = next.min(if matches!(turn, Turn::Busy) { now } else { alarm });
             if let Turn::Fire(mut long) = turn {
                 long.fire();
-                firing = Some((run, Box::new(long), born + LaneClock(clock.0.clone()).now()));
+                let until = born + LaneClock(clock.0.clone()).now();
+                self.checker.note_firing(now..until);
+                firing = Some((run, Box::new(long), until));
             }
         }
         if let Some((.., until)) = firing {
@@ -129,7 +132,13 @@ impl World<'_> {
         self.wake_lane(index, thread, next);
     }
 
-    fn open_mail(&mut self, index: usize, shards: &mut BTreeMap<RunId, Hosted>, clock: &LaneClock, mail: Mail) {
+    fn open_mail(
+        &mut self,
+        index: usize,
+        shards: &mut BTreeMap<RunId, Hosted>,
+        clock: &LaneClock,
+        mail: Mail,
+    ) {
         match mail {
             Mail::Start(run, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
@@ -150,13 +159,24 @@ impl World<'_> {
             }
             Mail::Message(run, message) => {
                 let Some(Hosted { shard, .. }) = shards.get_mut(&run) else { return };
-                trace!(self.trace, self.now, "run {run} {:?} gets {:.400}", shard.seat(), format!("{message:?}"));
+                trace!(
+                    self.trace,
+                    self.now,
+                    "run {run} {:?} gets {:.400}",
+                    shard.seat(),
+                    format!("{message:?}")
+                );
                 shard.receive(clock.now(), message);
             }
         }
     }
 
-    fn empty_outbox(&mut self, index: usize, run: RunId, Hosted { shard, workers, connections }: &mut Hosted) {
+    fn empty_outbox(
+        &mut self,
+        index: usize,
+        run: RunId,
+        Hosted { shard, workers, connections }: &mut Hosted,
+    ) {
         let own = shard.seat();
         for (seat, message) in shard.outbox().messages.drain(..) {
             if matches!(message, Message::Detector(_)) {

@@ -53,7 +53,8 @@ impl Mishaps {
     }
 
     fn cut_off(&mut self, until: Time, is_for_log: bool, is_cut_off: impl Fn(usize) -> bool) {
-        for (_, both) in self.cut_off_until.iter_mut().enumerate().filter(|&(machine, _)| is_cut_off(machine)) {
+        for (_, both) in self.cut_off_until.iter_mut().enumerate().filter(|&(machine, _)| is_cut_off(machine))
+        {
             both[usize::from(is_for_log)] = until.max(both[usize::from(is_for_log)]);
         }
     }
@@ -62,11 +63,14 @@ impl Mishaps {
 impl World<'_> {
     /// Half of the traps hit the worker that gave the occasion.
     pub(super) fn occasion(&mut self, occasion: Occasion, worker: Option<usize>) {
-        let Some(trap) = self.mishaps.traps.last_mut().filter(|trap| trap.occasion == occasion) else { return };
+        let Some(trap) = self.mishaps.traps.last_mut().filter(|trap| trap.occasion == occasion) else {
+            return;
+        };
         if trap.skips > 0 {
             trap.skips -= 1;
         } else if let Some(trap) = self.mishaps.traps.pop() {
-            let worker = worker.and_then(|worker| self.workers[worker].as_ref()).filter(|_| self.random.bool());
+            let worker =
+                worker.and_then(|worker| self.workers[worker].as_ref()).filter(|_| self.random.bool());
             let machine = worker.map_or(self.random.usize(..self.machines.len()), |worker| worker.machine);
             self.schedule(self.now + trap.delay, Event::Strike { trap, machine });
         }
@@ -92,7 +96,9 @@ impl World<'_> {
                     self.restart(machine, until);
                 }
             }
-            Fault::Pause => worker.into_iter().for_each(|worker| worker.paused_until = until.max(worker.paused_until)),
+            Fault::Pause => {
+                worker.into_iter().for_each(|worker| worker.paused_until = until.max(worker.paused_until))
+            }
             Fault::Freeze => {
                 let lane = worker.and_then(|worker| random.choice(&mut worker.lanes));
                 lane.into_iter().for_each(|lane| lane.busy_until = until.max(lane.busy_until));
@@ -100,12 +106,16 @@ impl World<'_> {
             Fault::Reset => self.break_any_connection(),
             Fault::Isolate => {
                 mishaps.cut(until, |from, to| from == machine || to == machine);
-                [false, true].into_iter().for_each(|log| mishaps.cut_off(until, log, |cut| coin && cut == machine));
+                [false, true]
+                    .into_iter()
+                    .for_each(|log| mishaps.cut_off(until, log, |cut| coin && cut == machine));
             }
             Fault::Halves => mishaps.cut(until, |from, to| (sides >> from ^ sides >> to) & 1 == 1),
             Fault::OneWay => mishaps.cut(until, |from, to| machine == if coin { from } else { to }),
             Fault::Pair => {
-                mishaps.cut(until, |from, to| (from, to) == (machine, other) || coin && (to, from) == (machine, other));
+                mishaps.cut(until, |from, to| {
+                    (from, to) == (machine, other) || coin && (to, from) == (machine, other)
+                });
             }
             Fault::SlowMessages => {
                 mishaps.slow_until = until.max(mishaps.slow_until);
@@ -114,7 +124,10 @@ impl World<'_> {
             Fault::LogCutOff => mishaps.cut_off(until, true, |cut| coin || cut == machine),
             Fault::StoreCutOff => mishaps.cut_off(until, false, |cut| coin || cut == machine),
             Fault::FlakyStore => mishaps.flaky_until = until.max(mishaps.flaky_until),
-            Fault::ClockJump => self.machines[machine].skew += spread(random, 1, 100_000) as f64 * if coin { 1.0 } else { -1.0 },
+            Fault::ClockJump => {
+                self.machines[machine].skew +=
+                    spread(random, 1, 100_000) as f64 * if coin { 1.0 } else { -1.0 }
+            }
         }
     }
 

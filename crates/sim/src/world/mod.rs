@@ -31,17 +31,41 @@ const MOST_STEPS: u64 = 5_000_000;
 /// Workers and connections are named by their indexes, which are never reused.
 enum Event {
     Tick,
-    Boot { machine: usize },
-    Node { worker: usize },
-    Lane { worker: usize, thread: usize },
+    Boot {
+        machine: usize,
+    },
+    Node {
+        worker: usize,
+    },
+    Lane {
+        worker: usize,
+        thread: usize,
+    },
     /// The oldest packet that this side of a connection has sent is due.
-    Arrive { connection: usize, side: usize },
+    Arrive {
+        connection: usize,
+        side: usize,
+    },
     /// This side learns that the connection is broken.
-    Broken { connection: usize, side: usize, refused: bool },
+    Broken {
+        connection: usize,
+        side: usize,
+        refused: bool,
+    },
     /// A request reaches the store. Without a ticket, its sender has been told that it failed.
-    Perform { worker: usize, ticket: Option<Ticket>, request: Box<Request> },
-    Give { worker: usize, input: Box<Input> },
-    Strike { trap: Trap, machine: usize },
+    Perform {
+        worker: usize,
+        ticket: Option<Ticket>,
+        request: Box<Request>,
+    },
+    Give {
+        worker: usize,
+        input: Box<Input>,
+    },
+    Strike {
+        trap: Trap,
+        machine: usize,
+    },
 }
 
 struct Machine {

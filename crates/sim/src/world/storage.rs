@@ -16,8 +16,8 @@ pub(super) struct Storage {
     /// The log is trimmed up to this index.
     snapshot: (u64, Bytes),
     records: Vec<Bytes>,
-/// By live source: its journal is trimmed below this offset.
-journal_starts: BTreeMap<String, u64>,
+    /// By live source: its journal is trimmed below this offset.
+    journal_starts: BTreeMap<String, u64>,
 }
 
 impl Storage {
@@ -31,11 +31,13 @@ impl World<'_> {
     /// Sends a request on its way. One that fails may take effect before its sender is told, after, or never.
     pub(super) fn request(&mut self, worker: usize, ticket: Ticket, request: Request) {
         self.worker(worker).tickets.insert(ticket);
-        let is_for_log = matches!(request, Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. });
+        let is_for_log =
+            matches!(request, Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. });
         let machine = self.worker(worker).machine;
         let reachable_at = self.mishaps.storage_reachable_at(machine, is_for_log).max(self.now);
         let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
-        let delay = if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
+        let delay =
+            if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
         let fails = (is_flaky || reachable_at > self.now) && self.random.u32(..3) > 0;
         if fails {
             let input = Box::new(Input::Answer(ticket, Err("no answer".into())));
@@ -69,7 +71,9 @@ impl World<'_> {
                 let range = offset.min(total) as usize..arrived.min(offset + most) as usize;
                 match self.storage.journal_starts.get(source).is_some_and(|&start| offset < start) {
                     true => Err("that part of the journal is trimmed".into()),
-                    false => Ok(Reply::Fed(feed.bytes[range.clone()].to_vec().into(), range.end as u64 == total)),
+                    false => {
+                        Ok(Reply::Fed(feed.bytes[range.clone()].to_vec().into(), range.end as u64 == total))
+                    }
                 }
             }
             request => Ok(self.carry_out_on_storage(worker, request)),
@@ -86,7 +90,10 @@ impl World<'_> {
         match request {
             Request::Put { name, chunks } => {
                 let bytes = if let [only] = &chunks[..] { only.clone() } else { chunks.concat().into() };
-                assert!(objects.get(&name).is_none_or(|old| *old == bytes), "the object {name} is overwritten");
+                assert!(
+                    objects.get(&name).is_none_or(|old| *old == bytes),
+                    "the object {name} is overwritten"
+                );
                 objects.insert(name, bytes);
             }
             Request::Get { name, range } => {
@@ -105,7 +112,10 @@ impl World<'_> {
             }
             Request::ReadLog { from } => {
                 let records = records[position(from).unwrap_or(0)..].to_vec();
-                return Reply::Tail(LogTail { snapshot: position(from).is_none().then(|| snapshot.clone()), records });
+                return Reply::Tail(LogTail {
+                    snapshot: position(from).is_none().then(|| snapshot.clone()),
+                    records,
+                });
             }
             Request::Append { index, record } if position(index) == Some(records.len()) => {
                 if self.append(record) {

@@ -137,17 +137,25 @@ impl World<'_> {
         let is_opening = matches!(packet, Packet::Open);
         let receiver = if is_opening { self.machines[machines[1]].worker } else { workers[side] };
         let is_listening = |&receiver: &usize| {
-            self.workers[receiver].as_ref().is_some_and(|worker| !is_opening || worker.contact.address == to.address)
+            self.workers[receiver]
+                .as_ref()
+                .is_some_and(|worker| !is_opening || worker.contact.address == to.address)
         };
-        let Some(receiver) = receiver.filter(is_listening) else { return self.break_connection(index, is_opening) };
+        let Some(receiver) = receiver.filter(is_listening) else {
+            return self.break_connection(index, is_opening);
+        };
         match (packet, links.map(|links| links[side])) {
-            (Packet::Open, None) if self.worker(receiver).contact != to => self.break_connection(index, false),
+            (Packet::Open, None) if self.worker(receiver).contact != to => {
+                self.break_connection(index, false)
+            }
             (Packet::Open, link) => {
                 self.connections[index].workers[1] = Some(receiver);
                 self.worker(receiver).links.extend(link.map(|link| (link, (index, 1))));
             }
             (Packet::Control(message), Some(link)) => self.give(receiver, Input::Received(link, message)),
-            (Packet::Message(run, thread, message), _) => self.post(receiver, thread, Mail::Message(run, message)),
+            (Packet::Message(run, thread, message), _) => {
+                self.post(receiver, thread, Mail::Message(run, message))
+            }
             (Packet::Close, Some(link)) => {
                 self.give(receiver, Input::Closed { link, refused: false });
                 self.break_connection(index, false);
@@ -169,7 +177,8 @@ impl World<'_> {
     }
 
     pub(super) fn break_any_connection(&mut self) {
-        let open: Vec<usize> = (0..self.connections.len()).filter(|&index| !self.connections[index].is_broken).collect();
+        let open: Vec<usize> =
+            (0..self.connections.len()).filter(|&index| !self.connections[index].is_broken).collect();
         self.random.choice(open).into_iter().for_each(|index| self.break_connection(index, false));
     }
 

@@ -47,10 +47,18 @@ impl World<'_> {
         let (index, hardware) = (self.workers.len(), self.machines[machine].hardware);
         // Half of all workers take over the address of the one before.
         let port = if self.random.bool() { 7000 } else { 7001 + index as u16 };
-        let contact = Contact { id: self.random.u64(1..), address: SocketAddr::from(([10, 0, 0, machine as u8], port)) };
+        let contact = Contact {
+            id: self.random.u64(1..),
+            address: SocketAddr::from(([10, 0, 0, machine as u8], port)),
+        };
         trace!(self.trace, self.now, "w{index} starts as {contact:?}");
         let budget = Arc::new(Budget::new(hardware.memory, hardware.staging));
-        let config = NodeConfig { contact, threads: hardware.threads, budget: budget.clone(), registry: REGISTRY.clone() };
+        let config = NodeConfig {
+            contact,
+            threads: hardware.threads,
+            budget: budget.clone(),
+            registry: REGISTRY.clone(),
+        };
         self.workers.push(Some(Box::new(Worker {
             machine,
             contact,
@@ -104,7 +112,9 @@ impl World<'_> {
 
     pub(super) fn step_node(&mut self, index: usize) {
         let now = self.now;
-        let Some(worker) = self.workers[index].as_mut().filter(|worker| worker.wake_at == now) else { return };
+        let Some(worker) = self.workers[index].as_mut().filter(|worker| worker.wake_at == now) else {
+            return;
+        };
         worker.wake_at = NEVER;
         if now < worker.paused_until {
             return self.wake_node(index, now);
