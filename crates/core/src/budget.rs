@@ -13,7 +13,9 @@ const MIB: u64 = 1 << 20;
 pub enum Claim {
     /// A sink waits on the deadlock. It may have all the room.
     Needed,
-    /// A starved or predicted queue. It leaves a quarter of the budget for real deadlocks.
+    /// Like queues have proved to need it. It leaves an eighth of the budget for queues that prove their own.
+    Predicted,
+    /// A starved or restored queue. It leaves a quarter of the budget for real deadlocks.
     Spare,
     /// No sink is known to wait on the deadlock, so the work may be useless. Grown queues may reach a fifth
     /// of the budget, which leaves the half that needed backlogs are promised.
@@ -63,6 +65,7 @@ impl Budget {
     pub(crate) fn room_for(&self, claim: Claim) -> u64 {
         match claim {
             Claim::Needed => self.room(),
+            Claim::Predicted => self.room().saturating_sub(self.limit / 8),
             Claim::Spare => self.room().saturating_sub(self.limit / 4),
             Claim::Unclaimed => self.room().min((self.limit / 5).saturating_sub(self.grown.load(SeqCst))),
         }

@@ -140,7 +140,7 @@ impl Shard {
             return false;
         }
         let (channel, cycle) = (end.channel, prediction.cycle.clone());
-        let has_grown = self.raise_to(index, to - far_share, Claim::Spare);
+        let has_grown = self.raise_to(index, to - far_share, Claim::Predicted);
         if has_grown {
             let grew = Grew { channel, from, to, reason: GrowthReason::Predicted, stalled: 0, cycle };
             self.detector.unreported.push((grew, None));
