@@ -29,3 +29,7 @@ Most of the time is the kernel's. Writing the files of many sinks from several t
 
 **A wrong guess.** `run` first held back a deadlock's report only if the job had already stopped, expecting the two to
 arrive together. The event is committed first, so the cycle was printed twice. The closing report now skips what was shown.
+
+**Found by killing a worker of a tight cluster.** `run` printed some 3,000 lines, a stall for each sink, and then waited
+for ever for a worker that it would never start. It now shows two events of a burst, and fails once the leader has been
+unable to place the job on the survivors for 5 s.

@@ -1,11 +1,12 @@
 //! What `run` shows while a job goes on: a progress line on a terminal, and noteworthy events.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use kahn_client::ledger::{Event, EventKind, Job};
+use kahn_client::ledger::{EventKind, Job};
 use kahn_client::{Client, Cursor};
 use kahn_network::ByteSize;
 
@@ -13,8 +14,9 @@ use crate::terminal::{counted, note, state_name};
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Starting and recovering pass through holds that are not worth a line.
-const HOLD_WORTH_TELLING: Duration = Duration::from_secs(3);
+/// One cause can stall a thousand sinks, so of a burst of like events only the first are shown.
+const BURST: Duration = Duration::from_secs(10);
+const SHOWN_OF_A_BURST: u32 = 2;
 
 /// The events of one `run`.
 #[derive(Default)]
@@ -28,22 +30,24 @@ pub struct Progress {
     line: ProgressBar,
     drawn_at: Instant,
     cursor: Cursor,
+    /// For each kind of event: when its latest burst began, and how many that has had.
+    bursts: HashMap<Discriminant<EventKind>, (Instant, u32)>,
+    /// The last stall of the job as a whole, and when it was seen.
+    hold: Option<(String, Instant)>,
     pub seen: Seen,
-    /// Why the job is not running, and since when, until that has been told.
-    hold: (Option<String>, Option<Instant>),
 }
 
 impl Progress {
     /// Leaves out the events that the job has had so far.
     pub fn new(job: &Job) -> Result<Self> {
         let style = ProgressStyle::with_template("{elapsed_precise} {wide_msg}")?;
-        let line = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
         Ok(Self {
-            line,
+            line: ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear),
             drawn_at: Instant::now(),
             cursor: Cursor::after_events(job),
+            bursts: HashMap::new(),
+            hold: None,
             seen: Seen::default(),
-            hold: (None, None),
         })
     }
 
@@ -51,43 +55,59 @@ impl Progress {
         self.line.suspend(|| note(text));
     }
 
-    pub async fn update(&mut self, client: &Client, name: &str) -> Result<()> {
-        let job = client.job(name)?;
-        let show = |event: &Event| {
-            if let EventKind::Grow { .. } = event.kind {
-                self.seen.growths += 1;
-                return Ok(());
-            }
-            self.line.suspend(|| note(&event.kind));
-            if let EventKind::Deadlock { .. } | EventKind::OutOfMemory { .. } = event.kind {
-                self.seen.reports.insert(event.kind.to_string());
-            }
-            Ok(())
-        };
-        client.read_events(job, &mut self.cursor, show).await?;
-        if self.drawn_at.elapsed() < REDRAW_INTERVAL {
-            return Ok(());
-        }
-        self.drawn_at = Instant::now();
+    /// Why the leader has been unable to start the job again, if that has lasted so long.
+    pub fn held_for<'a>(&self, job: &'a Job, span: Duration) -> Option<&'a str> {
+        let (held_by, since) = self.hold.as_ref()?;
+        job.cause.as_deref().filter(|cause| cause == held_by && since.elapsed() > span)
+    }
 
-        let status = client.status(name)?;
-        let state = state_name(status.state);
-        if self.hold.0.as_deref() != status.cause {
-            self.hold = (status.cause.map(String::from), Some(Instant::now()));
-        }
-        if let Some(cause) = status.cause
-            && self.hold.1.take_if(|since| since.elapsed() > HOLD_WORTH_TELLING).is_some()
-        {
-            self.tell(format!("{state}: {cause}"));
-        }
-        let (saved, workers) =
-            (ByteSize(status.saved_bytes()), counted(status.workers.len() as u64, "worker"));
-        self.line.set_message(match status.cause {
-            Some(cause) => format!("{state}: {cause}"),
-            None => {
-                format!("{state} on {workers}: {saved} saved, {}", counted(self.seen.growths, "queue growth"))
-            }
+    pub async fn update(&mut self, client: &Client, name: &str) -> Result<()> {
+        let mut cursor = self.cursor;
+        let notice = client.read_events(client.job(name)?, &mut cursor, |event| {
+            self.notice(&event.kind, name);
+            Ok(())
         });
+        notice.await?;
+        self.cursor = cursor;
+        if self.drawn_at.elapsed() > REDRAW_INTERVAL {
+            self.drawn_at = Instant::now();
+            let status = client.status(name)?;
+            let (state, saved) = (state_name(status.state), ByteSize(status.saved_bytes()));
+            let workers = counted(status.workers.len() as u64, "worker");
+            self.line.set_message(match status.cause {
+                Some(cause) => format!("{state}: {cause}"),
+                None => format!(
+                    "{state} on {workers}: {saved} saved, {}",
+                    counted(self.seen.growths, "queue growth")
+                ),
+            });
+        }
         Ok(())
+    }
+
+    fn notice(&mut self, event: &EventKind, job: &str) {
+        match event {
+            EventKind::Grow { .. } => {
+                self.seen.growths += 1;
+                return;
+            }
+            EventKind::Stall { chain, cause, .. } if chain.is_empty() => {
+                self.hold = Some((cause.clone(), Instant::now()))
+            }
+            _ => {}
+        }
+        let (start, count) = self.bursts.entry(discriminant(event)).or_insert((Instant::now(), 0));
+        if start.elapsed() > BURST {
+            (*start, *count) = (Instant::now(), 0);
+        }
+        *count += 1;
+        if *count == SHOWN_OF_A_BURST + 1 {
+            self.tell(format!("... and more like that; `kahn events {job}` lists all"));
+        } else if *count <= SHOWN_OF_A_BURST {
+            self.tell(event);
+            if let EventKind::Deadlock { .. } | EventKind::OutOfMemory { .. } = event {
+                self.seen.reports.insert(event.to_string());
+            }
+        }
     }
 }

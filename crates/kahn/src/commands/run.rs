@@ -1,8 +1,8 @@
 //! `submit`, and `run`, which also starts the workers and sees the job to its end.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::Client;
 use kahn_client::ledger::JobOptions;
@@ -18,6 +18,9 @@ use crate::progress::{Progress, Seen};
 use crate::terminal::{counted, note, print, sink_table, state_name};
 
 const USUAL_THREADS: u32 = 4;
+
+/// A job that the surviving workers cannot hold would wait for new ones, and `run` starts none.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 struct Detection {
@@ -150,7 +153,7 @@ fn summary(client: &Client, name: &str, effort: &str) -> Result<String> {
 
 /// Follows a job until it stops.
 async fn watch(client: &mut Client, name: &str, workers: &mut LocalWorkers) -> Result<Seen> {
-    let mut progress = Progress::new(client.job(name)?)?;
+    let (mut progress, mut has_lost_workers) = (Progress::new(client.job(name)?)?, false);
     loop {
         client.poll(name).await?;
         progress.update(client, name).await?;
@@ -162,6 +165,10 @@ async fn watch(client: &mut Client, name: &str, workers: &mut LocalWorkers) -> R
         dead.iter()
             .for_each(|(id, status)| progress.tell(format!("worker process {id} has died ({status})")));
         ensure!(workers.count() > 0, "every worker has died; the same command resumes the job");
+        has_lost_workers |= !dead.is_empty();
+        if has_lost_workers && let Some(cause) = progress.held_for(job, LONGEST_HOLD) {
+            bail!("the job cannot go on: {cause}\nthe same command resumes it");
+        }
         if !dead.is_empty() && job.most_workers == 0 {
             // It has not started, and would wait for the dead.
             client.resubmit(name, JobOptions { workers: Some(workers.count()), ..job.options }).await?;

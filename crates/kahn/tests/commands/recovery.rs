@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use crate::scene::{eventually, parent_if_alive, signal};
-use crate::{RUN, paced_scene};
+use crate::{RUN, paced_scene, scene};
 
 #[test]
 fn run_carries_on_without_a_killed_worker() {
@@ -63,4 +63,22 @@ fn clients_ride_out_the_loss_of_every_worker() {
     waiter.expect(0);
     assert!(follower.expect(0).out == scene.files("right")["out.bin"]);
     assert!(!scene.events("uneven", "recovery").is_empty());
+}
+
+#[test]
+fn run_fails_if_the_survivors_cannot_hold_the_job() {
+    // A worker has room for one of these pipelines, and nothing like all four.
+    let scene = scene(
+        r#"name = "heavy"
+        ranges = { n = 4 }
+        channels = [{ from = "big{n}", to = "sum{n}" }, { from = "sum{n}", to = "out{n}" }]
+        [processes]
+        "big{n}" = { kind = "count", size = "16MiB", rate = 1, group = "{n}" }
+        "sum{n}" = { kind = "zip", group = "{n}" }
+        "out{n}" = { kind = "sink" }"#,
+    );
+    let run = scene.start("run network.toml --workers 4 --threads 1 --memory 128MiB");
+    scene.await_saved("heavy", "out0", 0);
+    run.workers().into_iter().skip(1).for_each(|worker| signal(worker, Signal::KILL));
+    run.expect(1).complains_of(&["cannot go on", "fit"]);
 }
