@@ -2,11 +2,13 @@
 //!
 //! The lane's thread holds its shards' lock while it runs short firings, and lets go for a long one. Then
 //! whoever brings mail attends to the shards, so that probes and credit never queue behind a firing.
+//! If the firing doesn't return, a new thread takes the lane over, so that other runs go on.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::Thread;
 
 use kahn_core::io::Input;
@@ -26,6 +28,8 @@ use crate::worker::Inputs;
 const NICENESS: i32 = 5;
 /// A lane that holds its lock this long is stuck in a process that used to be quick.
 const HUNG_AFTER: Time = 4 * SECOND;
+/// Other runs wait no longer than this for one run's firing.
+const TAKE_OVER_AFTER: Time = 2 * SECOND;
 
 pub(crate) enum Mail {
     Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
@@ -42,6 +46,8 @@ enum Stage {
 
 struct Hosted {
     stage: Stage,
+    /// A thread is building it, or is in one of its long firings.
+    is_busy: bool,
     /// This worker's index in `workers`.
     index: u32,
     workers: Arc<[Contact]>,
@@ -54,8 +60,10 @@ type Shards = BTreeMap<RunId, Hosted>;
 struct Lane {
     inbox: Mutex<Vec<Mail>>,
     shards: Mutex<Shards>,
-    thread: OnceLock<Thread>,
-    is_firing: AtomicBool,
+    /// The thread that drives it.
+    thread: Mutex<Option<Thread>>,
+    /// When that thread let go of the shards for a long firing, or 0.
+    firing_since: AtomicU64,
     /// When the lane's thread began its present call of `Shard::run`, or 0, and what that is running.
     running_since: AtomicU64,
     run: AtomicU64,
@@ -75,6 +83,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic in the runtime ends the worker")
 }
 
+impl Lane {
+    fn wake(&self) {
+        lock(&self.thread).iter().for_each(Thread::unpark);
+    }
+
+    fn is_driven_here(&self) -> bool {
+        lock(&self.thread).as_ref().is_some_and(|thread| thread.id() == std::thread::current().id())
+    }
+}
+
 impl Lanes {
     pub fn start(
         threads: u32,
@@ -90,21 +108,23 @@ impl Lanes {
             inputs,
             clock,
         });
-        for index in 0..threads as usize {
-            let shared = lanes.clone();
-            let thread = std::thread::Builder::new()
-                .name(format!("lane-{index}"))
-                .stack_size(8 << 20)
-                .spawn(move || {
-                    // A lane that died would leave its jobs frozen, while a dead worker is replaced.
-                    _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-                        shared.drive(&shared.lanes[index])
-                    }));
-                    std::process::abort();
-                })?;
-            lanes.lanes[index].thread.get_or_init(|| thread.thread().clone());
-        }
+        (0..threads as usize).try_for_each(|index| lanes.give_new_thread(index))?;
         Ok(lanes)
+    }
+
+    fn give_new_thread(self: &Arc<Self>, index: usize) -> std::io::Result<()> {
+        let (lanes, mut thread) = (self.clone(), lock(&self.lanes[index].thread));
+        let spawned = std::thread::Builder::new().name(format!("lane-{index}")).stack_size(8 << 20).spawn(
+            move || {
+                // A lane that died would leave its jobs frozen, while a dead worker is replaced.
+                if catch_unwind(AssertUnwindSafe(|| lanes.drive(&lanes.lanes[index]))).is_err() {
+                    std::process::abort();
+                }
+            },
+        )?;
+        *thread = Some(spawned.thread().clone());
+        self.lanes[index].firing_since.store(0, SeqCst);
+        Ok(())
     }
 
     pub fn count(&self) -> u32 {
@@ -115,7 +135,7 @@ impl Lanes {
     pub fn post(&self, thread: u32, mail: impl IntoIterator<Item = Mail>) {
         let Some(lane) = self.lanes.get(thread as usize) else { return };
         lock(&lane.inbox).extend(mail);
-        lane.thread.get().into_iter().for_each(Thread::unpark);
+        lane.wake();
     }
 
     /// Leaves mail, and deals with it at once for any lane that is in a long firing.
@@ -127,9 +147,21 @@ impl Lanes {
     }
 
     /// Keeps the timers of lanes in long firings going, and names processes that don't return.
-    pub fn watch(&self) {
-        for lane in &self.lanes {
+    pub fn watch(self: &Arc<Self>) {
+        for (index, lane) in self.lanes.iter().enumerate() {
             self.stand_in(lane);
+            let is_overdue = || {
+                (1..self.clock.now().saturating_sub(TAKE_OVER_AFTER))
+                    .contains(&lane.firing_since.load(SeqCst))
+            };
+            if is_overdue()
+                && let Ok(shards) = lane.shards.try_lock()
+                && is_overdue()
+                && shards.values().any(|hosted| !hosted.is_busy)
+                && let Err(error) = self.give_new_thread(index)
+            {
+                tracing::warn!("no thread can take over from a process that doesn't return: {error}");
+            }
             let since = lane.running_since.load(Relaxed);
             if since > 0
                 && self.clock.now() > since + HUNG_AFTER
@@ -141,7 +173,7 @@ impl Lanes {
     }
 
     fn stand_in(&self, lane: &Lane) {
-        if lane.is_firing.load(SeqCst)
+        if lane.firing_since.load(SeqCst) > 0
             && let Ok(mut shards) = lane.shards.try_lock()
         {
             self.open_mail(lane, &mut shards);
@@ -154,7 +186,8 @@ impl Lanes {
         }
     }
 
-    fn drive(&self, lane: &Lane) -> ! {
+    /// Returns if another thread has taken the lane over.
+    fn drive(&self, lane: &Lane) {
         if let Err(error) = rustix::process::nice(NICENESS) {
             tracing::warn!("a lane's priority cannot be lowered: {error}");
         }
@@ -180,32 +213,35 @@ impl Lanes {
                 (shards, idle_runs) = (lock(&lane.shards), 0);
                 continue;
             };
-            let was_busy;
-            (shards, was_busy) = self.take_turn(lane, shards, run);
+            let Some((relocked, was_busy)) = self.take_turn(lane, shards, run) else { return lane.wake() };
+            shards = relocked;
             (last_run, idle_runs) = (run, if was_busy { 0 } else { idle_runs + 1 });
         }
     }
 
+    /// Returns the lock and whether the run had work, or `None` if the lane was taken over meanwhile.
     fn take_turn<'a>(
         &self,
         lane: &'a Lane,
         mut shards: MutexGuard<'a, Shards>,
         run: RunId,
-    ) -> (MutexGuard<'a, Shards>, bool) {
+    ) -> Option<(MutexGuard<'a, Shards>, bool)> {
         let hosted = shards.get_mut(&run).expect("the run was just found");
         let shard = match &mut hosted.stage {
+            Stage::Built(shard) if hosted.is_busy => {
+                shard.attend(&self.clock);
+                self.send(run, hosted);
+                return Some((shards, false));
+            }
             Stage::Built(shard) => shard,
             Stage::Building(seed, _) => {
-                let seed = seed.take().expect("only the lane's thread builds");
-                let (mut shards, shard) =
-                    self.unlocked(lane, shards, || Box::new(Shard::new(*seed, &self.registry)));
-                if let Some(hosted) = shards.get_mut(&run)
-                    && let Stage::Building(_, mail) =
-                        std::mem::replace(&mut hosted.stage, Stage::Built(shard))
-                {
-                    lock(&lane.inbox).splice(..0, mail);
-                }
-                return (shards, true);
+                let Some(seed) = seed.take() else { return Some((shards, false)) };
+                let build = || Box::new(Shard::new(*seed, &self.registry));
+                return self.unlocked(lane, shards, run, build, |stage, shard| {
+                    if let Stage::Building(_, mail) = std::mem::replace(stage, Stage::Built(shard)) {
+                        lock(&lane.inbox).splice(..0, mail);
+                    }
+                });
             }
         };
         lane.run.store(run, Relaxed);
@@ -213,28 +249,43 @@ impl Lanes {
         let turn = shard.run(&self.clock, |process| lane.process.store(process, Relaxed));
         lane.running_since.store(0, Relaxed);
         self.send(run, hosted);
-        let Turn::Fire(mut firing) = turn else { return (shards, matches!(turn, Turn::Busy)) };
-        (shards, ()) = self.unlocked(lane, shards, || firing.fire());
-        if let Some(Hosted { stage: Stage::Built(shard), .. }) = shards.get_mut(&run) {
-            shard.complete(self.clock.now(), firing);
-        }
-        (shards, true)
+        let Turn::Fire(mut firing) = turn else { return Some((shards, matches!(turn, Turn::Busy))) };
+        let fire = || {
+            firing.fire();
+            firing
+        };
+        self.unlocked(lane, shards, run, fire, |stage, firing| {
+            if let Stage::Built(shard) = stage {
+                shard.complete(self.clock.now(), firing);
+            }
+        })
     }
 
+    /// Does a run's `work` without the lock, and gives the result to `finish` if the run is still there.
     fn unlocked<'a, T>(
         &self,
         lane: &'a Lane,
-        shards: MutexGuard<'a, Shards>,
+        mut shards: MutexGuard<'a, Shards>,
+        run: RunId,
         work: impl FnOnce() -> T,
-    ) -> (MutexGuard<'a, Shards>, T) {
+        finish: impl FnOnce(&mut Stage, T),
+    ) -> Option<(MutexGuard<'a, Shards>, bool)> {
+        shards.entry(run).and_modify(|hosted| hosted.is_busy = true);
         drop(shards);
-        lane.is_firing.store(true, SeqCst);
+        lane.firing_since.store(self.clock.now(), SeqCst);
         if !lock(&lane.inbox).is_empty() {
             self.stand_in(lane);
         }
         let result = work();
-        lane.is_firing.store(false, SeqCst);
-        (lock(&lane.shards), result)
+        let mut shards = lock(&lane.shards);
+        if let Some(hosted) = shards.get_mut(&run) {
+            hosted.is_busy = false;
+            finish(&mut hosted.stage, result);
+        }
+        lane.is_driven_here().then(|| {
+            lane.firing_since.store(0, SeqCst);
+            (shards, true)
+        })
     }
 
     /// Returns whether there was any.
@@ -247,7 +298,13 @@ impl Lanes {
                     let (index, connections) = (seed.plan.seat.worker, BTreeMap::new());
                     shards.insert(
                         run,
-                        Hosted { stage: Stage::Building(Some(seed), vec![]), index, workers, connections },
+                        Hosted {
+                            stage: Stage::Building(Some(seed), vec![]),
+                            is_busy: false,
+                            index,
+                            workers,
+                            connections,
+                        },
                     );
                 }
                 Mail::Stop(run) => drop(shards.remove(&run)),
@@ -265,7 +322,7 @@ impl Lanes {
     }
 
     /// Delivers a shard's outbox. The lane's lock is held, which keeps its messages in order.
-    fn send(&self, run: RunId, Hosted { stage, index, workers, connections }: &mut Hosted) {
+    fn send(&self, run: RunId, Hosted { stage, index, workers, connections, .. }: &mut Hosted) {
         let Stage::Built(shard) = stage else { return };
         let (thread, outbox) = (shard.seat().thread, shard.outbox());
         let mut by_worker = BTreeMap::<u32, Vec<(u32, Message)>>::new();
