@@ -25,6 +25,7 @@ use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds};
 const LINK_GRACE: Time = 150 * MILLISECOND;
 /// A worker that the store has failed for this long, while it serves others, is blamed.
 const STORE_GRACE: Time = 7 * SECOND;
+const START_PATIENCE: Time = 4 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
 
 /// The rest of the leader, as a job sees it.
@@ -71,6 +72,8 @@ pub(super) struct Placed {
     pub links: BTreeMap<Link, usize>,
     pub places: Vec<Place>,
     pub unready: BTreeSet<Link>,
+    /// When to report that some are still unready.
+    overdue_at: Time,
     pub waves: Waves,
     pub findings: Findings,
     pub usage: BTreeMap<Link, Usage>,
@@ -113,8 +116,9 @@ pub(super) struct Driver {
 }
 
 impl Placed {
-    pub fn new(workers: Vec<Contact>, links: BTreeMap<Link, usize>, places: Vec<Place>) -> Self {
+    pub fn new(workers: Vec<Contact>, links: BTreeMap<Link, usize>, places: Vec<Place>, now: Time) -> Self {
         Self {
+            overdue_at: now + START_PATIENCE,
             waves: Waves::new(links.len(), places.len()),
             findings: Findings::new(places.len()),
             unready: links.keys().copied().collect(),
@@ -157,6 +161,7 @@ impl Driver {
         };
         driver.fetch(context, network, Fetching::Network);
         driver.begin(context);
+        driver.pause.iter().for_each(|pause| driver.commit(context, RunChange::Hold(pause.cause.clone())));
         driver
     }
 
@@ -429,6 +434,12 @@ impl Driver {
             context.members.blame(context.io.now, &[from.id, to.id]);
             return self
                 .restart(context, format!("worker {} cannot reach worker {}", from.address, to.address));
+        }
+        if let Some(link) = placed.unready.first().filter(|_| context.io.now >= placed.overdue_at) {
+            placed.overdue_at = NEVER;
+            let late = placed.workers[placed.links[link]].address;
+            let cause = format!("worker {late} is still opening or restoring its processes");
+            return self.record(context, EventKind::Stall { chain: vec![], cause, waits: vec![] });
         }
         if let Some(directive) = placed.waves.due(context.io.now) {
             placed.direct(context.io, self.run, &directive);

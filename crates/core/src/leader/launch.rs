@@ -131,7 +131,8 @@ impl Driver {
                     context.io.send(link, Control::Prepare(Box::new(plan)));
                     busy.insert(link, index);
                 }
-                (self.phase, self.hold) = (Phase::Placed(Box::new(Placed::new(workers, busy, places))), None);
+                (self.phase, self.hold) =
+                    (Phase::Placed(Box::new(Placed::new(workers, busy, places, now))), None);
             }
             Err(Unfit(why)) if is_shared => {
                 self.hold(context, format!("it does not fit beside the other jobs: {why}"))
