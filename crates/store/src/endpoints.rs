@@ -18,7 +18,8 @@ pub enum Role {
     /// Calls stay with the server that answered last. During an election every member drops requests
     /// without a word, so a waiting call keeps asking them in turn.
     ConsensusMember,
-    /// Calls take turns among the servers, and ask each at most once.
+    /// Calls take turns among the servers. If all are slow, the first is asked once more on a new
+    /// connection, since the old one may be backing off after a partition.
     Gateway,
 }
 
@@ -64,7 +65,9 @@ impl<Server> Endpoints<Server> {
         loop {
             let ask = match self.role {
                 Role::ConsensusMember => asked < order.len() || overdue,
-                Role::Gateway => asked < order.len() && running.len() < MOST_GATEWAYS_AT_ONCE,
+                Role::Gateway => {
+                    asked < order.len() + usize::from(overdue) && running.len() < MOST_GATEWAYS_AT_ONCE
+                }
             };
             if ask {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));

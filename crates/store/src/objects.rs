@@ -9,7 +9,7 @@ use object_store::{
     path::Path,
 };
 use percent_encoding::percent_decode_str;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Error, Result,
@@ -23,6 +23,8 @@ use crate::{
 
 /// A download that has gone this long without a byte is given up.
 const SILENCE: Duration = Duration::from_secs(5);
+/// How long a bucket must deny a stored object for it to count as lost.
+const DISBELIEF: Duration = Duration::from_secs(20);
 /// A listing takes as long as the store is large.
 const LISTING: Patience =
     Patience { ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
@@ -93,7 +95,9 @@ impl Objects {
     ) -> Result<T> {
         let attempt =
             |server: &'a Arc<dyn ObjectStore>| attempt(&**server).map_err(|error| convert(place, error));
-        self.servers.call(place, patience, attempt).await
+        // A slow disk gains nothing from being asked twice.
+        let ask_another = if self.directory.is_some() { patience.give_up } else { patience.ask_another };
+        self.servers.call(place, Patience { ask_another, ..patience }, attempt).await
     }
 
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
@@ -138,6 +142,19 @@ impl Objects {
             bytes.extend_from_slice(&chunk.map_err(|error| convert(&place, error))?);
         }
         Ok(bytes.freeze())
+    }
+
+    /// An S3 cluster that is restarting says for a while that its objects don't exist.
+    pub async fn get_stored(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let believe_at = Instant::now() + if self.directory.is_some() { Duration::ZERO } else { DISBELIEF };
+        loop {
+            match self.get(name, Some(range.clone())).await {
+                Err(error) if error.is_not_found() && Instant::now() < believe_at => {
+                    sleep(DISBELIEF / 50).await
+                }
+                result => return result,
+            }
+        }
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {

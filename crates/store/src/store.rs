@@ -61,12 +61,17 @@ impl Store {
         self.0.objects.get(name, None).await
     }
 
-    /// Reads exactly these bytes of an object, or fails.
+    /// Reads exactly these bytes of an object that is known to have been stored, or fails.
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        self.0.objects.get(name, Some(range)).await
+        self.0.objects.get_stored(name, range).await
+    }
+
+    /// Whether an object that isn't empty can be read now.
+    pub async fn has(&self, name: &str) -> bool {
+        self.0.objects.get(name, Some(0..1)).await.is_ok()
     }
 
     /// Deletes an object, if it exists.

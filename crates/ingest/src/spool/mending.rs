@@ -100,9 +100,7 @@ impl Mender<'_> {
         let is_spare = |holder: &Holder, machines: &BTreeSet<_>| {
             !machines.contains(&holder.machine) && !spools.is_shunned(holder)
         };
-        if !others.iter().any(|holder| is_spare(holder, &machines))
-            && store.get_range(&name, 0..1).await.is_ok()
-        {
+        if !others.iter().any(|holder| is_spare(holder, &machines)) && store.has(&name).await {
             return Ok(());
         }
         let load = move |disk: &Disk| {
