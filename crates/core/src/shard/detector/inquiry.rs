@@ -62,11 +62,12 @@ impl Shard {
         let (Some(sink), Wait::Read(_)) = (&slot.watch.sink, slot.wait) else { return NEVER };
         let asked_at = sink.current.asked_at.filter(|_| sink.wait_number == slot.wait_number);
         let (last, stall) = (asked_at.unwrap_or(slot.since), slot.since + STALL_AFTER);
-        let delay = match asked_at {
-            _ if last < sink.starving_until => STARVING_INQUIRY,
-            _ if self.detector.allowance.is_left() => (last - slot.since).clamp(FIRST_INQUIRY, PERIOD),
-            Some(_) => PERIOD,
-            None => SECOND,
+        let delay = if last < sink.starving_until {
+            STARVING_INQUIRY
+        } else if self.detector.allowance.is_left() {
+            (last - slot.since).clamp(FIRST_INQUIRY, PERIOD)
+        } else {
+            PERIOD
         };
         if last < stall { stall.min(last + delay) } else { last + delay }
     }

@@ -20,8 +20,8 @@ use std::collections::VecDeque;
 
 use kahn_network::placement::Seat;
 
-use self::message::Body;
 pub use self::message::{Activity, Chain, ChainEnd, DetectorMessage, Finding, Full, Grew, Hop, Side};
+use self::message::{Body, Errand};
 pub(super) use self::watch::Watch;
 use super::{Message, Notice, Prediction, Shard};
 use crate::plan::Place;
@@ -66,7 +66,9 @@ impl Shard {
             return;
         }
         let began = self.now;
-        self.detector.allowance.refill(self.now, self.token_bytes);
+        let firing_time = self.kinds.iter().map(|(_, usage)| usage.nanoseconds).sum();
+        self.detector.allowance.refill(self.now, self.token_bytes, firing_time);
+        self.detector.predictions.retain(|(_, lapses)| *lapses > self.now);
         loop {
             if let Some(DetectorMessage(body)) = self.detector.inbox.pop_front() {
                 self.handle(body);
@@ -99,12 +101,17 @@ impl Shard {
         if seat == self.seat {
             return self.detector.inbox.push_back(DetectorMessage(body));
         }
+        // Breaking a deadlock that has been found must not make the next one harder to find.
+        let is_search = matches!(
+            body,
+            Body::Probe { errand: Errand::Scout(_) | Errand::Inquiry { .. }, .. } | Body::Answer { .. }
+        );
         let message = Message::Detector(Box::new(DetectorMessage(body)));
         if seat.worker != self.seat.worker {
             let size = postcard::serialize_with_flavor(&message, postcard::ser_flavors::Size::default());
             let size = size.expect("counting bytes cannot fail") as u64;
             self.detector.bytes += size;
-            self.detector.allowance.spend_bytes(size);
+            self.detector.allowance.spend_bytes(if is_search { size } else { 0 });
         }
         self.outbox.messages.push((seat, message));
     }

@@ -1,20 +1,23 @@
 //! When a blocked process sends a probe.
 //!
 //! Every artificial deadlock has a *root*: a write-blocked process with another output, or one that writes
-//! a feedback channel. Roots scout soon after they block and then twice a second, which alone finds every
-//! deadlock. To find it sooner, the processes that a scout meets scout when they next block, so that the
-//! wait which closes the cycle is noticed at once. Those prompt scouts are held to an allowance.
+//! a feedback channel. Roots scout soon after they block and then twice a second. The processes that a
+//! scout meets scout when they next block, so that the wait which closes the cycle is noticed at once.
+//!
+//! Scouts are held to an allowance. Without them a deadlock is still found, by the sinks that it holds up.
 
 use super::growth::Decision;
 use super::inquiry::SinkWatch;
 use crate::shard::{Alarm, Shard, Wait};
-use crate::time::{MILLISECOND, NEVER, SECOND, Time, scramble};
+use crate::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time, scramble};
 
 /// Most waits are over sooner than this.
 const PROMPT_DELAY: Time = 5 * MILLISECOND;
 /// For the members of a cycle that has just grown, which will probably block again.
 const EAGER_DELAY: Time = 2 * MILLISECOND;
 pub(super) const PERIOD: Time = 500 * MILLISECOND;
+/// How often a root looks whether there is any allowance again.
+const THRIFTY_PERIOD: Time = 4 * SECOND;
 /// How long a root's scout keeps those that it meets on the alert.
 pub(super) const LEASE: Time = SECOND;
 
@@ -50,30 +53,37 @@ impl Watch {
     }
 }
 
-/// What prompt probes may cost: a few thousandths of the thread's time and of the bytes that it sends.
+/// What searching may cost: a few thousandths of the time in firings and of the bytes sent, and a trickle.
 pub(super) struct Allowance {
     steps: i64,
     bytes: i64,
     refilled_at: Time,
     token_bytes: u64,
+    firing_time: Time,
 }
 
 impl Allowance {
-    const STEPS_PER_SECOND: i64 = 10_000;
-    const MOST_STEPS: i64 = 20_000;
-    const BYTES_PER_SECOND: i64 = 1000;
+    const STEPS_PER_SECOND: i64 = 100;
+    const FIRING_TIME_PER_STEP: Time = 100 * MICROSECOND;
+    const MOST_STEPS: i64 = 10_000;
+    const BYTES_PER_SECOND: i64 = 100;
     const TOKEN_BYTES_PER_BYTE: u64 = 400;
     const MOST_BYTES: i64 = 256 << 10;
 
-    pub fn refill(&mut self, now: Time, token_bytes: u64) {
-        let elapsed = ((now - self.refilled_at) / MILLISECOND) as i64;
-        let earned = (token_bytes - self.token_bytes) / Self::TOKEN_BYTES_PER_BYTE;
-        self.refilled_at += elapsed as Time * MILLISECOND;
-        self.token_bytes += earned * Self::TOKEN_BYTES_PER_BYTE;
-        self.steps =
-            (self.steps + elapsed * Self::STEPS_PER_SECOND / 1000).clamp(-Self::MOST_STEPS, Self::MOST_STEPS);
-        let bytes = self.bytes + earned as i64 + elapsed * Self::BYTES_PER_SECOND / 1000;
-        self.bytes = bytes.clamp(-Self::MOST_BYTES, Self::MOST_BYTES);
+    /// Takes the shard's totals so far.
+    pub fn refill(&mut self, now: Time, token_bytes: u64, firing_time: Time) {
+        let earn = |total: u64, paid_for: &mut u64, unit: u64| {
+            let units = (total - *paid_for) / unit;
+            *paid_for += units * unit;
+            units as i64
+        };
+        let seconds = earn(now, &mut self.refilled_at, SECOND);
+        let steps = earn(firing_time, &mut self.firing_time, Self::FIRING_TIME_PER_STEP);
+        let bytes = earn(token_bytes, &mut self.token_bytes, Self::TOKEN_BYTES_PER_BYTE);
+        self.steps = (self.steps + steps + seconds * Self::STEPS_PER_SECOND)
+            .clamp(-Self::MOST_STEPS, Self::MOST_STEPS);
+        self.bytes = (self.bytes + bytes + seconds * Self::BYTES_PER_SECOND)
+            .clamp(-Self::MOST_BYTES, Self::MOST_BYTES);
     }
 
     pub fn spend_step(&mut self) {
@@ -91,7 +101,7 @@ impl Allowance {
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { steps: Self::MOST_STEPS, bytes: 16 << 10, refilled_at: 0, token_bytes: 0 }
+        Self { steps: Self::MOST_STEPS, bytes: 16 << 10, refilled_at: 0, token_bytes: 0, firing_time: 0 }
     }
 }
 
@@ -120,8 +130,13 @@ impl Shard {
         self.slots[slot].watch.alarm = NEVER;
         self.detector.allowance.spend_step();
         if self.scout_due(slot) <= self.now && !self.grow_as_predicted(slot) {
-            let sought_for = self.slots[slot].watch.sought_until.saturating_sub(self.now);
-            self.scout(slot, if self.is_root(slot) { LEASE } else { sought_for });
+            let watch = &mut self.slots[slot].watch;
+            let (sought_for, was_on_cycle) =
+                (watch.sought_until.saturating_sub(self.now), self.now < watch.eager_until);
+            watch.scouted_at = Some(self.now);
+            if was_on_cycle || watch.decision.is_some() || self.detector.allowance.is_left() {
+                self.scout(slot, if self.is_root(slot) { LEASE } else { sought_for });
+            }
         }
         if self.inquiry_due(slot) <= self.now {
             self.inquire(slot);
@@ -141,8 +156,11 @@ impl Shard {
             return NEVER;
         }
         let (watch, is_root) = (&slot.watch, self.is_root(index));
+        let may_search = self.detector.allowance.is_left();
+        let period =
+            if may_search || !self.detector.predictions.is_empty() { PERIOD } else { THRIFTY_PERIOD };
         // Jitter keeps a long row of roots from each walking the whole row: an early one passes the rest.
-        let period = || PERIOD - scramble(slot.id.into()) % (PERIOD / 2);
+        let period = || period - scramble(slot.id.into()) % (period / 2);
         match watch.scouted_at {
             Some(at) if let Some(retry) = watch.decision.as_ref().and_then(|decision| decision.retry) => {
                 at + retry
@@ -150,9 +168,7 @@ impl Shard {
             Some(at) if is_root => at + period(),
             Some(_) => NEVER,
             None if slot.since < watch.eager_until => slot.since + EAGER_DELAY,
-            None if (is_root || slot.since < watch.sought_until) && self.detector.allowance.is_left() => {
-                slot.since + PROMPT_DELAY
-            }
+            None if (is_root || slot.since < watch.sought_until) && may_search => slot.since + PROMPT_DELAY,
             None if is_root => slot.since + period(),
             None => NEVER,
         }
