@@ -49,10 +49,18 @@ struct Findings {
     /// The full queues in the last answer, with how much had been read from each.
     full: Vec<(ChannelId, u64)>,
     is_behind_parked: bool,
-    /// Of the last growth that it asked for.
+    /// On the way to a cycle there is a full queue whose growth may be all that the sink needs.
+    could_grow_on_the_way: bool,
+    /// Of the still queues on the way, when it last asked for a growth.
     signature: u64,
     lacks_memory: bool,
     has_reported_stall: bool,
+}
+
+/// Of the waits on full queues that have stopped moving.
+fn still_signature(way: &[Hop]) -> u64 {
+    let still = way.iter().filter(|hop| hop.full.as_ref().is_some_and(|full| full.unmoved >= STARVED_AFTER));
+    still.map(Hop::signature).fold(0, u64::wrapping_add)
 }
 
 impl Shard {
@@ -131,13 +139,22 @@ impl Shard {
         let now = self.now;
         let findings = &mut self.sink(slot).current;
         findings.answered_at = now;
+        let way = match chain.end {
+            ChainEnd::Cycle(start) => &chain.hops[..start as usize],
+            ChainEnd::Process(..) => &chain.hops[..],
+            ChainEnd::InFlight | ChainEnd::Unknown => chain.hops.split_last().map_or(&[][..], |(_, way)| way),
+        };
+        // The chain can change while the sink's own wait lasts.
+        findings.lacks_memory &= findings.signature == still_signature(way);
+        let has_full_queue = way.iter().any(|hop| hop.full.is_some());
+        findings.could_grow_on_the_way = has_full_queue && !findings.lacks_memory;
         let (is_behind_parked, lacks_memory) = (findings.is_behind_parked, findings.lacks_memory);
         let is_still = match chain.end {
             ChainEnd::Cycle(start) => {
-                let (way, cycle) = chain.hops.split_at(start as usize);
+                let cycle = &chain.hops[start as usize..];
                 // Behind a full queue the sink may only need that queue to grow, and the cycle not at all.
-                let is_wanted = lacks_memory || way.iter().all(|hop| hop.full.is_none());
-                if !is_wanted && is_behind_parked {
+                let is_wanted = lacks_memory || !has_full_queue;
+                if has_full_queue && is_behind_parked {
                     self.relieve_starvation(slot, way, cycle[0].process, true);
                 }
                 let (length, signature, first) = (cycle.len() as u32, signature(cycle), cycle[0].place);
@@ -149,14 +166,14 @@ impl Shard {
             ChainEnd::Process(last, activity, idle) => {
                 if matches!(activity, Activity::Running | Activity::Quiet) {
                     let is_still = activity == Activity::Quiet && idle >= STARVED_AFTER;
-                    self.relieve_starvation(slot, &chain.hops, last, is_still);
+                    self.relieve_starvation(slot, way, last, is_still);
                 }
                 lacks_memory
                     || (idle >= STALL_AFTER - PERIOD
                         && !matches!(activity, Activity::Running | Activity::Over))
             }
             ChainEnd::InFlight | ChainEnd::Unknown => {
-                if let Some((last, way)) = chain.hops.split_last() {
+                if let Some(last) = chain.hops.last() {
                     self.relieve_starvation(slot, way, last.process, false);
                 }
                 lacks_memory
@@ -189,9 +206,10 @@ impl Shard {
         if !sink.current.lacks_memory {
             sink.starving_until = now + STARVING_FOR;
         }
-        sink.current.signature = signature(way);
+        let signature = still_signature(way);
+        sink.current.signature = signature;
         let mut growth =
-            Growth::new(candidates, Claim::Spare, GrowthReason::Starvation, way, place, signature(way));
+            Growth::new(candidates, Claim::Spare, GrowthReason::Starvation, way, place, signature);
         growth.cycle.push(last);
         self.pass_on(growth);
         self.set_watch(slot);
@@ -209,8 +227,7 @@ impl Shard {
         let Some(slot) = self.still_waiting(asker) else { return };
         let findings = &mut self.sink(slot).current;
         findings.is_behind_parked = true;
-        let could_grow_on_the_way = !findings.full.is_empty() && !findings.lacks_memory;
-        if claim == Claim::Needed && !could_grow_on_the_way {
+        if claim == Claim::Needed && !findings.could_grow_on_the_way {
             let sink = self.slots[slot].id;
             let signature = signature.wrapping_add(wait_signature(sink, asker.wait_number));
             self.report(Finding::Held { sink, signature, cycle });
