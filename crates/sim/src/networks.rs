@@ -47,7 +47,7 @@ pub fn draw(random: &mut Rng, workers: u32, has_large_tokens: bool) -> (Network,
 impl Builder<'_> {
     fn make_move(&mut self) {
         let (ways, size) = (self.random.usize(2..=3), pick(self.random, self.sizes));
-        match self.random.u32(..20) {
+        match self.random.u32(..21) {
             0..=2 => self.stage("fork", json!({}), 1, ways),
             3 => {
                 let counts = self.counts(ways);
@@ -82,6 +82,7 @@ impl Builder<'_> {
                 self.streams.extend(ports(&fork, 2));
             }
             18 => self.starve(),
+            19 => self.comb(),
             _ => {
                 let source = self.source();
                 self.streams.push(source);
@@ -107,6 +108,15 @@ impl Builder<'_> {
             _ => ("add", json!({ "amount": random.u32(..) })),
         };
         self.stage(kind, params, 1, 1);
+    }
+
+    /// Like queues that all wait on one late stream.
+    fn comb(&mut self) {
+        let (teeth, skip) = (self.random.usize(3..=6), spread(self.random, 2, 40));
+        let mut branches = self.fork(teeth + 1);
+        branches[0] = self.add("slice", json!({ "skip": skip }), [branches[0].clone()]);
+        let zip = self.add("zip", json!({}), branches);
+        self.streams.push(zip);
     }
 
     /// One branch of a fork leads to a reader that is busy with something else, for long or for ever.

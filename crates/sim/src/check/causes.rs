@@ -21,7 +21,7 @@ impl Checker<'_> {
         match finding {
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
-                    self.tally.add(judge_growth(picture, grew, index > 0), 1);
+                    self.tally.add(judge_growth(now, picture, grew, index > 0), 1);
                 }
             }
             Finding::Deadlock(hops) => {
@@ -44,6 +44,7 @@ impl Checker<'_> {
         else {
             return;
         };
+        assert!(picture.was_out_of_memory, "out of memory, though a sink could go on: {picture}");
         // No backlog is longer than all that the reference wrote.
         let backlog = |channel: &GraphChannel| {
             let firings = scenario.paces[channel.writer as usize].needed + 2;
@@ -65,7 +66,7 @@ impl Checker<'_> {
 }
 
 /// Returns what to count it as.
-fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
+fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
     let Grew { channel, from, to, reason, .. } = *grew;
     let still_rises = &mut picture.channels[channel as usize].still_rises;
     let was_still = std::mem::replace(still_rises, still_rises.saturating_sub(1)) > 0;
@@ -79,8 +80,10 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             let seat = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
             let may_be_unseen =
                 follows_another && cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
-            let mut causes =
-                picture.episodes.iter_mut().filter(|episode| !episode.is_true && episode.cycle == cycle);
+            let mut causes = picture
+                .episodes
+                .iter_mut()
+                .filter(|episode| episode.has_full(channel) && episode.cycle == cycle);
             match causes.find(|episode| !episode.is_spent) {
                 Some(episode) => episode.is_spent = true,
                 None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
@@ -88,6 +91,8 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             "growths: deadlock"
         }
         GrowthReason::Starvation => {
+            // A queue that is closed in the call that grew it is never seen to rise.
+            let was_still = was_still || picture.channels[channel as usize].is_still(now);
             assert!(was_still, "channel {channel} grew as starved, but it was moving");
             assert_eq!(picture.graph.process(grew.cycle[0]).role, Role::Sink, "no sink was starved");
             "growths: starvation"

@@ -19,6 +19,8 @@ pub struct Process {
     pub wait: WaitView,
     /// When it last read or wrote.
     pub moved_at: Time,
+    /// When it last turned to another wait.
+    pub stirred_at: Time,
     pub host: Option<(Seat, Arc<Budget>)>,
     is_going: bool,
 }
@@ -67,19 +69,23 @@ pub struct Picture<'a> {
     pub channels: Vec<Channel>,
     pub episodes: Vec<Episode>,
     pub is_whole: bool,
+    /// An audit has found every sink over, or behind a deadlock that there is no memory to break.
+    pub was_out_of_memory: bool,
     /// Scratch, by process: the walk that first reached it.
     walks: Vec<ProcessId>,
 }
 
 impl<'a> Picture<'a> {
     pub fn new(graph: &'a Graph) -> Self {
-        let process = Process { wait: WaitView::Free, moved_at: 0, host: None, is_going: false };
+        let process =
+            Process { wait: WaitView::Free, moved_at: 0, stirred_at: 0, host: None, is_going: false };
         Self {
             graph,
             processes: vec![process; graph.processes.len()],
             channels: vec![Channel::default(); graph.channels.len()],
             episodes: vec![],
             is_whole: true,
+            was_out_of_memory: false,
             walks: vec![0; graph.processes.len()],
         }
     }
@@ -93,7 +99,7 @@ impl<'a> Picture<'a> {
     pub fn go(&mut self, now: Time, shard: &Shard) {
         for view in shard.processes() {
             let process = &mut self.processes[view.id as usize];
-            (process.is_going, process.moved_at) = (true, now);
+            (process.is_going, process.moved_at, process.stirred_at) = (true, now, now);
             for &input in &self.graph.process(view.id).inputs {
                 self.channels[input as usize].read_at = now;
             }
@@ -112,7 +118,9 @@ impl<'a> Picture<'a> {
             if !process.is_going {
                 return false;
             }
-            has_changed |= std::mem::replace(&mut process.wait, view.wait) != view.wait;
+            if process.wait != view.wait {
+                (process.wait, process.stirred_at, has_changed) = (view.wait, now, true);
+            }
         }
         shard.queues().for_each(|view| has_changed |= self.observe_queue(now, view));
         if has_changed {
@@ -174,6 +182,12 @@ impl<'a> Picture<'a> {
         }
     }
 
+    /// Since when none of these processes has done anything.
+    pub fn still_since(&self, processes: &[ProcessId]) -> Time {
+        let processes = processes.iter().map(|&process| &self.processes[process as usize]);
+        processes.map(|process| process.moved_at.max(process.stirred_at)).max().unwrap_or(0)
+    }
+
     /// A process, and all that it waits on in turn.
     pub fn chain(&self, process: ProcessId) -> Vec<ProcessId> {
         let mut chain = vec![process];
@@ -225,11 +239,11 @@ impl<'a> Picture<'a> {
         )
     }
 
-    /// For each end of each full queue that these processes wait on: the memory with which it would let its
-    /// writer go on, and its worker's budget.
-    pub fn remedies(&self, processes: &[ProcessId]) -> Vec<(u64, &Budget)> {
+    /// For each end of each full queue that these processes wait on, if it has not been read since some time:
+    /// the memory with which it would let its writer go on, and its worker's budget.
+    pub fn remedies(&self, processes: &[ProcessId], unread_since: Time) -> Vec<(u64, &Budget)> {
         let full = processes.iter().filter_map(|&process| match self.processes[process as usize].wait {
-            WaitView::Write(id) => Some(id),
+            WaitView::Write(id) if self.channels[id as usize].read_at <= unread_since => Some(id),
             _ => None,
         });
         let remedy = |id: ChannelId, side: usize| {
@@ -250,6 +264,12 @@ impl<'a> Picture<'a> {
     }
 }
 
+impl Episode {
+    pub fn has_full(&self, channel: ChannelId) -> bool {
+        self.state.iter().any(|(wait, _)| *wait == WaitView::Write(channel))
+    }
+}
+
 impl Channel {
     /// Whether a blocked writer would stay so when everything in flight has arrived.
     fn is_full(&self) -> bool {
@@ -263,7 +283,7 @@ impl Channel {
     }
 
     /// It has stopped moving, or had when its writer last wrote.
-    fn is_still(&self, now: Time) -> bool {
+    pub fn is_still(&self, now: Time) -> bool {
         now >= self.read_at + STILL_AFTER || self.stirred_at.is_some_and(|at| at >= self.written_at)
     }
 }

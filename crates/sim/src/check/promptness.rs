@@ -33,24 +33,35 @@ impl Checker<'_> {
             |&sink: &ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
         let chains: Vec<_> = graph.sinks().filter(is_waiting).map(|sink| picture.chain(sink)).collect();
         for chain in &chains {
-            let moved_at = |&process: &ProcessId| picture.processes[process as usize].moved_at;
-            let (sink, still_since) =
-                (&graph.process(chain[0]).name, chain.iter().map(moved_at).fold(calm_since, Time::max));
-            let is_reported = self.stalls.get(sink).is_some_and(|&at| at >= moved_at(&chain[0]));
-            let is_overdue = now >= still_since.max(self.naps.start) + STALL_LIMIT;
+            let (sink, fed_at) =
+                (&graph.process(chain[0]).name, picture.processes[chain[0] as usize].moved_at);
+            let is_reported = self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
+            let is_overdue =
+                now >= picture.still_since(chain).max(calm_since).max(self.naps.start) + STALL_LIMIT;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
 
-            // The process at the end may be busy with something else, and never come back.
-            let (&last, way) = chain.split_last().expect("the sink is on its chain");
-            let stopped_at = way.iter().map(moved_at).fold(calm_since.max(self.naps.end), Time::max);
-            let remedies = picture.remedies(way);
-            if picture.awaited(last).is_none() && !remedies.is_empty() && now >= stopped_at + DEADLOCK_LIMIT {
-                let could_grow =
-                    remedies.iter().any(|(bytes, budget)| bytes + budget.limit() / 4 <= budget.room());
-                assert!(!could_grow, "{sink} is left to starve: {chain:?} in {picture}");
-                self.is_starved_of_memory |= is_reported && now >= stopped_at + USER_PATIENCE;
-            }
+            // Further along the chain, a process may be busy with something else for ever.
+            let is_stopped_for = |span: Time, process: &ProcessId| {
+                now >= picture.still_since(&[*process]).max(calm_since).max(self.naps.end) + span
+            };
+            let stopped_for = |span: Time| {
+                let length = chain.iter().take_while(|process| is_stopped_for(span, process)).count();
+                picture.remedies(&chain[..length], now.saturating_sub(span))
+            };
+            let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
+            assert!(
+                !stopped_for(DEADLOCK_LIMIT).iter().any(could_grow),
+                "{sink} is left to starve: {chain:?} in {picture}"
+            );
+            let is_no_deadlock = picture.awaited(chain[chain.len() - 1]).is_none();
+            self.is_starved_of_memory |=
+                is_reported && is_no_deadlock && !stopped_for(USER_PATIENCE).is_empty();
         }
+        picture.was_out_of_memory |= chains.iter().all(|chain| {
+            let Some(member) = picture.awaited(chain[chain.len() - 1]) else { return false };
+            let remedies = picture.remedies(&picture.chain(member), now);
+            !remedies.is_empty() && remedies.iter().all(|(bytes, budget)| *bytes > budget.room())
+        });
 
         for index in 0..picture.episodes.len() {
             let episode = &picture.episodes[index];
@@ -62,7 +73,7 @@ impl Checker<'_> {
             let is_due = episode.is_open
                 && now >= calm_since
                 && (episode.is_true && is_awaited
-                    || picture.remedies(&episode.cycle).iter().any(is_affordable));
+                    || picture.remedies(&episode.cycle, now).iter().any(is_affordable));
             let since = episode.due_since.unwrap_or(now).max(calm_since);
             assert!(
                 !is_due || now < since + DEADLOCK_LIMIT,

@@ -50,6 +50,7 @@ impl World<'_> {
     }
 
     fn add_memory(&mut self) {
+        self.checker.tally.add("submitted again with more memory", 1);
         for machine in 0..self.machines.len() {
             let memory = &mut self.machines[machine].hardware.memory;
             assert!(*memory < AMPLE_MEMORY, "out of memory with memory to spare");

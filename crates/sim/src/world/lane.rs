@@ -91,7 +91,11 @@ impl World<'_> {
             return self.wake_lane(index, thread, now);
         }
         let (mut shards, mut firing) = (std::mem::take(&mut lane.shards), lane.firing.take());
-        let (inbox, clock) = (std::mem::take(&mut lane.inbox), LaneClock(Cell::new(now - born)));
+        // Only the lane's own thread builds a shard.
+        let is_firing = firing.as_ref().is_some_and(|(.., until)| now < *until);
+        let waiting = lane.inbox.iter().position(|mail| is_firing && matches!(mail, Mail::Start(..)));
+        let inbox: Vec<Mail> = lane.inbox.drain(..waiting.unwrap_or(lane.inbox.len())).collect();
+        let clock = LaneClock(Cell::new(now - born));
         let mut has_changed = !inbox.is_empty();
         if let Some((run, done, _)) = firing.take_if(|(.., until)| *until <= now)
             && let Some(hosted) = shards.get_mut(&run)

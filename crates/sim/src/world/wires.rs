@@ -120,7 +120,7 @@ impl World<'_> {
             let is_cut = |side: usize| self.mishaps.is_cut(self.now, machines[side], machines[1 - side]);
             if self.now < *due {
                 return self.schedule(*due, again);
-            } else if !is_cut(side) && !(is_opening && is_cut(1)) {
+            } else if !(is_cut(side) || is_opening && is_cut(1)) {
                 let (_, packet) = self.connections[index].packets[side].pop_front().expect("one is due");
                 self.deliver(index, 1 - side, packet);
             } else if self.now > due + if is_opening { CONNECT_TIMEOUT } else { DEAD_PATH_TIMEOUT } {

@@ -1,0 +1,37 @@
+//! A quick batch of seeds.
+
+use kahn_sim::{Tally, simulate};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+fn summary(seed: u64) -> kahn_sim::Summary {
+    simulate(seed, false).unwrap_or_else(|error| panic!("seed {seed} {error:#}"))
+}
+
+#[test]
+fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
+    let tally =
+        (0..2000).into_par_iter().map(|seed| summary(seed).tally).reduce(Tally::default, Tally::merge);
+    for reached in [
+        "growths: deadlock",
+        "growths: starvation",
+        "growths: predicted",
+        "jobs finished",
+        "jobs deadlocked",
+        "out of memory: running",
+        "checkpoints with tokens",
+        "checkpoints spoiled",
+        "restores",
+        "stalls reported",
+        "log compactions",
+    ] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let forwards: Vec<_> = (0..100).map(summary).collect();
+    let shuffled_over_threads: Vec<_> = (0..100).into_par_iter().map(summary).collect();
+    assert_eq!(forwards, shuffled_over_threads);
+    assert_ne!(forwards[0].digest, forwards[1].digest);
+}
