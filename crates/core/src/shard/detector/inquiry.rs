@@ -149,6 +149,9 @@ impl Shard {
         let has_full_queue = way.iter().any(|hop| hop.full.is_some());
         findings.could_grow_on_the_way = has_full_queue && !findings.lacks_memory;
         let (is_behind_parked, lacks_memory) = (findings.is_behind_parked, findings.lacks_memory);
+        // A sink may wait long for its next token, and a queue that once had no room may have moved since.
+        let is_long_blocked = |hop: &Hop| hop.full.is_some() && hop.age >= STALL_AFTER - PERIOD;
+        let stays_starved = lacks_memory && chain.hops.iter().any(is_long_blocked);
         let is_still = match chain.end {
             ChainEnd::Cycle(start) => {
                 let cycle = &chain.hops[start as usize..];
@@ -168,7 +171,7 @@ impl Shard {
                     let is_still = activity == Activity::Quiet && idle >= STARVED_AFTER;
                     self.relieve_starvation(slot, way, last, is_still);
                 }
-                lacks_memory
+                stays_starved
                     || (idle >= STALL_AFTER - PERIOD
                         && !matches!(activity, Activity::Running | Activity::Over))
             }
@@ -176,7 +179,7 @@ impl Shard {
                 if let Some(last) = chain.hops.last() {
                     self.relieve_starvation(slot, way, last.process, false);
                 }
-                lacks_memory
+                stays_starved
             }
         };
         if is_still {
