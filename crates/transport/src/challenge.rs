@@ -6,7 +6,7 @@
 
 use std::{io, net::SocketAddr};
 
-use aws_lc_rs::{hmac, rand};
+use aws_lc_rs::hmac;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -67,9 +67,11 @@ impl<'a> Transcript<'a> {
     }
 }
 
+/// Straight from the kernel: seeding the crypto library's own generator takes 30 ms of CPU.
 fn nonce() -> io::Result<Nonce> {
-    let random = rand::generate(&rand::SystemRandom::new());
-    Ok(random.map_err(|_| io::Error::other("the system has no random numbers"))?.expose())
+    let mut nonce = Nonce::default();
+    getrandom::fill(&mut nonce).map_err(|_| io::Error::other("the system has no random numbers"))?;
+    Ok(nonce)
 }
 
 async fn read<const LENGTH: usize>(socket: &mut TcpStream) -> io::Result<[u8; LENGTH]> {
