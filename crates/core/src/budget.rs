@@ -17,9 +17,16 @@ pub enum Claim {
     Predicted,
     /// A starved or restored queue. It leaves a quarter of the budget for real deadlocks.
     Spare,
-    /// No sink is known to wait on the deadlock, so the work may be useless. Grown queues may reach a fifth
-    /// of the budget, which leaves the half that needed backlogs are promised.
+    /// No sink is known to wait on the deadlock, so the work may be useless. It may have only the
+    /// [`discretionary`] part.
     Unclaimed,
+}
+
+/// The part of a budget that queues may hold without proof that a sink needs it: starting capacities, bold
+/// steps and unclaimed growth. Tokens in a queue cannot be taken back, so the rest must cover the half of
+/// the worker's memory that needed backlogs are promised, with the allocator's rounding.
+pub(crate) fn discretionary(limit: u64) -> u64 {
+    (limit / 10 * 3).saturating_sub(8 * MIB).max(limit / 10)
 }
 
 /// The memory that a worker may give to processes and queues, and to bytes on their way to the store.
@@ -27,8 +34,8 @@ pub enum Claim {
 pub struct Budget {
     limit: u64,
     reserved: AtomicU64,
-    /// The part of `reserved` that queues have gained by growing.
-    grown: AtomicU64,
+    /// The part of `reserved` that queues have as shares.
+    granted: AtomicU64,
     staging_limit: u64,
     staged: AtomicU64,
     staging_awaited: AtomicBool,
@@ -37,19 +44,16 @@ pub struct Budget {
 impl Budget {
     /// The budget of a worker whose resident size must stay under `memory`.
     pub fn for_worker(memory: u64, threads: u32) -> Self {
-        let program = 20 * MIB + u64::from(threads) * MIB;
-        let allocator_slack = memory / 16;
+        let program = 12 * MIB + u64::from(threads) * (MIB / 8);
+        let allocator_slack = (memory / 16).max(4 * MIB);
         let staging = (memory / 40).max(2 * MIB);
-        Self::new(
-            memory.saturating_sub(program + allocator_slack + 2 * staging.min(8 * MIB) + staging),
-            staging,
-        )
+        Self::new(memory.saturating_sub(program + allocator_slack + staging), staging)
     }
 
     /// A budget with exactly these limits.
     pub fn new(limit: u64, staging_limit: u64) -> Self {
-        let (reserved, grown, staged) = Default::default();
-        Self { limit, reserved, grown, staging_limit, staged, staging_awaited: AtomicBool::new(false) }
+        let (reserved, granted, staged) = Default::default();
+        Self { limit, reserved, granted, staging_limit, staged, staging_awaited: AtomicBool::new(false) }
     }
 
     /// All that processes and queues may have.
@@ -67,7 +71,9 @@ impl Budget {
             Claim::Needed => self.room(),
             Claim::Predicted => self.room().saturating_sub(self.limit / 8),
             Claim::Spare => self.room().saturating_sub(self.limit / 4),
-            Claim::Unclaimed => self.room().min((self.limit / 5).saturating_sub(self.grown.load(SeqCst))),
+            Claim::Unclaimed => {
+                self.room().min(discretionary(self.limit).saturating_sub(self.granted.load(SeqCst)))
+            }
         }
     }
 
@@ -119,12 +125,12 @@ impl Drop for Staged {
 pub struct Account {
     budget: Arc<Budget>,
     reserved: u64,
-    grown: u64,
+    granted: u64,
 }
 
 impl Account {
     pub(crate) fn new(budget: &Arc<Budget>) -> Self {
-        Self { budget: budget.clone(), reserved: 0, grown: 0 }
+        Self { budget: budget.clone(), reserved: 0, granted: 0 }
     }
 
     pub(crate) fn budget(&self) -> &Arc<Budget> {
@@ -147,19 +153,19 @@ impl Account {
     /// Moves `bytes` of this account into a new one.
     pub(crate) fn split_off(&mut self, bytes: u64) -> Self {
         self.reserved -= bytes;
-        Self { budget: self.budget.clone(), reserved: bytes, grown: 0 }
+        Self { budget: self.budget.clone(), reserved: bytes, granted: 0 }
     }
 
-    /// Notes that the grown part of one queue's grant has changed.
-    pub(crate) fn note_grown(&mut self, before: u64, after: u64) {
-        self.grown = self.grown + after - before;
-        self.budget.grown.fetch_add(after.wrapping_sub(before), SeqCst);
+    /// Notes that one queue's grant has changed.
+    pub(crate) fn note_granted(&mut self, before: u64, after: u64) {
+        self.granted = self.granted + after - before;
+        self.budget.granted.fetch_add(after.wrapping_sub(before), SeqCst);
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
-        self.note_grown(self.grown, 0);
+        self.note_granted(self.granted, 0);
         self.release(self.reserved);
     }
 }

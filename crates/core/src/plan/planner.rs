@@ -10,6 +10,7 @@ use kahn_process::engine::TokenSizes;
 
 use super::footprint::largest_where;
 use super::{Beyond, Contact, EndPlan, Footprint, Place, ProcessPlan, ShardPlan, WorkerPlan};
+use crate::budget::discretionary;
 use crate::checkpoint::PieceEntry;
 use crate::ledger::Job;
 
@@ -277,7 +278,7 @@ impl Planner<'_> {
         plans
     }
 
-    /// Shares out one worker's room: an eighth for speed, and up to three quarters for stated capacities.
+    /// Shares out the discretionary part of one worker's room: some for speed, the rest for stated capacities.
     /// Where that is too little the largest are cut down first; growth restores any that prove needed.
     /// A writer's end is given its window as a share, until [`agree_on_windows`].
     fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, room: u64) {
@@ -291,7 +292,9 @@ impl Planner<'_> {
                 Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
             }
         };
-        for (stated, allowed) in [(false, room / 8), (true, room / 4 * 3)] {
+        let mut left = discretionary(room);
+        for stated in [false, true] {
+            let allowed = if stated { left } else { (left / 2).min(room / 8) };
             let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
             let mut ends: Vec<_> =
                 ends.filter_map(|end| Some((wish(end).filter(|wish| wish.0 == stated)?.1, end))).collect();
@@ -302,6 +305,7 @@ impl Planner<'_> {
             };
             let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(1 << 50);
             let level = largest_where(highest, |level| cost(level) <= allowed);
+            left -= cost(level);
             ends.iter_mut().for_each(|(wish, end)| end.share = level.min(*wish));
         }
     }

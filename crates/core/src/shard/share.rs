@@ -13,6 +13,8 @@ const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
+/// With more like queues than this on a worker, each step costs many detections.
+const MANY_ALIKE: u64 = 8;
 
 pub(super) struct Share {
     /// The weight above which the queue is full.
@@ -46,10 +48,6 @@ impl Share {
         self.granted = weight.saturating_sub(footprint.write_weight());
         footprint.grant(self.granted)
     }
-
-    fn grown_bytes(&self, footprint: Footprint) -> u64 {
-        footprint.grant(self.granted).saturating_sub(footprint.grant(self.base))
-    }
 }
 
 impl Shard {
@@ -61,10 +59,10 @@ impl Shard {
             (end.share.limit, end.share.granted, self.queues[index].pause_above) = (base, base, base);
             return;
         }
-        self.account.note_grown(0, end.share.grown_bytes(footprint));
         let (held, budget) = (footprint.grant(end.share.granted), self.account.budget());
         let share = footprint.affordable(base, held + budget.room());
         let share = share.max(footprint.affordable(grown, held + budget.room_for(Claim::Spare) / 2));
+        self.account.note_granted(0, held);
         self.ends[index].share.remembered = if share < grown { grown } else { 0 };
         if !self.set_limit(index, share) {
             self.set_limit(index, 0);
@@ -89,10 +87,12 @@ impl Shard {
         if 2 * cost(self, least.saturating_add(step)) > budget.room() {
             self.reclaim_everywhere(claim == Claim::Needed && budget.room() < budget.limit() / 4, spared);
         }
-        // Bold only if every like queue could take the same step, and never for more than half the room.
+        // A fast writer fills whatever it is given, so a step is bold only if every like queue could take it
+        // from memory that no other backlog is promised.
         let room = budget.room_for(claim);
-        let step =
-            if step.saturating_mul(alike) <= room / 2 { step } else { (step / 6).max(room / 2 / alike) };
+        let bold = budget.room_for(Claim::Unclaimed).clamp(room / 16, room / 2) / alike;
+        let careful = step / if alike > MANY_ALIKE { 6 } else { 18 };
+        let step = bold.clamp(careful, step);
         let wish = least.saturating_add(step).max(self.ends[index].share.remembered);
         let spend = if room < budget.limit() / 64 { room } else { room / 2 };
         let share =
@@ -120,7 +120,7 @@ impl Shard {
         if !end.is_channel() {
             return;
         }
-        if limit < end.share.limit {
+        if limit < end.share.limit && end.share.limit > end.share.base {
             end.share.remembered = end.share.remembered.max(end.share.limit);
         }
         let limit = limit.min(end.share.limit);
@@ -136,9 +136,8 @@ impl Shard {
         } else if !self.account.try_reserve(after - before) {
             return false;
         }
-        let grown = end.share.grown_bytes(end.footprint);
         (end.share.limit, end.share.granted, queue.pause_above) = (limit, granted, limit);
-        self.account.note_grown(grown, end.share.grown_bytes(end.footprint));
+        self.account.note_granted(before, after);
         true
     }
 
@@ -165,10 +164,23 @@ impl Shard {
         }
     }
 
+    /// Gives a queue back the share that it started with, once memory is no longer short.
+    fn restore_base(&mut self, index: usize) {
+        let (end, budget) = (&self.ends[index], self.account.budget());
+        if end.share.limit >= end.share.base || end.closed || budget.room() < budget.limit() / 2 {
+            return;
+        }
+        let cost = end.footprint.grant(end.share.base).saturating_sub(end.footprint.grant(end.share.granted));
+        if cost <= budget.room_for(Claim::Unclaimed) && self.set_limit(index, end.share.base) {
+            self.note_room(index);
+        }
+    }
+
     /// Shrinks grown queues that have stayed nearly empty, or that are full only because their writer is
     /// the faster. If the capacity was needed after all, a deadlock brings it back in one step.
     pub(super) fn decay(&mut self) {
         for index in 0..self.ends.len() {
+            self.restore_base(index);
             let (end, weight) = (&mut self.ends[index], self.queues[index].weight());
             let share = &mut end.share;
             if share.granted <= share.base {
