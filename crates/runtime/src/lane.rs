@@ -197,8 +197,13 @@ impl Lanes {
             if self.open_mail(lane, &mut shards) {
                 idle_runs = 0;
             }
+            if memory::is_cramped() {
+                drop(shards);
+                memory::relieve(|| self.lanes.iter().for_each(|lane| self.relocate_tokens(lane)));
+                (shards, idle_runs) = (lock(&lane.shards), 0);
+            }
             if self.clock.now() >= tidy_at {
-                memory::give_back(false);
+                memory::tidy();
                 tidy_at = self.clock.now() + SECOND;
             }
             // Runs take turns, until each has found nothing to do.
@@ -216,6 +221,22 @@ impl Lanes {
             let Some((relocked, was_busy)) = self.take_turn(lane, shards, run) else { return lane.wake() };
             shards = relocked;
             (last_run, idle_runs) = (run, if was_busy { 0 } else { idle_runs + 1 });
+        }
+    }
+
+    /// A lane lets go of its lock when memory is cramped, unless one of its processes hangs.
+    fn relocate_tokens(&self, lane: &Lane) {
+        let give_up_at = self.clock.now() + SECOND / 4;
+        while self.clock.now() < give_up_at {
+            if let Ok(mut shards) = lane.shards.try_lock() {
+                for hosted in shards.values_mut() {
+                    if let Stage::Built(shard) = &mut hosted.stage {
+                        shard.relocate_tokens();
+                    }
+                }
+                return;
+            }
+            std::thread::yield_now();
         }
     }
 

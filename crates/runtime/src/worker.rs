@@ -27,8 +27,10 @@ use crate::requests::Storage;
 use crate::wire::{self, Greeting};
 use crate::{links, memory};
 
-/// How often lanes in long firings, and the resident size, are looked at while there are runs.
+/// How often lanes in long firings are looked at while there are runs.
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
+/// A worker that has had no runs for this long gives back all the memory that it can.
+const REST_AFTER: Duration = Duration::from_millis(1500);
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]
@@ -63,7 +65,7 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<Infallible
     memory::configure(config.memory);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(config.threads.div_ceil(2) as usize).max_blocking_threads(16).thread_name("io");
-    runtime.enable_all().build()?.block_on(serve(config, Arc::new(registry)))
+    runtime.on_thread_park(memory::tidy).enable_all().build()?.block_on(serve(config, Arc::new(registry)))
 }
 
 async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallible> {
@@ -81,9 +83,9 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallib
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     let (runs, has_runs) = watch::channel(HashMap::new());
     tokio::spawn(accept(listener, id, lanes.clone(), inputs.clone()));
-    tokio::spawn(keep_watch(lanes.clone(), has_runs, config.memory));
 
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
+    tokio::spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     let mut node =
         Node::new(NodeConfig { contact, threads: config.threads, budget, registry }, clock.moment());
     let (links, requests) = Default::default();
@@ -99,6 +101,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallib
     };
     let mut arrived = vec![];
     loop {
+        memory::tidy();
         let due = node.advance(clock.moment());
         std::iter::from_fn(|| node.action()).for_each(|action| driver.carry_out(action));
         _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)).await;
@@ -148,13 +151,17 @@ async fn accept(listener: Listener, id: WorkerId, lanes: Arc<Lanes>, inputs: Inp
 
 type Runs = HashMap<RunId, Arc<[Contact]>>;
 
-async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, memory: u64) {
+async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: Arc<Budget>) {
+    let has_runs = |runs: &Runs| !runs.is_empty();
     for look in 0u64.. {
-        _ = runs.wait_for(|runs| !runs.is_empty()).await;
+        if tokio::time::timeout(REST_AFTER, runs.wait_for(has_runs)).await.is_err() {
+            memory::rest();
+            _ = runs.wait_for(has_runs).await;
+        }
         tokio::time::sleep(WATCH_PERIOD).await;
         lanes.watch();
-        if look % 4 == 0 {
-            memory::give_back(memory::resident().is_some_and(|resident| resident > memory / 8 * 7));
+        if look % 50 == 0 {
+            memory::follow(&budget);
         }
     }
 }

@@ -9,6 +9,7 @@ use kahn_process::Role;
 
 use super::describe::Describer;
 use super::job::{Context, Driver, Phase};
+use super::launch::CROWDED_OUT;
 use super::writer::Sequel;
 use crate::control::{Answer, Control, Why};
 use crate::io::{Io, Link};
@@ -22,6 +23,8 @@ const PROOFS: usize = 3;
 const PROOF_LIFE: Time = 2 * SECOND;
 /// Every sink must stay held this long after the last change, for the job to be out of memory.
 const CONFIRMATION: Time = SECOND;
+/// Beside other jobs it takes longer, for word of the memory that they hold.
+const SHARED_CONFIRMATION: Time = 2500 * MILLISECOND;
 /// A cycle that stays parked this long is reported, even while other sinks go on.
 const PARKED_REPORT: Time = 3 * SECOND;
 const PRUNING_DELAY: Time = 50 * MILLISECOND;
@@ -129,6 +132,12 @@ impl Driver {
                         ));
                     }
                     let Grew { channel, from, to, reason, stalled, cycle } = grew;
+                    // A large stated capacity gets its memory only as it is needed, which is no growth.
+                    let stated = loaded.graph.channels[channel as usize].capacity.unwrap_or(0);
+                    if to <= stated {
+                        continue;
+                    }
+                    let from = from.max(stated);
                     let (channel, cycle) = (
                         loaded.graph.channel_name(channel),
                         cycle.into_iter().map(|id| describe.name(id)).collect(),
@@ -213,15 +222,29 @@ impl Driver {
             return;
         };
         let job = &context.writer.ledger().jobs[&self.name];
-        let is_confirmed =
-            |sink| findings.held.get(sink).is_some_and(|held| held.seen_at >= changed_at + CONFIRMATION);
+        let hops = findings.held.values().flat_map(|held| &held.cycle);
+        let involved = BTreeSet::from_iter(hops.map(|hop| placed.workers[hop.place.seat.worker as usize]));
+        let members = context.members.iter().map(|(_, member)| member);
+        let shared =
+            members.filter(|member| member.reserved.len() > 1 && involved.contains(&member.profile.contact));
+        let shared: Vec<_> = shared.collect();
+        let confirmed_at = changed_at.max(context.members.released_at)
+            + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
+        let is_confirmed = |sink| findings.held.get(sink).is_some_and(|held| held.seen_at >= confirmed_at);
         let is_out = job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || is_confirmed(id));
+        // It might fit alone, so it makes way and waits its turn.
+        let crowded = shared.iter().filter(|member| member.is_crowded(&self.name));
+        let crowded: Vec<_> = crowded.map(|member| member.profile.contact).collect();
+        if is_out && !crowded.is_empty() {
+            self.crowded_out_of = crowded;
+            return self.restart(context, CROWDED_OUT.into());
+        }
         let (is_short_handed, workers) =
             (placed.workers.len() < job.most_workers as usize, placed.workers.len());
         let describe = Describer { graph: &loaded.graph, workers: &placed.workers };
         let mut events = vec![];
-        for held in findings.held.values().filter(|held| is_out || held.seen_at >= held.since + PARKED_REPORT)
-        {
+        let is_lasting = |held: &Held| crowded.is_empty() && held.seen_at >= held.since + PARKED_REPORT;
+        for held in findings.held.values().filter(|held| is_out || is_lasting(held)) {
             if findings.reported_parked.insert(least_process(&held.cycle)) {
                 let backlog = ByteSize(
                     held.cycle.iter().filter_map(|hop| hop.full.as_ref()).map(|full| full.fill()).sum(),

@@ -112,6 +112,8 @@ pub(super) struct Driver {
     /// It ran out of memory on this many workers, after losing some.
     pub too_few_workers: usize,
     pub audit: Option<Audit>,
+    /// It ran out of memory on these workers, because other jobs held it.
+    pub crowded_out_of: Vec<Contact>,
     last_usage: Usage,
 }
 
@@ -157,6 +159,7 @@ impl Driver {
             deadlocks: BTreeSet::new(),
             too_few_workers: 0,
             audit: None,
+            crowded_out_of: vec![],
             last_usage: Usage::default(),
         };
         driver.fetch(context, network, Fetching::Network);
@@ -192,9 +195,14 @@ impl Driver {
         total
     }
 
-    pub fn note_usage(&mut self, link: Link, usage: &Usage) {
+    pub fn note_usage(&mut self, context: &mut Context, link: Link, usage: &Usage) {
         if let Phase::Placed(placed) = &mut self.phase {
             placed.usage.insert(link, usage.clone());
+            context.members.note_queued(
+                link,
+                &self.name,
+                usage.kinds.values().map(|kind| kind.queued_bytes).sum(),
+            );
         }
     }
 
@@ -222,7 +230,7 @@ impl Driver {
         self.last_usage = self.usage();
         if let Phase::Placed(placed) = std::mem::replace(&mut self.phase, next) {
             placed.links.keys().for_each(|&link| context.io.send(link, Control::Stop(self.run)));
-            context.members.release(&self.name);
+            context.members.release(context.io.now, &self.name);
         }
     }
 

@@ -17,6 +17,7 @@ const SETTLE: Time = 500 * MILLISECOND;
 const RETRY: Time = SECOND;
 /// The leader's memory for each process and channel of a job.
 const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);
+pub(super) const CROWDED_OUT: &str = "other jobs hold the memory that its queues need";
 
 impl Driver {
     /// The workers that a run would get now: those it had, then the least loaded, and the leader last.
@@ -93,6 +94,11 @@ impl Driver {
             let cause = format!("its queues do not fit on the {} workers that are left", chosen.len());
             return self.hold(context, cause);
         }
+        if context.members.iter().any(|(_, member)| {
+            self.crowded_out_of.contains(&member.profile.contact) && member.is_crowded(&self.name)
+        }) {
+            return self.hold(context, CROWDED_OUT.into());
+        }
         let graph = &loaded.graph;
         let graph_bytes =
             graph.processes.len() as u64 * GRAPH_BYTES.0 + graph.channels.len() as u64 * GRAPH_BYTES.1;
@@ -121,6 +127,7 @@ impl Driver {
         .plan()
         {
             Ok((Layout { places, reserved }, plans)) => {
+                self.crowded_out_of.clear();
                 let mut busy = BTreeMap::new();
                 for (index, mut plan) in
                     plans.into_iter().enumerate().filter(|(_, plan)| !plan.shards.is_empty())

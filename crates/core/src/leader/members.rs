@@ -19,6 +19,16 @@ pub(super) struct Member {
     pub room: u64,
     /// By job.
     pub reserved: BTreeMap<String, u64>,
+    /// The weight in each job's queues.
+    queued: BTreeMap<String, u64>,
+}
+
+impl Member {
+    /// Whether other jobs hold enough of its memory to be the reason why this one lacks some.
+    pub fn is_crowded(&self, job: &str) -> bool {
+        let others = self.reserved.iter().chain(&self.queued).filter(|(name, _)| *name != job);
+        others.map(|(_, bytes)| bytes).sum::<u64>() > self.profile.memory / 8
+    }
 }
 
 #[derive(Default)]
@@ -35,11 +45,19 @@ pub(super) struct Members {
     beat_at: Time,
     /// When a worker last joined.
     pub changed_at: Time,
+    /// When a job last let go of its memory.
+    pub released_at: Time,
 }
 
 impl Members {
     pub fn new(now: Time) -> Self {
-        Self { by_link: BTreeMap::new(), blame: BTreeMap::new(), beat_at: now, changed_at: now }
+        Self {
+            by_link: BTreeMap::new(),
+            blame: BTreeMap::new(),
+            beat_at: now,
+            changed_at: now,
+            released_at: 0,
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Link, &Member)> {
@@ -53,7 +71,13 @@ impl Members {
     pub fn join(&mut self, io: &mut Io, link: Link, profile: Profile) {
         self.by_link.insert(
             link,
-            Member { room: profile.memory, profile, heard_at: io.now, reserved: BTreeMap::new() },
+            Member {
+                room: profile.memory,
+                profile,
+                heard_at: io.now,
+                reserved: BTreeMap::new(),
+                queued: BTreeMap::new(),
+            },
         );
         self.changed_at = io.now;
         io.send(link, Control::Beat(self.by_link.len() as u32));
@@ -76,8 +100,18 @@ impl Members {
         self.by_link.entry(link).and_modify(|member| _ = member.reserved.insert(job.to_owned(), bytes));
     }
 
-    pub fn release(&mut self, job: &str) {
-        self.by_link.values_mut().for_each(|member| _ = member.reserved.remove(job));
+    pub fn note_queued(&mut self, link: Link, job: &str, bytes: u64) {
+        if let Some(member) = self.by_link.get_mut(&link).filter(|member| member.reserved.contains_key(job)) {
+            member.queued.insert(job.to_owned(), bytes);
+        }
+    }
+
+    pub fn release(&mut self, now: Time, job: &str) {
+        for member in self.by_link.values_mut() {
+            member.reserved.remove(job);
+            member.queued.remove(job);
+        }
+        self.released_at = now;
     }
 
     pub fn forgive(&mut self, pause: Time) {

@@ -88,7 +88,11 @@ impl Leader {
             Control::Status(room, usages) if is_member => {
                 self.members.note_room(link, room);
                 for (run, usage) in usages {
-                    self.drive(io, |driver| driver.run == run, |driver, _| driver.note_usage(link, &usage));
+                    self.drive(
+                        io,
+                        |driver| driver.run == run,
+                        |driver, context| driver.note_usage(context, link, &usage),
+                    );
                 }
             }
             Control::News(run, news) if is_member => {

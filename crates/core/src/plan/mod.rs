@@ -127,6 +127,8 @@ pub struct EndPlan {
     pub footprint: Footprint,
     /// The part of the channel's capacity that this end starts with.
     pub share: u64,
+    /// The capacity that the network states for the channel, or 0.
+    pub stated: u64,
     /// Tokens that are in it at the start of the job.
     pub initial: Vec<u64>,
     /// As in the graph.

@@ -86,7 +86,7 @@ impl End {
             reader: None,
             far,
             footprint: plan.footprint,
-            share: Share::new(plan.share),
+            share: Share::new(plan.share, plan.stated),
             feedback: plan.feedback,
             on_cycle: plan.on_cycle,
             class: plan.class,

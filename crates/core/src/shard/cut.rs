@@ -25,6 +25,7 @@ const MOST_PATIENCE: Time = 120 * SECOND;
 const REVIEW_PERIOD: Time = 250 * MILLISECOND;
 /// How much a process may read past its cut while it lacks a marker. All of it must be restored at once.
 const LOGGED_WEIGHT: u64 = 16 << 10;
+/// A piece is at most this heavy, and a small part of the staging room: each thread may pass that by one.
 const PIECE_WEIGHT: u64 = 1 << 20;
 
 /// The checkpoint under way.
@@ -411,8 +412,8 @@ impl Shard {
                 self.awaiting_store.push_back(StoreWaiter::Tokens(index));
                 break;
             }
-            let (first, batch) =
-                (*next, queue.copy(*next, end.cut.until.unwrap_or(u64::MAX), 1, PIECE_WEIGHT));
+            let most = PIECE_WEIGHT.min(self.account.budget().staging_limit() / 32);
+            let (first, batch) = (*next, queue.copy(*next, end.cut.until.unwrap_or(u64::MAX), 1, most));
             *next += batch.len();
             let lightest = end.footprint.sizes.lightest();
             let weight = batch

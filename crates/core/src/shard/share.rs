@@ -1,6 +1,7 @@
 //! One end's share of a channel's capacity: how it is granted, raised and taken back.
 
 use kahn_network::ChannelId;
+use kahn_process::engine::Queue;
 
 use super::channel::Far;
 use super::{Report, Shard};
@@ -22,6 +23,8 @@ pub(super) struct Share {
     /// The share for which memory is reserved. After a shrink it follows the queue down to `limit`.
     pub granted: u64,
     base: u64,
+    /// The channel's stated capacity, or 0. It is more than `base` if that would take too much memory.
+    stated: u64,
     /// The limit before the last shrink, to go straight back to if the need returns.
     remembered: u64,
     peak: u64,
@@ -30,8 +33,8 @@ pub(super) struct Share {
 }
 
 impl Share {
-    pub fn new(base: u64) -> Self {
-        Self { limit: 0, granted: 0, base, remembered: 0, peak: 0, reviewed_at: 0, regrowths: 0 }
+    pub fn new(base: u64, stated: u64) -> Self {
+        Self { limit: 0, granted: 0, base, stated, remembered: 0, peak: 0, reviewed_at: 0, regrowths: 0 }
     }
 
     #[inline]
@@ -94,6 +97,8 @@ impl Shard {
         let careful = step / if alike > MANY_ALIKE { 6 } else { 18 };
         let step = bold.clamp(careful, step);
         let wish = least.saturating_add(step).max(self.ends[index].share.remembered);
+        let stated = self.ends[index].share.stated;
+        let wish = if least <= stated { wish.min(stated) } else { wish };
         let spend = if room < budget.limit() / 64 { room } else { room / 2 };
         let share =
             footprint.affordable(wish, footprint.grant(self.ends[index].share.granted) + spend).max(least);
@@ -139,6 +144,12 @@ impl Shard {
         (end.share.limit, end.share.granted, queue.pause_above) = (limit, granted, limit);
         self.account.note_granted(before, after);
         true
+    }
+
+    /// Moves every queued token to a new allocation. A few tokens that stay can pin the pages of many that
+    /// have gone, which no grant covers.
+    pub fn relocate_tokens(&mut self) {
+        self.queues.iter_mut().for_each(Queue::relocate);
     }
 
     fn reclaim_everywhere(&mut self, squeeze: bool, spared: &[ChannelId]) {

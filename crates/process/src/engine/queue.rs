@@ -3,6 +3,7 @@
 //! Short tokens are packed into pages, so that a backlog of 8-byte tokens takes little more than 8 bytes
 //! each. A page is a series of runs: a 2-byte token length, a 2-byte count, and the tokens.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ use crate::{Buffer, Token};
 
 const PAGE_BYTES: usize = 16 << 10;
 const RUN_HEADER_BYTES: usize = 4;
+/// Longer tokens share no pages with others.
+const RELOCATE_UP_TO: usize = 512 << 10;
 
 /// The sizes of a channel's tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +41,8 @@ impl TokenSizes {
 
     /// Bytes of memory for each 1,024 of weight in a queue, at worst.
     pub fn memory_per_kib(self) -> u64 {
-        /// The reference count, and a slot in a deque that is doubling.
-        const BOOKKEEPING: u64 = 48 + 3 * size_of::<Segment>() as u64;
+        /// The reference count, and a slot in a deque that is being reallocated.
+        const BOOKKEEPING: u64 = 48 + 2 * size_of::<Segment>() as u64;
         let len = self.heaviest();
         let (memory, weight) = match len as usize {
             _ if !self.uniform => (3, 2),
@@ -88,6 +91,11 @@ struct Cursor {
 pub struct Queue {
     segments: VecDeque<Segment>,
     front: Cursor,
+    /// How many segments have left.
+    freed_segments: usize,
+    /// Where the last copy stopped, so that copying a backlog in pieces walks it only once: a token's
+    /// index, and its place counting the freed segments.
+    bookmark: Cell<(u64, Cursor)>,
     head: u64,
     pushed: u64,
     weight: u64,
@@ -110,6 +118,8 @@ impl Queue {
         Self {
             segments: VecDeque::new(),
             front: Cursor::default(),
+            freed_segments: 0,
+            bookmark: Cell::default(),
             head: 0,
             pushed: 0,
             weight: 0,
@@ -242,8 +252,14 @@ impl Queue {
     /// Copies out tokens from index `first` on: `at_least` of them, and more while they weigh no more than
     /// `weight` in all and lie below index `end`.
     pub fn copy(&self, first: u64, end: u64, at_least: u64, weight: u64) -> Batch {
-        let (mut batch, mut index, mut room) = (Batch::default(), self.head, weight);
-        for run in self.runs() {
+        let (mut batch, mut room) = (Batch::default(), weight);
+        let (mut index, mut cursor) = match self.bookmark.get() {
+            (index, at) if self.head < index && index <= first => {
+                (index, Cursor { segment: at.segment - self.freed_segments, ..at })
+            }
+            _ => (self.head, self.front),
+        };
+        while let Some(run) = self.run_at(&mut cursor) {
             let (len, count) = run.shape();
             let from = index.max(first);
             let run_end = index + count as u64;
@@ -255,12 +271,32 @@ impl Queue {
                     room = room.saturating_sub((to - from) * self.weigh(len));
                 }
                 if to < run_end {
+                    self.bookmark
+                        .set((index, Cursor { segment: cursor.segment + self.freed_segments, ..cursor }));
                     break;
                 }
             }
             index = run_end;
+            cursor.passed += count;
         }
         batch
+    }
+
+    /// Moves its tokens to new allocations, so that the pages which they lie scattered over can be freed.
+    pub fn relocate(&mut self) {
+        for segment in &mut self.segments {
+            match segment {
+                Segment::Page { bytes, .. } => {
+                    let mut moved = Vec::with_capacity(bytes.capacity());
+                    moved.extend_from_slice(bytes);
+                    *bytes = moved;
+                }
+                Segment::Whole(buffer) if buffer.len() <= RELOCATE_UP_TO => {
+                    *buffer = Buffer::from_bytes(buffer)
+                }
+                Segment::Whole(_) => {}
+            }
+        }
     }
 
     /// Drops every token below `index`, now and when it is pushed later.
@@ -329,6 +365,7 @@ impl Queue {
         } else if on_whole && self.front.passed == 1 {
             self.front = Cursor { segment: self.front.segment + 1, run: 0, passed: 0 };
         }
+        self.freed_segments += self.front.segment;
         for _ in 0..std::mem::take(&mut self.front.segment) {
             self.segments.pop_front();
         }
@@ -475,6 +512,7 @@ mod tests {
                     (0..some as usize).for_each(|index| assert_eq!(*queue.take(), model[index]));
                     queue.rewind();
                     let copied = queue.copy(queue.head() + some / 2, queue.head() + some, 0, u64::MAX);
+                    queue.relocate();
                     assert!(split(&copied).iter().eq(model.range(some as usize / 2..some as usize)));
                 }
                 5 => {

@@ -1,0 +1,184 @@
+//! Keeping the resident size under `--memory`.
+//!
+//! The budget bounds what is in use, but not what the allocator keeps for reuse, nor the holes between
+//! tokens. So the resident size is read whenever enough has been allocated to have brought it near the cap.
+//! Far from the cap nothing is given back early, and page faults cost a steady job nothing.
+
+mod allocator;
+
+use std::cell::Cell;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::{Mutex, Once, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
+
+use kahn_core::budget::Budget;
+use rustix::mm::{Advice, madvise};
+use rustix::thread::disable_transparent_huge_pages;
+
+use self::allocator::collect;
+
+const MIB: u64 = 1 << 20;
+/// Huge pages round memory up, so they are for large workers, between being idle and half full.
+const HUGE_PAGES_FROM: u64 = 1 << 30;
+const IDLE_BYTES: u64 = 8 * MIB;
+/// The pages of the program that a busy worker touches, which come back soon after they are dropped.
+const HOT_CODE_BYTES: u64 = 9 * MIB;
+
+static GAUGE: OnceLock<Mutex<Gauge>> = OnceLock::new();
+/// What may be allocated before the next reading.
+static ALLOWANCE: AtomicI64 = AtomicI64::new(0);
+static IS_CRAMPED: AtomicBool = AtomicBool::new(false);
+
+/// It is used inside the allocator, so none of its methods may allocate.
+struct Gauge {
+    memory: u64,
+    /// Above this, all free memory is given back.
+    ceiling: u64,
+    /// Above this even so, tokens are moved together.
+    cramped_above: u64,
+    has_huge_pages: bool,
+    statm: File,
+    code: Range<usize>,
+}
+
+impl Gauge {
+    fn open(memory: u64) -> Option<Self> {
+        let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
+        let range = |line: &str| {
+            let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
+            Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+        };
+        let code = maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn() as usize)))?;
+        let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
+        Some(Self { memory, ceiling, cramped_above: ceiling, has_huge_pages: false, statm, code })
+    }
+
+    /// The resident bytes of data, and of mapped files.
+    fn read(&self) -> Option<(u64, u64)> {
+        let mut text = [0; 128];
+        let length = self.statm.read_at(&mut text, 0).ok()?;
+        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
+        let mut next = || Some(fields.next()?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+        let (all, files) = (next()?, next()?);
+        Some((all.saturating_sub(files), files))
+    }
+
+    /// Makes room for the bytes that are about to be allocated. Returns the resident size.
+    fn look(&mut self, coming: u64) -> Option<u64> {
+        let resident = |(data, files): (u64, u64)| data + files.max(HOT_CODE_BYTES);
+        let mut sizes = self.read()?;
+        if resident(sizes) + coming > self.ceiling {
+            collect(true);
+            sizes = self.read()?;
+        }
+        if resident(sizes) + coming > self.ceiling && sizes.1 > HOT_CODE_BYTES {
+            self.drop_code();
+            sizes = self.read()?;
+        }
+        let wants_huge_pages =
+            self.memory >= HUGE_PAGES_FROM && (IDLE_BYTES..self.memory / 2).contains(&sizes.0);
+        if std::mem::replace(&mut self.has_huge_pages, wants_huge_pages) != wants_huge_pages {
+            _ = disable_transparent_huge_pages(!wants_huge_pages);
+        }
+        let resident = resident(sizes);
+        if resident > self.cramped_above {
+            IS_CRAMPED.store(true, Relaxed);
+        } else if resident < self.ceiling / 8 * 7 {
+            self.cramped_above = self.ceiling;
+        }
+        // Half, because what has been allocated may not have been touched yet.
+        let headroom = self.ceiling.saturating_sub(resident + coming) / 2;
+        ALLOWANCE
+            .store(headroom.clamp(self.memory / 256, 4 * sizes.0.max(self.memory / 256)) as i64, Relaxed);
+        Some(resident)
+    }
+
+    /// Most of the program's resident code ran only at start-up, or merely lies near code that did.
+    fn drop_code(&self) {
+        // SAFETY: this is a read-only mapping of the executable, whose pages are mapped again when touched.
+        _ = unsafe { madvise(self.code.start as *mut _, self.code.len(), Advice::LinuxDontNeed) };
+    }
+}
+
+fn with_gauge(act: impl FnOnce(&mut Gauge)) {
+    if let Some(gauge) = GAUGE.get() {
+        act(&mut gauge.lock().unwrap_or_else(PoisonError::into_inner));
+    }
+}
+
+#[cold]
+fn before_allocating(bytes: u64) {
+    // The allocator's first pages would be huge, and stay resident however little of them is used.
+    static FIRST: Once = Once::new();
+    FIRST.call_once(|| _ = disable_transparent_huge_pages(true));
+    if ALLOWANCE.fetch_sub(bytes as i64, Relaxed) < bytes as i64 {
+        with_gauge(|gauge| _ = gauge.look(bytes));
+    }
+}
+
+pub(crate) fn configure(memory: u64) {
+    allocator::keep_free_memory();
+    match Gauge::open(memory) {
+        Some(gauge) => _ = GAUGE.set(Mutex::new(gauge)),
+        None => tracing::warn!("/proc/self cannot be read, so the resident size may pass --memory"),
+    }
+}
+
+/// Lets go of the pages that this thread has emptied. It acts at most once a second.
+pub(crate) fn tidy() {
+    thread_local!(static TIDIED_AT: Cell<Instant> = Cell::new(Instant::now()));
+    if TIDIED_AT.get().elapsed() >= Duration::from_secs(1) {
+        TIDIED_AT.set(Instant::now());
+        collect(false);
+    }
+}
+
+/// Gives free memory back if far more is resident than has been granted, as after a burst.
+pub(crate) fn follow(budget: &Budget) {
+    let granted = budget.limit() - budget.room() + budget.staging_limit();
+    with_gauge(|gauge| {
+        if gauge.read().is_some_and(|(data, _)| data > granted + granted / 2 + 32 * MIB) {
+            collect(true);
+        }
+    });
+}
+
+/// Gives back all that an idle worker can.
+pub(crate) fn rest() {
+    collect(true);
+    with_gauge(|gauge| {
+        gauge.drop_code();
+        gauge.look(0);
+    });
+}
+
+/// Whether the threads that fill queues must stop, and call [`relieve`].
+#[inline]
+pub(crate) fn is_cramped() -> bool {
+    IS_CRAMPED.load(Relaxed)
+}
+
+/// Has the first thread that comes move tokens together, while the others wait.
+pub(crate) fn relieve(relocate_tokens: impl FnOnce()) {
+    static TURN: Mutex<()> = Mutex::new(());
+    collect(true);
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    if !is_cramped() {
+        return;
+    }
+    relocate_tokens();
+    collect(true);
+    let mut resident = 0;
+    with_gauge(|gauge| {
+        resident = gauge.look(0).unwrap_or(0);
+        // If that didn't help, it is tried again only as the cap comes closer.
+        gauge.cramped_above =
+            gauge.ceiling.max(resident.midpoint(gauge.memory)).max(resident + gauge.memory / 256);
+    });
+    IS_CRAMPED.store(false, Relaxed);
+    tracing::debug!("tokens were moved together, which left {} MiB resident", resident / MIB);
+}
