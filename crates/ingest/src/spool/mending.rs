@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -15,6 +15,8 @@ use crate::lane::{Lane, ObjectId};
 
 /// A younger object may still be on its way to its other holders.
 const SETTLED_AFTER: Duration = Duration::from_secs(2);
+/// After a power cut the other holders are starting too, and are not to be taken for lost.
+const OTHERS_START_WITHIN: Duration = Duration::from_secs(60);
 /// Copies are looked for this far down the ranking. One that is further down is merely made again.
 const HOLDERS_ASKED: usize = 8;
 const COPIES_AT_ONCE: usize = 4;
@@ -23,6 +25,7 @@ pub struct Mender<'a> {
     pub journal: &'a Journal,
     pub disk: &'a Arc<Disk>,
     pub machine: &'a str,
+    pub started: Instant,
 }
 
 impl Mender<'_> {
@@ -48,11 +51,13 @@ impl Mender<'_> {
         let lane = self.journal.lane_named(name.clone()).await?;
         lane.contents.refresh().await?;
         let horizon = lane.contents.view().state.horizon();
+        let uptime = self.started.elapsed();
+        let ages = SETTLED_AFTER..=if uptime < OTHERS_START_WITHIN { uptime } else { Duration::MAX };
         let kept = blocking(self.disk, move |disk| {
             let mut objects = disk.objects(&name)?;
             let mut kept = objects.split_off(objects.partition_point(|object| object.born < horizon));
             disk.delete(&name, &objects)?;
-            kept.retain(|&object| disk.age(&name, object) > Some(SETTLED_AFTER));
+            kept.retain(|&object| disk.age(&name, object).is_some_and(|age| ages.contains(&age)));
             Ok(kept)
         });
         let kept = kept.await?;

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kahn_transport::{Listener, advertised_address};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 pub use self::client::Spools;
 use self::disk::Disk;
@@ -27,6 +28,8 @@ use crate::lane::{ObjectId, persist};
 use crate::{Complaints, Journal, wire};
 
 const COPIES: usize = 3;
+const BACKLOG_BYTES: usize = 128 << 20;
+const THREADS: usize = 8;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
@@ -91,6 +94,7 @@ impl Spool {
         journal: &Journal,
         folders: impl Fn() -> Folders,
     ) -> Result<()> {
+        let started = Instant::now();
         let (path, cluster, size) =
             (std::path::absolute(&self.directory)?, journal.store.cluster_id().to_owned(), self.size);
         let disk = tokio::task::spawn_blocking(move || Disk::open(&path, &cluster, size)).await?;
@@ -106,8 +110,8 @@ impl Spool {
                 |roster: &Roster| Ok((roster.0.get(&holder.id) != Some(&holder)).then(|| holder.clone()));
             persist(|| async { journal.spools.roster().await?.change(join).await }).await?;
             tracing::info!("spool {:x} listens at {address}", holder.id);
-            let (mender, mut complaints) =
-                (Mender { journal, disk: &disk, machine: &holder.machine }, Complaints::default());
+            let mender = Mender { journal, disk: &disk, machine: &holder.machine, started };
+            let mut complaints = Complaints::default();
             loop {
                 let start = Instant::now();
                 if let Err(error) = mender.sweep(folders()).await {
@@ -116,14 +120,31 @@ impl Spool {
                 tokio::time::sleep((4 * start.elapsed()).clamp(SWEEP_EVERY, LONGEST_REST)).await;
             }
         };
-        let served = disk.clone();
-        let serve = wire::serve(listener, move |request, payload| {
-            blocking(&served, move |disk| answer(disk, request, &payload))
+        let desk = Arc::new(Desk {
+            disk: disk.clone(),
+            backlog: Semaphore::new(BACKLOG_BYTES),
+            threads: Semaphore::new(THREADS),
         });
+        let serve = wire::serve(listener, move |request, payload| desk.clone().take(request, payload));
         tokio::select! {
             outcome = serve => outcome,
             outcome = keep_house => outcome,
         }
+    }
+}
+
+/// Bounds the memory that requests take while the disk is slow.
+struct Desk {
+    disk: Arc<Disk>,
+    backlog: Semaphore,
+    threads: Semaphore,
+}
+
+impl Desk {
+    async fn take(self: Arc<Self>, request: (u64, Request), payload: Bytes) -> Result<(Reply, Vec<Bytes>)> {
+        let _room = self.backlog.try_acquire_many(payload.len() as u32).ok().context("its disk is behind")?;
+        let _thread = self.threads.acquire().await?;
+        blocking(&self.disk, move |disk| answer(disk, request, &payload)).await
     }
 }
 
@@ -144,10 +165,10 @@ fn answer(disk: &Disk, (meant, request): (u64, Request), payload: &[u8]) -> Resu
     Ok((reply, Vec::new()))
 }
 
-fn blocking<T: Send + 'static, Work: FnOnce(&Disk) -> Result<T> + Send + 'static>(
+async fn blocking<T: Send + 'static>(
     disk: &Arc<Disk>,
-    work: Work,
-) -> impl Future<Output = Result<T>> + use<T, Work> {
+    work: impl FnOnce(&Disk) -> Result<T> + Send + 'static,
+) -> Result<T> {
     let disk = disk.clone();
-    async move { tokio::task::spawn_blocking(move || work(&disk)).await? }
+    tokio::task::spawn_blocking(move || work(&disk)).await?
 }
