@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Measures the runtime's own cost: chains of `add` stages on one worker, and a corner turn between several.
+
+Each chain or lane ends in a `zip` that reduces all its tokens to one word, which is checked.
+"""
+
+from __future__ import annotations
+
+import argparse
+import struct
+import sys
+import time
+from collections.abc import Iterable
+
+from cluster import Cluster, Json, cluster, cpu_model
+
+MASK, G = 2**64 - 1, 0x9E3779B97F4A7C15
+STAGES = 10
+
+
+def digest(values: Iterable[int], size: int) -> int:
+    """What `zip` makes of fresh tokens with these values."""
+    words, h = size // 8, 0
+    for value in values:
+        x = (h + value) & MASK
+        x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 & MASK
+        x = (x ^ x >> 27) * 0x94D049BB133111EB & MASK
+        h = ((x ^ x >> 31) + words * value + G * (words * (words - 1) // 2)) & MASK
+    return h
+
+
+def chains(count: int, tokens: int, size: int) -> Json:
+    processes: Json = {}
+    channels = []
+    for chain in range(count):
+        stages: list[Json] = [{"kind": "count", "tokens": tokens, "size": size}]
+        stages += [{"kind": "add"}] * STAGES + [{"kind": "zip", "counts": [tokens]}, {"kind": "sink"}]
+        names = [f"{stage['kind']}_{chain}_{index}" for index, stage in enumerate(stages)]
+        processes.update(zip(names, stages, strict=True))
+        channels += [{"from": a, "to": b} for a, b in zip(names, names[1:], strict=False)]
+    return {"name": "job", "processes": processes, "channels": channels}
+
+
+def corner_turn(workers: int, tokens: int, size: int) -> Json:
+    """Every worker sends `tokens` to each of the others."""
+    processes: Json = {}
+    channels = []
+    for a in range(workers):
+        group = {"group": str(a)}
+        processes[f"count_{a}"] = {"kind": "count", "tokens": tokens, "size": size, **group}
+        processes[f"fork_{a}"] = {"kind": "fork", **group}
+        channels.append({"from": f"count_{a}", "to": f"fork_{a}"})
+        for port, b in enumerate(b for b in range(workers) if b != a):
+            processes[f"zip_{a}_{b}"] = {"kind": "zip", "counts": [tokens], "group": str(b)}
+            processes[f"sink_{a}_{b}"] = {"kind": "sink", "group": str(b)}
+            channels += [{"from": f"fork_{a}.{port}", "to": f"zip_{a}_{b}"}, {"from": f"zip_{a}_{b}", "to": f"sink_{a}_{b}"}]
+    return {"name": "job", "processes": processes, "channels": channels}
+
+
+def run(workers: Cluster, network: Json, expected: int) -> tuple[float, float]:
+    """Returns the seconds from submitting to running, and from then to the end."""
+    submitted = time.time()
+    workers.submit(network)
+    if workers.wait("job") != 0:
+        sys.exit(f"the job did not finish: {workers.status('job')['cause']}")
+    workers.call("export", "job", workers.folder / "out")
+    if {file.read_bytes() for file in (workers.folder / "out").iterdir()} != {struct.pack("<Q", expected)}:
+        sys.exit("a sink saved the wrong bytes")
+    status = workers.status("job")
+    return status["origin"] - submitted, status["stopped_at"] - status["origin"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("shape", choices=["chains", "turn"])
+    parser.add_argument("--chains", type=int, default=1500)
+    parser.add_argument("--size", type=int, default=4096, help="bytes in a token")
+    parser.add_argument("--tokens", type=int, default=20_000, help="tokens in each chain or lane")
+    parser.add_argument("--threads", type=int, default=16, help="threads for chains, or workers for a turn")
+    options = parser.parse_args()
+    tokens, size = options.tokens, options.size
+    print(cpu_model())
+    if options.shape == "chains":
+        with cluster(1, options.threads, "8GiB") as workers:
+            expected = digest(range(STAGES, tokens + STAGES), size)
+            start, seconds = run(workers, chains(options.chains, tokens, size), expected)
+        hops = options.chains * STAGES * tokens / seconds
+        print(f"started in {start:.2f} s, ran {seconds:.1f} s: {hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
+    else:
+        with cluster(options.threads) as workers:
+            _, seconds = run(workers, corner_turn(options.threads, tokens, size), digest(range(tokens), size))
+            sent, cpu = options.threads * (options.threads - 1) * tokens * size / 1e9, sum(workers.cpu_seconds())
+        print(f"ran {seconds:.1f} s: {sent / seconds:.1f} GB/s, {sent / cpu:.2f} GB per CPU-second")
+
+
+if __name__ == "__main__":
+    main()
