@@ -41,6 +41,7 @@ impl Shard {
             full.consumed = self.queues[index].consumed_weight();
             full.unmoved = self.now - self.ends[index].moved_at;
         }
+        self.note_demand(index, &errand);
         let end = &self.ends[index];
         self.walk(end.reader.or(end.writer).expect("a queue has a process"), errand);
     }
@@ -81,7 +82,19 @@ impl Shard {
                 let evidence = self.evidence(slot, index);
                 return self.tell(far.seat, Body::Probe { end: far.index, evidence, errand });
             };
+            self.note_demand(index, &errand);
             slot = next;
+        }
+    }
+
+    /// A sink whose inquiry has come by reads alone cannot move until this end is written, so any cycle
+    /// that the writer joins before then matters, with no need for another inquiry.
+    fn note_demand(&mut self, end: usize, errand: &Errand) {
+        if let (Errand::Inquiry { asker, hops }, Some(writer)) = (errand, self.ends[end].writer)
+            && asker.question.is_none()
+            && hops.iter().all(|hop| hop.full.is_none())
+        {
+            self.slots[writer].watch.awaited = Some((end, self.queues[end].pushed()));
         }
     }
 
@@ -111,7 +124,8 @@ impl Shard {
             if proof.is_wanted && proof.asker.is_some() {
                 watch.wanted_until = self.now + WANTED_FOR;
             }
-            proof.is_wanted |= self.now < watch.wanted_until;
+            proof.is_wanted |= self.now < watch.wanted_until
+                || watch.awaited.is_some_and(|(end, pushed)| self.queues[end].pushed() == pushed);
             proof.hops.push(hop);
             return Some(Errand::Proof(proof));
         }

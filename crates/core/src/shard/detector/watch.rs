@@ -30,6 +30,8 @@ pub(in crate::shard) struct Watch {
     pub(super) eager_until: Time,
     /// A sink is known to wait on a cycle that it is part of.
     pub(super) wanted_until: Time,
+    /// A sink waits for its next write to this end, which had this many tokens then.
+    pub(super) awaited: Option<(usize, u64)>,
     pub(super) decision: Option<Box<Decision>>,
     pub(super) sink: Option<Box<SinkWatch>>,
 }
@@ -43,6 +45,7 @@ impl Watch {
             sought_until: 0,
             eager_until: 0,
             wanted_until: 0,
+            awaited: None,
             decision: None,
             sink,
         }
