@@ -151,6 +151,7 @@ impl Shard {
                     self.report_held_up_sinks();
                     self.outbox.reports.push(Report::Usage(self.usage()));
                     self.set_alarm(self.now + SECOND, Alarm::Housekeeping);
+                    self.now = clock.now();
                 }
             }
         }

@@ -4,7 +4,8 @@
 //! a feedback channel. Roots scout soon after they block and then twice a second. The processes that a
 //! scout meets scout when they next block, so that the wait which closes the cycle is noticed at once.
 //!
-//! Scouts are held to an allowance. Without them a deadlock is still found, by the sinks that it holds up.
+//! Scouts are held to an allowance. Once that is spent only roots scout, every few seconds, which alone
+//! finds every deadlock; a sink that one holds up finds it sooner.
 
 use super::growth::Decision;
 use super::inquiry::SinkWatch;
@@ -16,8 +17,8 @@ const PROMPT_DELAY: Time = 5 * MILLISECOND;
 /// For the members of a cycle that has just grown, which will probably block again.
 const EAGER_DELAY: Time = 2 * MILLISECOND;
 pub(super) const PERIOD: Time = 500 * MILLISECOND;
-/// How often a root looks whether there is any allowance again.
-const THRIFTY_PERIOD: Time = 4 * SECOND;
+/// A root's period while there is no allowance.
+const THRIFTY_PERIOD: Time = 3 * SECOND;
 /// How long a root's scout keeps those that it meets on the alert.
 pub(super) const LEASE: Time = SECOND;
 
@@ -67,7 +68,7 @@ pub(super) struct Allowance {
 
 impl Allowance {
     const STEPS_PER_SECOND: i64 = 100;
-    const FIRING_TIME_PER_STEP: Time = 100 * MICROSECOND;
+    const FIRING_TIME_PER_STEP: Time = 200 * MICROSECOND;
     const MOST_STEPS: i64 = 10_000;
     const BYTES_PER_SECOND: i64 = 100;
     const TOKEN_BYTES_PER_BYTE: u64 = 400;
@@ -133,13 +134,8 @@ impl Shard {
         self.slots[slot].watch.alarm = NEVER;
         self.detector.allowance.spend_step();
         if self.scout_due(slot) <= self.now && !self.grow_as_predicted(slot) {
-            let watch = &mut self.slots[slot].watch;
-            let (sought_for, was_on_cycle) =
-                (watch.sought_until.saturating_sub(self.now), self.now < watch.eager_until);
-            watch.scouted_at = Some(self.now);
-            if was_on_cycle || watch.decision.is_some() || self.detector.allowance.is_left() {
-                self.scout(slot, if self.is_root(slot) { LEASE } else { sought_for });
-            }
+            let sought_for = self.slots[slot].watch.sought_until.saturating_sub(self.now);
+            self.scout(slot, if self.is_root(slot) { LEASE } else { sought_for });
         }
         if self.inquiry_due(slot) <= self.now {
             self.inquire(slot);
