@@ -14,6 +14,9 @@ use scene::{Running, Scene, eventually};
 struct Faulty {
     panic_at: u64,
     counts: bool,
+    /// It never returns, instead of panicking.
+    #[serde(default)]
+    hangs: bool,
     #[serde(skip)]
     unsaved: u64,
 }
@@ -37,6 +40,9 @@ impl Kind for Faulty {
     }
 
     fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
+        while self.hangs && token[0] == self.panic_at {
+            std::thread::park();
+        }
         assert!(token[0] != self.panic_at, "an unlucky number");
         self.unsaved += 1;
         let added = if self.counts { self.unsaved } else { std::process::id().into() };
@@ -61,6 +67,19 @@ fn scene(panic_at: u64, counts: bool) -> Scene {
 
 fn a_panic_fails_the_job_by_name() {
     scene(13, false).expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
+}
+
+/// A first firing is taken to be long, and runs outside its shard. One after many quick ones holds the shard.
+fn a_process_hangs(at: u64) {
+    let scene = scene(at, false);
+    let network = std::fs::read_to_string(scene.path("network.toml")).unwrap();
+    scene.write_network(&network.replace("counts =", "hangs = true, counts ="));
+    let _run = scene.start(RUN);
+    eventually("the job", || scene.command("status job").output().ok().filter(|said| said.status.success()));
+    let stall = scene.await_stall("job", "process `culprit`");
+    println!("{stall}");
+    assert!(stall["cause"].as_str().unwrap().contains("return"));
+    assert_eq!(stall["chain"].as_array().unwrap().last().unwrap(), "culprit");
 }
 
 fn a_worker_that_lacks_the_kind_gives_up_the_lead() {
@@ -97,7 +116,7 @@ fn a_replay_differs(counts: bool, words: &[&str]) {
 
 fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
-    if ["run", "worker", "wait", "status", "cat", "workers"].contains(&command.as_str()) {
+    if ["run", "worker", "wait", "status", "cat", "events", "workers"].contains(&command.as_str()) {
         let mut registry = kahn::registry();
         registry.add::<Faulty>();
         return kahn::main(registry);
@@ -114,6 +133,8 @@ fn main() -> ExitCode {
             "a_worker_that_lacks_the_kind_gives_up_the_lead",
             a_worker_that_lacks_the_kind_gives_up_the_lead,
         ),
+        test("a_long_firing_that_never_returns_is_named", || a_process_hangs(0)),
+        test("a_quick_process_that_stops_returning_is_named", || a_process_hangs(500)),
         test("a_replay_that_differs_fails_the_job", || a_replay_differs(false, &["`results`", "determin"])),
         test("a_process_that_does_not_repeat_itself_is_named", || {
             a_replay_differs(true, &["`culprit`", "determin"])

@@ -7,6 +7,7 @@ mod offline;
 mod recovery;
 mod scene;
 mod servers;
+mod stalls;
 mod watching;
 
 use scene::Scene;

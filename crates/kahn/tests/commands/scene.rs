@@ -79,6 +79,12 @@ impl Scene {
         events.filter(|event| event["event"] == kind).collect()
     }
 
+    /// Returns the first stall whose cause has these words.
+    pub fn await_stall(&self, job: &str, words: &str) -> Value {
+        let has_words = |stall: &Value| stall["cause"].as_str().unwrap().contains(words);
+        eventually(words, || self.events(job, "stall").into_iter().find(has_words))
+    }
+
     pub fn files(&self, directory: &str) -> BTreeMap<String, Vec<u8>> {
         let entries = fs::read_dir(self.path(directory)).unwrap().map(Result::unwrap);
         entries
