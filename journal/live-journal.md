@@ -1,6 +1,6 @@
 # The journal of live input
 
-Figures are from one 32-core virtual machine with one ext4 disk, while other work kept its load at 65 to 120.
+Figures are from one 32-core virtual machine with one ext4 disk, while other work kept its load at 60 to 120.
 Nothing was measured between machines. Options that are marked as argued were not built.
 
 ## Who commits
@@ -58,6 +58,9 @@ reordered. In both, all 12 sinks equalled the sender's record.
 
 In the second, the captures had used 1.6 and 2.8 s of CPU after 18 s.
 
+A six-antenna observation on MinIO and etcd, captured with 3% loss while two of its three workers and one of four spools
+were killed, saved the same bytes in all 269 sinks as the reference executor did from the sender's record.
+
 ## Spools against the store
 
 `journal_speed`, one feeder, two runs each. The delay includes up to 50 ms of batching.
@@ -86,7 +89,8 @@ named holders are gone finds the new copy next in line, and pages stay immutable
 ## Power cuts and a full disk
 
 The store and the spools each had an ext4 loop device, shut down without flushing while a feeder ran. No acknowledged byte
-was lost in 8 cuts with the store alone and 36 with four spools, and the sink equalled the input. In one more series,
+was lost in 8 cuts with the store alone and 36 with four spools, and the sink equalled the input. Only the last 12
+rested on the spools alone, since before them the backlog had been copied to the store. In one more series,
 `kahn status` failed after the fourth cut, and its message was not kept. That didn't recur once the mounts had a namespace
 of their own, so a stale mount is the suspect, but the cause is not known.
 

@@ -48,13 +48,18 @@ impl Mender<'_> {
     }
 
     async fn sweep_lane(&self, name: String) -> Result<()> {
+        let listed = name.clone();
+        let mut objects = blocking(self.disk, move |disk| disk.objects(&listed)).await?;
+        // The logs of jobs that finished long ago are not worth polling.
+        if objects.is_empty() {
+            return Ok(());
+        }
         let lane = self.journal.lane_named(name.clone()).await?;
         lane.contents.refresh().await?;
         let horizon = lane.contents.view().state.horizon();
         let uptime = self.started.elapsed();
         let ages = SETTLED_AFTER..=if uptime < OTHERS_START_WITHIN { uptime } else { Duration::MAX };
         let kept = blocking(self.disk, move |disk| {
-            let mut objects = disk.objects(&name)?;
             let mut kept = objects.split_off(objects.partition_point(|object| object.born < horizon));
             disk.delete(&name, &objects)?;
             kept.retain(|&object| disk.age(&name, object).is_some_and(|age| ages.contains(&age)));
