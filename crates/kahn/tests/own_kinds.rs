@@ -77,7 +77,6 @@ fn a_process_hangs(at: u64) {
     let _run = scene.start(RUN);
     eventually("the job", || scene.command("status job").output().ok().filter(|said| said.status.success()));
     let stall = scene.await_stall("job", "process `culprit`");
-    println!("{stall}");
     assert!(stall["cause"].as_str().unwrap().contains("return"));
     assert_eq!(stall["chain"].as_array().unwrap().last().unwrap(), "culprit");
 }

@@ -38,10 +38,14 @@ impl Describer<'_> {
         hops.iter().map(report).collect()
     }
 
-    /// The chain's processes, and the one at its end.
+    /// The chain's processes, the one at its end, and any other that has that one's thread.
     pub fn chain(&self, chain: &Chain) -> Vec<String> {
-        let last = if let ChainEnd::Process(last, ..) = chain.end { Some(self.name(last)) } else { None };
-        self.names(&chain.hops).into_iter().chain(last).collect()
+        let end = match chain.end {
+            ChainEnd::Process(last, Activity::HeldUpBy(other), _) if other != last => vec![last, other],
+            ChainEnd::Process(last, ..) => vec![last],
+            _ => vec![],
+        };
+        chain.hops.iter().map(|hop| hop.process).chain(end).map(|process| self.name(process)).collect()
     }
 
     /// What the chain's last wait is for.

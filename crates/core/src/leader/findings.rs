@@ -175,8 +175,10 @@ impl Driver {
                 let memory =
                     if lacks_memory { ", and there is no memory to grow the full queues" } else { "" };
                 let cause = format!("sink `{}` waits: {}{memory}", describe.name(sink), describe.end(&chain));
-                let names =
-                    if chain.hops.is_empty() { vec![describe.name(sink)] } else { describe.chain(&chain) };
+                let mut names = describe.chain(&chain);
+                if names.is_empty() {
+                    names.push(describe.name(sink));
+                }
                 events.push(EventKind::Stall { chain: names, cause, waits: describe.waits(&chain.hops) });
             }
             Finding::Why(number, chain) => {

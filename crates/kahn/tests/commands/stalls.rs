@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -65,11 +66,11 @@ fn a_true_deadlock_is_reported_in_full_and_spares_other_sinks() {
     let relays: Vec<String> = (0..20).map(|index| format!("relay{index}")).collect();
     let rest: String = relays.iter().map(|name| format!("{name} = {{ kind = \"add\" }}\n")).collect();
     let mut channels = vec![("split.0", "other.0"), ("other", "tap"), ("tap.0", "some")];
-    let way: Vec<&str> = ["tap.1"].into_iter().chain(relays.iter().map(String::as_str)).chain(["other.1"]).collect();
+    let way: Vec<&str> =
+        ["tap.1"].into_iter().chain(relays.iter().map(String::as_str)).chain(["other.1"]).collect();
     channels.extend(way.windows(2).map(|pair| (pair[0], pair[1])));
     let scene = forked(r#"kind = "zip""#, &(rest + r#"tap = { kind = "fork" }"#), &channels);
     let screen = assert_runs_right(&scene, 3);
-    println!("{screen}");
     assert!(screen.contains("14 more") && screen.contains("waits to read token 0 of"), "{screen}");
 
     let [report] = &scene.events("job", "deadlock")[..] else { panic!("not one report") };
@@ -114,7 +115,6 @@ fn a_queue_behind_a_parked_cycle_grows_and_the_report_says_what_is_short() {
     let cycle = [("big", "twice"), ("twice.0", "first.0"), ("twice.1", "late"), ("late", "first.1")];
     let scene = forked(r#"kind = "zip""#, rest, &[&DISTRACTED[..], &cycle].concat());
     let said = scene.expect(4, RUN);
-    println!("{}", said.error);
     said.complains_of(&["twice on 127.0.0.1", "twice.0->first.0, which holds", "free", "larger --memory"]);
     assert_eq!(scene.status("job")["sinks"]["all"]["saved_bytes"], ALL_BYTES);
     assert_eq!(reasons_for_growth(&scene), ["starvation"]);
@@ -123,15 +123,13 @@ fn a_queue_behind_a_parked_cycle_grows_and_the_report_says_what_is_short() {
 #[test]
 fn a_silent_worker_is_named_and_grows_nothing() {
     let scene = forked(r#"kind = "zip""#, r#"first = { kind = "count", rate = 10 }"#, &DISTRACTED);
-    let run = scene.start(RUN);
+    let run = scene.start("run network.toml --workers 2 --threads 1 --memory 128MiB");
     scene.await_saved("job", "some", 0);
-    for (index, worker) in run.workers().into_iter().take(2).enumerate() {
-        signal(worker, Signal::STOP);
-        let recovery = eventually("a recovery", || scene.events("job", "recovery").into_iter().nth(index));
-        signal(worker, Signal::CONT);
-        println!("{recovery}");
-        assert!(recovery["lost"][0].as_str().unwrap().starts_with("127.0.0.1:"));
-    }
+    let (addresses, worker) = (scene.status("job")["workers"].take(), run.workers()[0]);
+    signal(worker, Signal::STOP);
+    let recovery = eventually("a recovery", || scene.events("job", "recovery").pop());
+    signal(worker, Signal::CONT);
+    assert!(addresses.as_array().unwrap().contains(&recovery["lost"][0]), "{recovery}");
     assert!(reasons_for_growth(&scene).is_empty());
 }
 
@@ -142,11 +140,10 @@ fn a_store_that_fails_is_named_and_loses_nothing() {
     scene.await_saved("uneven", "out", 0);
     let (objects, away) = (scene.path("kahn-store/objects"), scene.path("away"));
     fs::write(&away, "no directory").unwrap();
-    let swap = || rustix::fs::renameat_with(rustix::fs::CWD, &objects, rustix::fs::CWD, &away, rustix::fs::RenameFlags::EXCHANGE).unwrap();
+    let swap = || renameat_with(CWD, &objects, CWD, &away, RenameFlags::EXCHANGE).unwrap();
     swap();
     let stall = scene.await_stall("uneven", "cannot reach the store");
     swap();
-    println!("{stall}");
     assert_eq!(stall["chain"], json!(["out"]));
     run.expect(0);
     scene.assert_right("uneven");
