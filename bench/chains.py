@@ -84,8 +84,9 @@ def main() -> None:
         with cluster(1, options.threads, "8GiB") as workers:
             expected = digest(range(STAGES, tokens + STAGES), size)
             start, seconds = run(workers, chains(options.chains, tokens, size), expected)
+            cpu = sum(workers.cpu_seconds())
         hops = options.chains * STAGES * tokens / seconds
-        print(f"started in {start:.2f} s, ran {seconds:.1f} s: {hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
+        print(f"started in {start:.2f} s, ran {seconds:.1f} s ({cpu:.1f} of CPU): {hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
     else:
         with cluster(options.threads) as workers:
             _, seconds = run(workers, corner_turn(options.threads, tokens, size), digest(range(tokens), size))

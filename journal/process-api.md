@@ -38,3 +38,16 @@ been exact always, and would have doubled the credit protocol.
 
 I expected about 15 ns for a 64-byte `add` firing. The first version took 75 ns, nearly all of it in moving the
 80-byte token between the queue, `read`, `fire` and the next queue.
+
+## Short tokens
+
+`bench/chains.py chains --chains 200 --threads 2 --size 64`, on a busy machine, one run each:
+
+| version | M hops/s |
+| --- | --- |
+| a firing for each token | 22.6 |
+| forced inlining and an aligned token, plus `EDITS_IN_PLACE`: a run of tokens is copied out, edited and copied in | 64 |
+| the page itself moves to the next queue when that is empty | 148 |
+
+Copies specialised for exactly 8 and 64 bytes were part of a trial that reached 44 ns a firing. They were dropped: they fit the
+benchmark's sizes and nobody else's, and editing in place avoids the cost instead of trimming it.

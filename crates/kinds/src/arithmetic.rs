@@ -46,12 +46,12 @@ impl Kind for Map {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<u64> {
         Ok(value(&reads.read(Self::IN)?))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, (): &mut (), value: u64, writes: &mut Writes) -> Result<()> {
         writes.write(Self::OUT, fresh(value.wrapping_mul(self.mul).wrapping_add(self.add), self.size.0));
         Ok(())
@@ -83,6 +83,7 @@ impl Add {
 
 impl Kind for Add {
     const NAME: &str = "add";
+    const EDITS_IN_PLACE: bool = true;
     type State = ();
     type Input = Token<u64>;
 
@@ -92,16 +93,22 @@ impl Kind for Add {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token<u64>> {
         reads.read(Self::IN)
     }
 
-    #[inline]
-    fn fire(&mut self, (): &mut (), mut token: Token<u64>, writes: &mut Writes) -> Result<()> {
-        words::add(&mut token, self.amount);
-        writes.write(Self::OUT, token);
+    #[inline(always)]
+    fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
+        let mut token = token.cast();
+        self.edit(&mut (), token.make_mut());
+        writes.write(Self::OUT, token.cast());
         Ok(())
+    }
+
+    #[inline(always)]
+    fn edit(&mut self, (): &mut (), token: &mut [u8]) {
+        words::add(token, self.amount);
     }
 }
 
@@ -142,12 +149,12 @@ impl Kind for Zip {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (turn, _): &Self::State, reads: &mut Reads) -> Read<Self::Input> {
         Ok((reads.read(Self::IN.nth(turn.port))?.cast(), reads.input_count()))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(
         &mut self,
         (turn, hash): &mut Self::State,

@@ -12,7 +12,7 @@ pub(crate) const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
 const FEW_WORDS: usize = 8;
 
 /// The SplitMix64 finalizer.
-#[inline]
+#[inline(always)]
 pub(crate) fn mix(x: u64) -> u64 {
     let x = (x ^ x >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let x = (x ^ x >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
@@ -22,7 +22,7 @@ pub(crate) fn mix(x: u64) -> u64 {
 /// Defines a function of a slice of words that uses the widest vectors of this CPU, unless they are few.
 macro_rules! vectorized {
     (fn $name:ident($words:ident: $slice:ty $(, $arg:ident)?) $(-> $result:ty)? $body:block) => {
-        #[inline]
+        #[inline(always)]
         fn $name($words: $slice $(, $arg: u64)?) $(-> $result)? {
             #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
             fn many($words: $slice $(, $arg: u64)?) $(-> $result)? $body
@@ -43,9 +43,9 @@ vectorized!(fn fill_words(words: &mut [u64], value) {
     }
 });
 
-vectorized!(fn add_to_words(words: &mut [u64], amount) {
+vectorized!(fn add_to_words(words: &mut [[u8; 8]], amount) {
     for word in words {
-        *word = word.wrapping_add(amount);
+        *word = u64::from_le_bytes(*word).wrapping_add(amount).to_le_bytes();
     }
 });
 
@@ -56,7 +56,7 @@ vectorized!(
 );
 
 /// A fresh token: word `j` is `value + j * GOLDEN`.
-#[inline]
+#[inline(always)]
 pub(crate) fn fresh(value: u64, bytes: u64) -> Token<u64> {
     let mut token = Token::zeroed(bytes as usize / 8);
     fill_words(token.make_mut(), value);
@@ -64,42 +64,35 @@ pub(crate) fn fresh(value: u64, bytes: u64) -> Token<u64> {
 }
 
 /// Word 0.
-#[inline]
+#[inline(always)]
 pub(crate) fn value(token: &Token<u64>) -> u64 {
-    token.first().copied().unwrap_or_else(|| partial_word(token))
+    token.first().copied().unwrap_or_else(|| partial_word(token.as_bytes()))
 }
 
 /// The sum of all words.
-#[inline]
+#[inline(always)]
 pub(crate) fn sum(token: &Token<u64>) -> u64 {
-    sum_words(token).wrapping_add(if is_whole(token) { 0 } else { partial_word(token) })
+    sum_words(token).wrapping_add(if is_whole(token) { 0 } else { partial_word(token.as_bytes()) })
 }
 
-/// Adds to every word, in place unless the token is shared.
-#[inline]
-pub(crate) fn add(token: &mut Token<u64>, amount: u64) {
-    add_to_words(token.make_mut(), amount);
-    if !is_whole(token) {
-        add_to_partial_word(token, amount);
+/// Adds to every word, and to the bytes after the last as if they were filled with zeros.
+#[inline(always)]
+pub(crate) fn add(token: &mut [u8], amount: u64) {
+    let (words, tail) = token.as_chunks_mut();
+    add_to_words(words, amount);
+    if !tail.is_empty() {
+        let word = partial_word(tail).wrapping_add(amount);
+        tail.copy_from_slice(&word.to_le_bytes()[..tail.len()]);
     }
 }
 
-#[inline]
+#[inline(always)]
 fn is_whole(token: &Token<u64>) -> bool {
     token.as_bytes().len().is_multiple_of(8)
 }
 
 /// The bytes after the last whole word, filled with zeros.
 #[cold]
-fn partial_word(token: &Token<u64>) -> u64 {
-    token.as_bytes().as_chunks::<8>().1.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
-}
-
-#[cold]
-fn add_to_partial_word(token: &mut Token<u64>, amount: u64) {
-    let word = partial_word(token).wrapping_add(amount);
-    let mut bytes = std::mem::take(token).cast::<u8>();
-    let tail = bytes.make_mut().as_chunks_mut::<8>().1;
-    tail.copy_from_slice(&word.to_le_bytes()[..tail.len()]);
-    *token = bytes.cast();
+fn partial_word(token: &[u8]) -> u64 {
+    token.as_chunks::<8>().1.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }

@@ -20,7 +20,7 @@ pub struct Reads<'a> {
 
 impl Reads<'_> {
     /// Blocks until a token arrives. If the channel has ended, the process ends.
-    #[inline]
+    #[inline(always)]
     pub fn read<T: Element>(&mut self, port: In<T>) -> Read<Token<T>> {
         match self.read_or_none(port)? {
             Some(token) => Ok(token),
@@ -29,7 +29,7 @@ impl Reads<'_> {
     }
 
     /// Blocks until a token arrives, or gives `None` once the channel has ended.
-    #[inline]
+    #[inline(always)]
     pub fn read_or_none<T: Element>(&mut self, port: In<T>) -> Read<Option<Token<T>>> {
         if self.halted.is_some() {
             return Err(Halt(()));
@@ -70,7 +70,7 @@ impl Reads<'_> {
     }
 
     /// How many inputs the process has.
-    #[inline]
+    #[inline(always)]
     pub fn input_count(&self) -> usize {
         self.ports.inputs.len()
     }
@@ -99,7 +99,7 @@ pub struct Writes<'a> {
 
 impl Writes<'_> {
     /// Writes a token. It never blocks: if the queue is now overfull, the next firing waits.
-    #[inline]
+    #[inline(always)]
     pub fn write<T: Element>(&mut self, port: Out<T>, token: Token<T>) {
         let (number, len) = (port.number, token.as_bytes().len());
         let queue = &mut self.queues[self.ports.note_write(number, len)];
@@ -108,7 +108,7 @@ impl Writes<'_> {
     }
 
     /// How many outputs the process has.
-    #[inline]
+    #[inline(always)]
     pub fn output_count(&self) -> usize {
         self.ports.outputs.len()
     }

@@ -22,6 +22,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// that have the versions with which it was submitted.
     const VERSION: u32 = 1;
 
+    /// Set this if every firing reads one token from the only input, calls [`Kind::edit`] on it, and writes
+    /// it to the only output. The runtime may then edit many short tokens without firing for each.
+    const EDITS_IN_PLACE: bool = false;
+
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;
 
@@ -43,6 +47,11 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
 
     /// Computes and writes. An error or a panic fails the job, with the name of the process.
     fn fire(&mut self, state: &mut Self::State, input: Self::Input, writes: &mut Writes) -> Result<()>;
+
+    /// See [`Kind::EDITS_IN_PLACE`]. The bytes may have any alignment.
+    fn edit(&mut self, _state: &mut Self::State, _token: &mut [u8]) {
+        unimplemented!("a kind that sets EDITS_IN_PLACE must have `edit`")
+    }
 
     /// For a paced source: the next firing waits until this long after the job first started.
     fn due(&self, _state: &Self::State) -> Option<Duration> {

@@ -56,7 +56,7 @@ impl Buffer {
     }
 
     /// The bytes, copied first if the buffer is shared.
-    #[inline]
+    #[inline(always)]
     pub fn make_mut(&mut self) -> &mut [u8] {
         let Lines { lines, len } = Arc::make_mut(&mut self.0);
         &mut bytemuck::cast_slice_mut(lines)[..*len]
@@ -66,7 +66,7 @@ impl Buffer {
 impl Deref for Buffer {
     type Target = [u8];
 
-    #[inline]
+    #[inline(always)]
     fn deref(&self) -> &[u8] {
         &bytemuck::cast_slice(&self.0.lines)[..self.0.len]
     }
@@ -86,9 +86,14 @@ impl fmt::Debug for Buffer {
 
 const INLINE_BYTES: usize = 64;
 
+/// Aligned, so that a token is always moved in the same pieces and a load can follow a store at once.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(16))]
+pub(crate) struct Words([u64; INLINE_BYTES / 8]);
+
 #[derive(Clone)]
 pub(crate) enum Bytes {
-    Inline { words: [u64; INLINE_BYTES / 8], len: usize },
+    Inline { words: Words, len: usize },
     Shared(Buffer),
 }
 
@@ -101,14 +106,14 @@ pub struct Token<T: Element = u8> {
 }
 
 impl<T: Element> Token<T> {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn new(bytes: Bytes) -> Self {
         const { assert!(align_of::<T>() <= 8 && size_of::<T>() > 0) };
         Self { bytes, element: PhantomData }
     }
 
     /// A token of `len` zero elements, to fill through [`Token::make_mut`].
-    #[inline]
+    #[inline(always)]
     pub fn zeroed(len: usize) -> Self {
         Self::new(match len * size_of::<T>() {
             len @ ..=INLINE_BYTES => Bytes::Inline { words: Zeroable::zeroed(), len },
@@ -117,19 +122,19 @@ impl<T: Element> Token<T> {
     }
 
     /// A copy of `elements`.
-    #[inline]
+    #[inline(always)]
     pub fn from_slice(elements: &[T]) -> Self {
         let bytes: &[u8] = bytemuck::cast_slice(elements);
         if bytes.len() > INLINE_BYTES {
             return Self::new(Bytes::Shared(Buffer::from_bytes(bytes)));
         }
-        let mut words = [0; INLINE_BYTES / 8];
+        let mut words = Words::zeroed();
         bytemuck::bytes_of_mut(&mut words)[..bytes.len()].copy_from_slice(bytes);
         Self::new(Bytes::Inline { words, len: bytes.len() })
     }
 
     /// All of the token's bytes.
-    #[inline]
+    #[inline(always)]
     pub fn as_bytes(&self) -> &[u8] {
         match &self.bytes {
             Bytes::Inline { words, len } => &bytemuck::bytes_of(words)[..*len],
@@ -138,7 +143,7 @@ impl<T: Element> Token<T> {
     }
 
     /// The elements, to change in place. They are copied first if another token shares them.
-    #[inline]
+    #[inline(always)]
     pub fn make_mut(&mut self) -> &mut [T] {
         let bytes = match &mut self.bytes {
             Bytes::Inline { words, len } => &mut bytemuck::bytes_of_mut(words)[..*len],
@@ -149,14 +154,14 @@ impl<T: Element> Token<T> {
     }
 
     /// The same bytes as another type. A view leaves out trailing bytes that make no whole element.
-    #[inline]
+    #[inline(always)]
     pub fn cast<U: Element>(self) -> Token<U> {
         Token::new(self.bytes)
     }
 }
 
 impl From<Buffer> for Token {
-    #[inline]
+    #[inline(always)]
     fn from(buffer: Buffer) -> Self {
         Self::new(Bytes::Shared(buffer))
     }
@@ -165,7 +170,7 @@ impl From<Buffer> for Token {
 impl<T: Element> Deref for Token<T> {
     type Target = [T];
 
-    #[inline]
+    #[inline(always)]
     fn deref(&self) -> &[T] {
         let bytes = self.as_bytes();
         bytemuck::cast_slice(&bytes[..bytes.len() - bytes.len() % size_of::<T>()])

@@ -16,8 +16,8 @@ use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
 /// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
 const QUANTUM: Time = 100 * MICROSECOND;
 const QUANTUM_FIRINGS: u64 = 4096;
-/// A source's burst is what travels down a chain together. It fits the first-level cache.
-const SOURCE_BURST_BYTES: u32 = 16 << 10;
+/// A source's burst is what travels down a chain together. It fits one page, and the first-level cache.
+const SOURCE_BURST_BYTES: u32 = 15 << 10;
 const STAGE_BURST_BYTES: u32 = 128 << 10;
 /// [`Shard::run`] returns after this long or this many quanta, for messages to be sent and taken.
 const SLICE: Time = 200 * MICROSECOND;

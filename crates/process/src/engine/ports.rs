@@ -92,7 +92,7 @@ impl Ports {
     }
 
     /// Starts the fire phase: the tokens that were read leave their queues.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn consume(&mut self, queues: &mut [Queue]) {
         self.firings += 1;
         while let Some(port) = self.reading.pop() {
@@ -105,6 +105,15 @@ impl Ports {
         }
     }
 
+    /// Notes firings that each passed a token from the only input to the only output.
+    pub(crate) fn note_passed(&mut self, len: usize, firings: u64) {
+        self.firings += firings;
+        self.note_write(0, len);
+        if !std::mem::replace(&mut self.inputs[0].listed, true) {
+            self.consumed.push(0);
+        }
+    }
+
     /// Abandons the read phase: the tokens that were read will be read again.
     pub(crate) fn rewind(&mut self, queues: &mut [Queue]) {
         for port in self.reading.drain(..) {
@@ -113,7 +122,7 @@ impl Ports {
     }
 
     /// Holds a write to what was declared, and returns its queue.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn note_write(&mut self, port: usize, len: usize) -> usize {
         let output = &mut self.outputs[port];
         let earlier = if output.last_firing == self.firings { output.tokens_in_firing } else { 0 };

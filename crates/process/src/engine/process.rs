@@ -127,6 +127,19 @@ impl<K: Kind> Process for Instance<K> {
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
         let (mut firings, mut allowance) = (0, i64::from(quantum.bytes));
         while firings < quantum.firings && allowance > 0 {
+            if K::EDITS_IN_PLACE
+                && let Ok([from, to]) =
+                    queues.get_disjoint_mut([ports.inputs[0].queue, ports.outputs[0].queue])
+                && let Some((len, count)) = from.pass_short(to, (quantum.firings - firings).into(), |token| {
+                    self.kind.edit(&mut self.state, token)
+                })
+            {
+                ports.note_passed(len, count);
+                firings += count as u32;
+                allowance =
+                    if to.weight() > to.pause_above { 0 } else { allowance - len as i64 * count as i64 };
+                continue;
+            }
             let input = match self.read_phase(queues, ports, quantum.elapsed) {
                 Ok(input) => input,
                 Err(blocked) => return Ok(Burst { firings, blocked: Some(blocked) }),

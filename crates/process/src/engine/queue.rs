@@ -136,37 +136,37 @@ impl Queue {
     }
 
     /// The index of the first token held: the reader's position.
-    #[inline]
+    #[inline(always)]
     pub fn head(&self) -> u64 {
         self.head
     }
 
     /// The index of the next token to be pushed: the writer's position. It is below the head in a replay.
-    #[inline]
+    #[inline(always)]
     pub fn pushed(&self) -> u64 {
         self.pushed
     }
 
     /// How many tokens it holds.
-    #[inline]
+    #[inline(always)]
     pub fn len(&self) -> u64 {
         self.pushed.saturating_sub(self.head)
     }
 
     /// Whether it holds no tokens.
-    #[inline]
+    #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
     /// The weight of the tokens that it holds. See [`TokenSizes::heaviest`].
-    #[inline]
+    #[inline(always)]
     pub fn weight(&self) -> u64 {
         self.weight
     }
 
     /// The weight of the tokens that have left it since it was made.
-    #[inline]
+    #[inline(always)]
     pub fn consumed_weight(&self) -> u64 {
         self.consumed_weight
     }
@@ -177,13 +177,13 @@ impl Queue {
     }
 
     /// The reader's next firing has asked for all the tokens below this index.
-    #[inline]
+    #[inline(always)]
     pub fn wanted(&self) -> u64 {
         self.wanted
     }
 
     /// What follows the last token, if nothing else will.
-    #[inline]
+    #[inline(always)]
     pub fn ending(&self) -> Option<Ending> {
         self.ending
     }
@@ -200,7 +200,7 @@ impl Queue {
     }
 
     /// Adds a token at the end.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, token: Token) {
         match token.bytes {
             Bytes::Shared(buffer) if buffer.len() >= PACK_BELOW && self.pushed >= self.head => {
@@ -299,6 +299,40 @@ impl Queue {
         }
     }
 
+    /// Moves up to `most` short tokens of one length to another queue, stopping at its
+    /// [`Queue::pause_above`], and has each changed on the way. Returns their length and number.
+    #[inline(always)]
+    pub(crate) fn pass_short(
+        &mut self,
+        to: &mut Queue,
+        most: u64,
+        edit: impl FnMut(&mut [u8]),
+    ) -> Option<(usize, u64)> {
+        let Run::Packed { len: len @ 1.., count, bytes } = self.runs().next()? else { return None };
+        let room = to.pause_above.saturating_sub(to.weight) / to.weigh(len);
+        let count = (count as u64).min(most).min(room.saturating_add(1));
+        let tokens = &bytes[..len * count as usize];
+        // A well-filled page that holds just these tokens moves as it is, if that leaves no gap behind it.
+        let is_page = matches!(&self.segments[0], Segment::Page { bytes: page, .. }
+            if page[RUN_HEADER_BYTES..].as_ptr_range() == tokens.as_ptr_range() && 2 * page.len() > page.capacity());
+        if is_page && to.pushed == to.head {
+            let Some(Segment::Page { mut bytes, last_run }) = self.segments.pop_front() else {
+                unreachable!()
+            };
+            bytes[RUN_HEADER_BYTES..].chunks_exact_mut(len).for_each(edit);
+            to.segments.push_back(Segment::Page { bytes, last_run });
+            (to.pushed, to.weight) = (to.pushed + count, count * to.weigh(len));
+            (self.taken, self.taken_weight) = (count, count * self.weigh(len));
+            self.consume();
+        } else {
+            let mut tokens = tokens.to_vec();
+            tokens.chunks_exact_mut(len).for_each(edit);
+            to.append(std::iter::once(Run::Packed { len, count: count as usize, bytes: &tokens }));
+            self.drop_below(self.head + count);
+        }
+        Some((len, count))
+    }
+
     /// Drops every token below `index`, now and when it is pushed later.
     pub fn drop_below(&mut self, index: u64) {
         let mut cursor = self.front;
@@ -316,13 +350,13 @@ impl Queue {
         self.head = self.head.max(index);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn taken(&self) -> u64 {
         self.taken
     }
 
     /// The next token of the read phase, which must be there. It stays in the queue.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn take(&mut self) -> Token {
         let mut cursor = self.reading;
         let token = match self.run_at(&mut cursor).expect("the token is there") {
@@ -345,7 +379,7 @@ impl Queue {
     }
 
     /// Removes the tokens that the read phase took.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn consume(&mut self) {
         self.head += self.taken;
         self.weight -= self.taken_weight;
@@ -374,13 +408,13 @@ impl Queue {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn weigh(&self, len: usize) -> u64 {
         self.lightest.max(len as u64)
     }
 
     /// The tokens from `cursor` to the end of their run, first moving it past exhausted runs.
-    #[inline]
+    #[inline(always)]
     fn run_at(&self, cursor: &mut Cursor) -> Option<Run<'_>> {
         loop {
             match self.segments.get(cursor.segment)? {
@@ -407,7 +441,7 @@ impl Queue {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_whole(&mut self, buffer: Buffer) {
         if let Some(Segment::Page { bytes, .. }) = self.segments.back_mut() {
             bytes.shrink_to_fit();
@@ -418,7 +452,7 @@ impl Queue {
         self.segments.push_back(Segment::Whole(buffer));
     }
 
-    #[inline]
+    #[inline(always)]
     fn pack(&mut self, len: usize, count: usize, tokens: &[u8]) {
         self.pushed += count as u64;
         self.weight += count as u64 * self.weigh(len);
@@ -427,7 +461,7 @@ impl Queue {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn extend_last_run(&mut self, len: usize, count: usize, tokens: &[u8]) -> bool {
         let Some(Segment::Page { bytes, last_run }) = self.segments.back_mut() else { return false };
         let (run_len, run_count) = run_header(bytes, *last_run);
@@ -464,7 +498,7 @@ impl Queue {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn run_header(page: &[u8], at: usize) -> (usize, usize) {
     let header = &page[at..at + RUN_HEADER_BYTES];
     (u16::from_le_bytes([header[0], header[1]]).into(), u16::from_le_bytes([header[2], header[3]]).into())
@@ -527,6 +561,24 @@ mod tests {
             assert_eq!(queue.len(), model.len() as u64);
             assert_eq!(queue.weight(), model.iter().map(|token| token.len().max(8) as u64).sum::<u64>());
         }
+    }
+
+    #[test]
+    fn passes_short_tokens_on_edited_and_in_order() {
+        let sizes = TokenSizes { largest: 64, uniform: false };
+        let (mut from, mut to, mut passed) = (Queue::new(sizes), Queue::new(sizes), vec![]);
+        let token = |index: usize| vec![index as u8; if index % 700 < 650 { 64 } else { 9 }];
+        for round in 0..40 {
+            (round * 300..(round + 1) * 300).for_each(|index| from.push(Token::from_slice(&token(index))));
+            while from.pass_short(&mut to, [1000, 7][round % 2], |bytes| bytes[0] ^= 1).is_some() {
+                let first = to.head();
+                passed.extend(split(&to.copy(first, u64::MAX, 0, u64::MAX)));
+                to.drop_below(to.pushed());
+            }
+            assert_eq!((from.weight(), to.weight(), from.consumed_weight()), (0, 0, to.consumed_weight()));
+        }
+        passed.iter_mut().for_each(|bytes| bytes[0] ^= 1);
+        assert!(passed.into_iter().eq((0..12_000).map(token)));
     }
 
     #[test]
