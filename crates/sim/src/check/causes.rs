@@ -80,11 +80,15 @@ fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: 
             let seat = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
             let may_be_unseen =
                 follows_another && cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
-            let mut causes = picture
+            let causes = picture
                 .episodes
                 .iter_mut()
                 .filter(|episode| episode.has_full(channel) && episode.cycle == cycle);
-            match causes.find(|episode| !episode.is_spent) {
+            // Growths are reported out of order, so each takes the deadlock that it was seen to break.
+            match causes
+                .filter(|episode| !episode.is_spent && !episode.is_open)
+                .min_by_key(|episode| !episode.risen.contains(&channel))
+            {
                 Some(episode) => episode.is_spent = true,
                 None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
             }

@@ -21,6 +21,8 @@ pub struct Process {
     pub moved_at: Time,
     /// When it last turned to another wait.
     pub stirred_at: Time,
+    /// For a sink: since when the audits have found it starved by a queue that has room to grow.
+    pub starved_since: Option<Time>,
     pub host: Option<(Seat, Arc<Budget>)>,
     is_going: bool,
 }
@@ -57,6 +59,8 @@ pub struct Episode {
     state: Vec<(WaitView, [u64; 3])>,
     pub is_true: bool,
     pub is_open: bool,
+    /// The channels whose capacity rose while it stood.
+    pub risen: Vec<ChannelId>,
     /// A queue has grown because of it.
     pub is_spent: bool,
     /// Since when the audits have found that it ought to be broken or reported.
@@ -77,8 +81,14 @@ pub struct Picture<'a> {
 
 impl<'a> Picture<'a> {
     pub fn new(graph: &'a Graph) -> Self {
-        let process =
-            Process { wait: WaitView::Free, moved_at: 0, stirred_at: 0, host: None, is_going: false };
+        let process = Process {
+            wait: WaitView::Free,
+            moved_at: 0,
+            stirred_at: 0,
+            starved_since: None,
+            host: None,
+            is_going: false,
+        };
         Self {
             graph,
             processes: vec![process; graph.processes.len()],
@@ -146,8 +156,12 @@ impl<'a> Picture<'a> {
         let Some(channel) = channel else { return false };
 
         let before = channel.ends[side];
-        if share > before.share && channel.footprints[side].is_some() && channel.is_still(now) {
-            channel.still_rises += 1;
+        if share > before.share && channel.footprints[side].is_some() {
+            channel.still_rises += u32::from(channel.is_still(now));
+            self.episodes
+                .iter_mut()
+                .filter(|episode| episode.is_open)
+                .for_each(|episode| episode.risen.extend(view.channel));
         }
         let end = End { next_weight: queue.first_weight().unwrap_or(0), ..end };
         channel.is_local = view.writer.is_some() && view.reader.is_some();
@@ -231,6 +245,7 @@ impl<'a> Picture<'a> {
                     state,
                     is_true,
                     is_open: true,
+                    risen: vec![],
                     is_spent: false,
                     due_since: None,
                 });

@@ -14,6 +14,8 @@ const DEADLOCK_LIMIT: Time = 5 * SECOND;
 /// Five seconds, and time for the last inquiry and for the log.
 const STALL_LIMIT: Time = 6 * SECOND;
 
+/// Memory comes and goes, so a starved queue must have had room for this much of its limit.
+const ROOM_FOR: Time = SECOND * 3 / 2;
 /// By then a user has read the stall's report, and acts on it.
 const USER_PATIENCE: Time = 15 * SECOND;
 
@@ -49,13 +51,16 @@ impl Checker<'_> {
                 picture.remedies(&chain[..length], now.saturating_sub(span))
             };
             let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
+            let is_starved = stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
+            let since = picture.processes[chain[0] as usize].starved_since.unwrap_or(now);
             assert!(
-                !stopped_for(DEADLOCK_LIMIT).iter().any(could_grow),
+                !is_starved || now < since + ROOM_FOR,
                 "{sink} is left to starve: {chain:?} in {picture}"
             );
             let is_no_deadlock = picture.awaited(chain[chain.len() - 1]).is_none();
             self.is_starved_of_memory |=
                 is_reported && is_no_deadlock && !stopped_for(USER_PATIENCE).is_empty();
+            picture.processes[chain[0] as usize].starved_since = is_starved.then_some(since);
         }
         picture.was_out_of_memory |= chains.iter().all(|chain| {
             let Some(member) = picture.awaited(chain[chain.len() - 1]) else { return false };
@@ -65,7 +70,11 @@ impl Checker<'_> {
 
         for index in 0..picture.episodes.len() {
             let episode = &picture.episodes[index];
-            let is_awaited = chains.iter().any(|chain| chain.contains(&episode.cycle[0]));
+            // A sink that still gets tokens, as the queues on its way grow, does not wait on the cycle yet.
+            let is_awaited = chains.iter().any(|chain| {
+                chain.contains(&episode.cycle[0])
+                    && picture.processes[chain[0] as usize].moved_at <= episode.due_since.unwrap_or(now)
+            });
             // A cycle that no sink waits on is promised only a fifth of the memory.
             let is_affordable = |&(bytes, budget): &(u64, &Budget)| {
                 bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 5 } <= budget.room()
