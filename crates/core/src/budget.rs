@@ -82,6 +82,11 @@ impl Budget {
         self.staging_limit
     }
 
+    /// How many are.
+    pub fn staged(&self) -> u64 {
+        self.staged.load(SeqCst)
+    }
+
     /// Whether more may be staged. After a no, the worker tells its shards when there is room again.
     pub(crate) fn may_stage(&self) -> bool {
         let has_room = || self.staged.load(SeqCst) < self.staging_limit;

@@ -51,6 +51,8 @@ pub enum Fault {
     /// Every machine's requests fail at random, before or after they take effect, or take seconds.
     FlakyStore,
     ClockJump,
+    /// A user cancels the job, and submits it again.
+    Cancel,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +84,7 @@ impl Trap {
             .chain([(Start, 6), (Restore, 10), (Over, 4)])
             .collect::<Vec<_>>(),
         );
-        let deaths = [Crash, Crash, Crash, PowerCut, CrashAll, Pause, Pause, Freeze, ClockJump];
+        let deaths = [Crash, Crash, Crash, PowerCut, CrashAll, Pause, Pause, Freeze, ClockJump, Cancel];
         let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SlowMessages];
         Self {
             occasion,
@@ -105,6 +107,7 @@ impl Fault {
             Self::SlowMessages => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore => "faults: log or store",
             Self::ClockJump => "faults: clock jump",
+            Self::Cancel => "faults: cancelled and resumed",
         }
     }
 }

@@ -29,11 +29,9 @@ struct Builder<'a> {
 }
 
 /// Draws a network for this many workers, and the feeds of its live sources.
-pub fn draw(random: &mut Rng, workers: u32, has_large_tokens: bool) -> (Network, BTreeMap<String, Feed>) {
+pub fn draw(random: &mut Rng, workers: u32, sizes: &'static [u64]) -> (Network, BTreeMap<String, Feed>) {
     let mut network = Network::new("job");
     network.capacity = pick(random, &[Some(1), Some(1), Some(24), Some(64), Some(1024), None]).map(ByteSize);
-    let sizes: &[u64] =
-        if has_large_tokens { &[8, 512, 1024, 4096, 4096] } else { &[8, 8, 8, 8, 64, 72, 1024] };
     let groups = pick(random, &[0, workers, workers, workers + 2]);
     let (feeds, streams, loops) = Default::default();
     let mut builder = Builder { random, network, feeds, streams, loops, groups, sizes };

@@ -16,7 +16,7 @@ use crate::{pick, spread};
 
 /// A network that needs more is drawn again: it is endless, or its seed would be slow.
 const MOST_FIRINGS: u64 = 4000;
-pub const AMPLE_MEMORY: u64 = 256 << 20;
+pub const AMPLE_MEMORY: u64 = 2 << 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hardware {
@@ -53,7 +53,12 @@ impl Scenario {
 
     fn attempt(random: &mut Rng, machines: u32, is_tight: bool) -> Option<Self> {
         let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
-        let (network, feeds) = networks::draw(random, workers, is_tight);
+        let (sizes, scale): (&[u64], u64) = match random.u32(..50) {
+            0 => (&[8, 8, 1024, 20_000, 40_000], 6),
+            _ if is_tight => (&[8, 512, 1024, 4096, 4096], 1),
+            _ => (&[8, 8, 8, 8, 64, 72, 1024], 1),
+        };
+        let (network, feeds) = networks::draw(random, workers, sizes);
         let graph =
             network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
 
@@ -70,7 +75,7 @@ impl Scenario {
         }
         let paces = METER.take().paces.iter().map(|counted| draw_pace(random, counted.fired)).collect();
 
-        let tight_memory = spread(random, 100 << 10, 1 << 20) + u64::from(workers - 1) * (100 << 10);
+        let tight_memory = scale * spread(random, 100 << 10, 1 << 20) + u64::from(workers - 1) * (100 << 10);
         let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);
         let machine = |_| Hardware {
             threads: pick(random, &[1, 1, 2, 3]),

@@ -36,15 +36,14 @@ impl Checker<'_> {
 
     /// The job stops for lack of memory, in this run if it got as far as to start.
     pub(super) fn judge_out_of_memory(&mut self, run: RunId) {
-        let (scenario, picture) = (self.scenario, self.runs.get(&run));
-        self.tally
-            .add(if picture.is_some() { "out of memory: running" } else { "out of memory: placing" }, 1);
-        let Some(picture) =
-            picture.filter(|picture| picture.processes.iter().all(|process| process.host.is_some()))
-        else {
-            return;
-        };
-        assert!(picture.was_out_of_memory, "out of memory, though a sink could go on: {picture}");
+        let scenario = self.scenario;
+        if let Some(picture) = self.runs.get(&run) {
+            assert!(picture.was_out_of_memory, "out of memory, though a sink could go on: {picture}");
+        }
+        self.tally.add(
+            if self.runs.contains_key(&run) { "out of memory: running" } else { "out of memory: placing" },
+            1,
+        );
         // No backlog is longer than all that the reference wrote.
         let backlog = |channel: &GraphChannel| {
             let firings = scenario.paces[channel.writer as usize].needed + 2;
@@ -55,19 +54,15 @@ impl Checker<'_> {
         let fixed = scenario.graph.processes.len() as u64 * ITEM_BYTES
             + (scenario.machines.len() - 1 + scenario.feeds.len()) as u64 * PEER_BYTES;
         let enough = 2 * scenario.graph.channels.iter().map(backlog).sum::<u64>() + fixed;
-        let least = picture
-            .processes
-            .iter()
-            .flat_map(|process| &process.host)
-            .map(|(_, budget)| budget.limit())
-            .min();
-        assert!(least < Some(enough), "out of memory with {least:?} bytes, though {enough} hold every token");
+        let least = self.least_memory;
+        assert!(least < enough, "out of memory with {least} bytes, though {enough} hold every token");
     }
 }
 
 /// Returns what to count it as.
 fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
     let Grew { channel, from, to, reason, .. } = *grew;
+    picture.channels[channel as usize].unreported_since = None;
     let still_rises = &mut picture.channels[channel as usize].still_rises;
     let was_still = std::mem::replace(still_rises, still_rises.saturating_sub(1)) > 0;
     assert!(to > from, "channel {channel} grew from {from} to {to}");

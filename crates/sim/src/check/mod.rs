@@ -40,6 +40,8 @@ pub struct Checker<'a> {
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
     pub is_starved_of_memory: bool,
+    /// The smallest worker's budget.
+    pub least_memory: u64,
 }
 
 impl<'a> Checker<'a> {
@@ -56,6 +58,7 @@ impl<'a> Checker<'a> {
             stalls,
             naps: 0..0,
             is_starved_of_memory: false,
+            least_memory: scenario.machines.iter().map(|machine| machine.memory).min().unwrap_or(0),
         }
     }
 

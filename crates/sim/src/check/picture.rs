@@ -50,6 +50,8 @@ pub struct Channel {
     stirred_at: Option<Time>,
     /// How often its capacity has risen while it was still, less the growths reported.
     pub still_rises: u32,
+    /// When its capacity rose, if no growth has been reported since.
+    pub unreported_since: Option<Time>,
 }
 
 /// A deadlock, from its forming until anything on it changes.
@@ -157,6 +159,7 @@ impl<'a> Picture<'a> {
 
         let before = channel.ends[side];
         if share > before.share && channel.footprints[side].is_some() {
+            channel.unreported_since.get_or_insert(now);
             channel.still_rises += u32::from(channel.is_still(now));
             self.episodes
                 .iter_mut()

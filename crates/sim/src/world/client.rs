@@ -41,8 +41,11 @@ impl World<'_> {
         if !state.is_final() {
             return false;
         }
-        let is_free =
-            self.workers.iter().flatten().all(|worker| worker.budget.room() == worker.budget.limit());
+        let is_free = self
+            .workers
+            .iter()
+            .flatten()
+            .all(|worker| worker.budget.room() == worker.budget.limit() && worker.budget.staged() == 0);
         let waited =
             self.now.saturating_sub(self.mishaps.calm_since.max(*self.stopped_at.get_or_insert(self.now)));
         assert!(is_free || waited < 15 * SECOND, "a worker keeps memory after the job has stopped");
@@ -60,7 +63,16 @@ impl World<'_> {
             self.schedule(self.now + delay, Event::Boot { machine });
         }
         self.mishaps.disturb(self.now);
-        let change = JobChange::Resubmit(self.scenario.options);
+        self.checker.least_memory =
+            self.machines.iter().map(|machine| machine.hardware.memory).min().unwrap_or(0);
+        self.resubmit();
+    }
+
+    pub(super) fn resubmit(&mut self) {
+        self.change_job(JobChange::Resubmit(self.scenario.options));
+    }
+
+    pub(super) fn change_job(&mut self, change: JobChange) {
         self.append_as_client(Change::Job(self.scenario.network.name.clone(), change));
     }
 }

@@ -1,5 +1,6 @@
 //! Springing the traps, and what is wrong at present. Every fault heals by itself.
 
+use kahn_core::ledger::JobChange;
 use kahn_core::time::{SECOND, Time};
 
 use super::{Event, World};
@@ -104,6 +105,10 @@ impl World<'_> {
                 lane.into_iter().for_each(|lane| lane.busy_until = until.max(lane.busy_until));
             }
             Fault::Reset => self.break_any_connection(),
+            Fault::Cancel => {
+                self.change_job(JobChange::Cancel);
+                self.schedule(if coin { until } else { self.now }, Event::Resubmit);
+            }
             Fault::Isolate => {
                 mishaps.cut(until, |from, to| from == machine || to == machine);
                 [false, true]

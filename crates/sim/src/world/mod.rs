@@ -66,6 +66,7 @@ enum Event {
         trap: Trap,
         machine: usize,
     },
+    Resubmit,
 }
 
 struct Machine {
@@ -151,6 +152,7 @@ impl<'a> World<'a> {
                 assert!(self.now < calm_since + PATIENCE, "the job never stops: {}", self.checker.describe());
             }
             Event::Boot { machine } => self.boot(machine),
+            Event::Resubmit => self.resubmit(),
             Event::Node { worker } => self.step_node(worker),
             Event::Lane { worker, thread } => self.step_lane(worker, thread),
             Event::Arrive { connection, side } => self.arrive(connection, side),
