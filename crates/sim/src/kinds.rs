@@ -27,8 +27,8 @@ thread_local! {
 /// Counts firings, and the virtual time that they take.
 #[derive(Default)]
 pub struct Meter {
-    /// By process.
-    pub paces: Vec<Pace>,
+    /// By job and process.
+    pub paces: Vec<Vec<Pace>>,
     pub spent: Time,
 }
 
@@ -57,8 +57,8 @@ impl Pace {
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[schemars(inline)]
 struct Timed<K> {
-    /// The process's index in the graph.
-    id: usize,
+    /// The job's index, and the process's in its graph.
+    id: [usize; 2],
     #[serde(flatten)]
     kind: K,
 }
@@ -81,7 +81,7 @@ impl<K: Kind> Kind for Timed<K> {
     }
 
     fn fire(&mut self, state: &mut K::State, input: K::Input, writes: &mut Writes) -> Result<()> {
-        METER.with_borrow_mut(|meter| meter.spent += meter.paces[self.id].fire());
+        METER.with_borrow_mut(|meter| meter.spent += meter.paces[self.id[0]][self.id[1]].fire());
         self.kind.fire(state, input, writes)
     }
 

@@ -24,17 +24,23 @@ struct Builder<'a> {
     streams: Vec<String>,
     /// Inputs that get their channel last, so that it may run backwards.
     loops: Vec<String>,
+    job: usize,
     groups: u32,
     sizes: &'static [u64],
 }
 
 /// Draws a network for this many workers, and the feeds of its live sources.
-pub fn draw(random: &mut Rng, workers: u32, sizes: &'static [u64]) -> (Network, BTreeMap<String, Feed>) {
-    let mut network = Network::new("job");
+pub fn draw(
+    random: &mut Rng,
+    job: usize,
+    workers: u32,
+    sizes: &'static [u64],
+) -> (Network, BTreeMap<String, Feed>) {
+    let mut network = Network::new(job.to_string());
     network.capacity = pick(random, &[Some(1), Some(1), Some(24), Some(64), Some(1024), None]).map(ByteSize);
     let groups = pick(random, &[0, workers, workers, workers + 2]);
     let (feeds, streams, loops) = Default::default();
-    let mut builder = Builder { random, network, feeds, streams, loops, groups, sizes };
+    let mut builder = Builder { random, network, feeds, streams, loops, job, groups, sizes };
     for _ in 0..spread(builder.random, 1, 12) {
         builder.make_move();
     }
@@ -227,7 +233,7 @@ impl Builder<'_> {
     fn add(&mut self, kind: &str, params: Value, inputs: impl IntoIterator<Item = String>) -> String {
         let (id, Value::Object(mut params)) = (self.network.processes.len(), params) else { unreachable!() };
         let name = format!("p{id}{kind}");
-        params.insert("id".into(), json!(id));
+        params.insert("id".into(), json!([self.job, id]));
         let process = self.network.add_untyped(&name, kind, params);
         if self.groups > 0 && self.random.u32(..8) > 0 {
             self.network.group(&self.random.u32(..self.groups).to_string(), [process]);

@@ -1,4 +1,4 @@
-//! All that a seed settles before the first step: the network and its meaning, the machines and the faults.
+//! All that a seed settles before the first step: the networks and their meanings, the machines and the faults.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,7 +25,8 @@ pub struct Hardware {
     pub staging: u64,
 }
 
-pub struct Scenario {
+/// One job.
+pub struct Workload {
     pub network: Network,
     pub graph: Graph,
     pub feeds: BTreeMap<String, Feed>,
@@ -34,6 +35,11 @@ pub struct Scenario {
     pub outputs: Vec<Vec<u8>>,
     pub paces: Vec<Pace>,
     pub options: JobOptions,
+}
+
+pub struct Scenario {
+    /// Each is named by its index.
+    pub workloads: Vec<Workload>,
     pub machines: Vec<Hardware>,
     /// The longest that a message and a request to the store take, when nothing is wrong.
     pub message_time: Time,
@@ -44,25 +50,41 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(random: &mut Rng) -> Self {
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
-        loop {
-            if let Some(scenario) = Self::attempt(random, machines, is_tight) {
-                return scenario;
-            }
-        }
-    }
-
-    fn attempt(random: &mut Rng, machines: u32, is_tight: bool) -> Option<Self> {
-        let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
         let (sizes, scale): (&[u64], u64) = match random.u32(..50) {
             0 => (&[8, 8, 1024, 20_000, 40_000], 6),
             _ if is_tight => (&[8, 512, 1024, 4096, 4096], 1),
             _ => (&[8, 8, 8, 8, 64, 72, 1024], 1),
         };
-        let (network, feeds) = networks::draw(random, workers, sizes);
+        let jobs = if random.u32(..6) == 0 { 2 } else { 1 };
+        let workload =
+            |job| std::iter::repeat_with(|| Workload::attempt(random, job, machines, sizes)).flatten().next();
+        let workloads = (0..jobs).flat_map(workload).collect();
+
+        let tight_memory = scale * spread(random, 100 << 10, 1 << 20) + u64::from(machines - 1) * (100 << 10);
+        let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);
+        let machine = |_| Hardware {
+            threads: pick(random, &[1, 1, 2, 3]),
+            memory: if is_tight { random.u64(tight_memory..tight_memory * 3 / 2) } else { AMPLE_MEMORY },
+            staging,
+        };
+        Self {
+            workloads,
+            machines: (0..machines).map(machine).collect(),
+            message_time: spread(random, 50 * MICROSECOND, 10 * MILLISECOND),
+            store_time: spread(random, 200 * MICROSECOND, 20 * MILLISECOND),
+            traps: (0..pick(random, &[0, 1, 1, 2, 3, 4, 8])).map(|_| Trap::draw(random)).collect(),
+        }
+    }
+}
+
+impl Workload {
+    fn attempt(random: &mut Rng, job: usize, machines: u32, sizes: &'static [u64]) -> Option<Self> {
+        let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
+        let (network, feeds) = networks::draw(random, job, workers, sizes);
         let graph =
             network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
 
-        METER.set(Meter { paces: vec![Pace::default(); graph.processes.len()], spent: 0 });
+        METER.set(Meter { paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1], spent: 0 });
         let fed = feeds.iter().map(|(name, feed)| (name.clone(), feed.bytes.clone())).collect();
         let mut outputs = vec![vec![]; graph.processes.len()];
         let meaning = reference::stream(&graph, &REGISTRY, &fed, Some(MOST_FIRINGS), |sink, bytes| {
@@ -73,31 +95,15 @@ impl Scenario {
         if meaning.sinks.values().any(|sink| sink.ending.is_none()) {
             return None;
         }
-        let paces = METER.take().paces.iter().map(|counted| draw_pace(random, counted.fired)).collect();
+        let paces = METER.take().paces[job].iter().map(|counted| draw_pace(random, counted.fired)).collect();
+        let options =
+            JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
+        Some(Self { network, graph, feeds, meaning, outputs, paces, options })
+    }
 
-        let tight_memory = scale * spread(random, 100 << 10, 1 << 20) + u64::from(workers - 1) * (100 << 10);
-        let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);
-        let machine = |_| Hardware {
-            threads: pick(random, &[1, 1, 2, 3]),
-            memory: if is_tight { random.u64(tight_memory..tight_memory * 3 / 2) } else { AMPLE_MEMORY },
-            staging,
-        };
-        Some(Self {
-            machines: (0..machines).map(machine).collect(),
-            options: JobOptions {
-                workers: (random.u32(..8) > 0).then_some(workers),
-                ..JobOptions::default()
-            },
-            message_time: spread(random, 50 * MICROSECOND, 10 * MILLISECOND),
-            store_time: spread(random, 200 * MICROSECOND, 20 * MILLISECOND),
-            traps: (0..pick(random, &[0, 1, 1, 2, 3, 4, 8])).map(|_| Trap::draw(random)).collect(),
-            network,
-            graph,
-            feeds,
-            meaning,
-            outputs,
-            paces,
-        })
+    /// The prefix of its objects in the store.
+    pub fn folder(&self) -> String {
+        format!("jobs/{}", self.network.name)
     }
 }
 
@@ -113,13 +119,16 @@ fn draw_pace(random: &mut Rng, needed: u64) -> Pace {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}", self.network.to_toml().map_err(|_| fmt::Error)?)?;
-        for (process, pace) in self.graph.processes.iter().zip(&self.paces) {
-            writeln!(f, "{}: {pace:?}", process.name)?;
+        for Workload { network, graph, paces, meaning, options, .. } in &self.workloads {
+            writeln!(f, "{}", network.to_toml().map_err(|_| fmt::Error)?)?;
+            for (process, pace) in graph.processes.iter().zip(paces) {
+                writeln!(f, "{}: {pace:?}", process.name)?;
+            }
+            for id in 0..graph.channels.len() as u32 {
+                writeln!(f, "channel {id}: {}", graph.channel_name(id))?;
+            }
+            writeln!(f, "{meaning:?}\n{options:?}")?;
         }
-        for id in 0..self.graph.channels.len() as u32 {
-            writeln!(f, "channel {id}: {}", self.graph.channel_name(id))?;
-        }
-        write!(f, "{:?}\n{:?}\n{:?}\n{:?}", self.meaning, self.options, self.machines, self.traps)
+        write!(f, "{:?}\n{:?}", self.machines, self.traps)
     }
 }

@@ -9,6 +9,7 @@ use kahn_process::Role;
 
 use super::Checker;
 use super::picture::{Picture, from_least};
+use crate::scenario::{Scenario, Workload};
 
 /// More than the runtime needs for one process or channel, and for one peer or live source.
 const ITEM_BYTES: u64 = 8 << 10;
@@ -36,7 +37,6 @@ impl Checker<'_> {
 
     /// The job stops for lack of memory, in this run if it got as far as to start.
     pub(super) fn judge_out_of_memory(&mut self, run: RunId) {
-        let scenario = self.scenario;
         if let Some(picture) = self.runs.get(&run) {
             assert!(picture.was_out_of_memory, "out of memory, though a sink could go on: {picture}");
         }
@@ -44,19 +44,25 @@ impl Checker<'_> {
             if self.runs.contains_key(&run) { "out of memory: running" } else { "out of memory: placing" },
             1,
         );
-        // No backlog is longer than all that the reference wrote.
-        let backlog = |channel: &GraphChannel| {
-            let firings = scenario.paces[channel.writer as usize].needed + 2;
-            let tokens = firings * u64::from(channel.write_tokens) + u64::from(channel.read_tokens);
-            let weight = (tokens + channel.initial.len() as u64) * channel.sizes.heaviest();
-            Footprint { sizes: channel.sizes, read_tokens: 0, write_tokens: 0 }.memory(weight) + ITEM_BYTES
-        };
-        let fixed = scenario.graph.processes.len() as u64 * ITEM_BYTES
-            + (scenario.machines.len() - 1 + scenario.feeds.len()) as u64 * PEER_BYTES;
-        let enough = 2 * scenario.graph.channels.iter().map(backlog).sum::<u64>() + fixed;
-        let least = self.least_memory;
+        let Scenario { workloads, machines, .. } = self.scenario;
+        let (least, enough) = (
+            self.least_memory,
+            workloads.iter().map(|workload| enough_memory(workload, machines.len())).sum(),
+        );
         assert!(least < enough, "out of memory with {least} bytes, though {enough} hold every token");
     }
+}
+
+/// Twice what would hold every token that the reference wrote, all on one worker, and the rest of the job.
+fn enough_memory(Workload { graph, paces, feeds, .. }: &Workload, machines: usize) -> u64 {
+    let backlog = |channel: &GraphChannel| {
+        let firings = paces[channel.writer as usize].needed + 2;
+        let tokens = firings * u64::from(channel.write_tokens) + u64::from(channel.read_tokens);
+        let weight = (tokens + channel.initial.len() as u64) * channel.sizes.heaviest();
+        Footprint { sizes: channel.sizes, read_tokens: 0, write_tokens: 0 }.memory(weight) + ITEM_BYTES
+    };
+    let fixed = graph.processes.len() as u64 * ITEM_BYTES + (machines - 1 + feeds.len()) as u64 * PEER_BYTES;
+    2 * graph.channels.iter().map(backlog).sum::<u64>() + fixed
 }
 
 /// Returns what to count it as.

@@ -30,22 +30,31 @@ fn read_part<T: DeserializeOwned>(objects: &Objects, extent: &Extent) -> T {
 impl Checker<'_> {
     /// Takes in the next record of the log. Returns whether it commits a checkpoint.
     pub fn read_record(&mut self, now: Time, record: &[u8], objects: &Objects) -> bool {
-        trace!(self.trace, now, "LOG {:.2000}", String::from_utf8_lossy(record));
         let Record { author, time, changes } = ledger::decode(record).expect("a record can be read");
         let is_from_leader = self.ledger.leader.is_some_and(|leader| leader.id == author);
         let is_claim = matches!(changes[..], [Change::Lead(_)]);
         assert!(author == 0 || is_from_leader || is_claim, "a deposed leader has appended");
-        self.tally.add("leaders", is_claim.into());
+
         let mut has_checkpoint = false;
         for change in changes {
-            if let Change::Job(_, JobChange::InRun(run, change)) = &change
-                && *run == self.job().run
-                && !self.job().state.has_stopped()
-            {
-                self.check_change(now, change, objects);
-                has_checkpoint |= matches!(change, RunChange::Checkpoint(_));
+            let mut before_stale = None;
+            match &change {
+                Change::Job(name, _) if *name != self.workload.network.name => continue,
+                Change::Job(_, JobChange::Begin(run)) => self.begun.push(*run),
+                Change::Job(_, JobChange::InRun(run, change))
+                    if *run == self.job().run && !self.job().state.has_stopped() =>
+                {
+                    self.check_change(now, change, objects);
+                    has_checkpoint |= matches!(change, RunChange::Checkpoint(_));
+                }
+                Change::Job(_, JobChange::InRun(..)) => before_stale = Some(ledger::encode(self.job())),
+                _ => {}
             }
             self.ledger.apply(&Record { author, time, changes: vec![change] });
+            assert!(
+                before_stale.is_none_or(|before| before == ledger::encode(self.job())),
+                "a run that was over has changed its job"
+            );
         }
         has_checkpoint
     }
@@ -54,10 +63,10 @@ impl Checker<'_> {
         match change {
             RunChange::Save(output) => self.check_output(output, objects),
             RunChange::EndSink { sink, at, ending } => {
-                let name = &self.scenario.graph.process(*sink).name;
+                let name = &self.workload.graph.process(*sink).name;
                 let right = (
-                    self.scenario.outputs[*sink as usize].len() as u64,
-                    self.scenario.meaning.sinks[name].ending,
+                    self.workload.outputs[*sink as usize].len() as u64,
+                    self.workload.meaning.sinks[name].ending,
                 );
                 assert_eq!((at.bytes, Some(*ending)), right, "{name} ends wrongly");
             }
@@ -87,7 +96,7 @@ impl Checker<'_> {
     fn check_output(&self, output: &SavedObject, objects: &Objects) {
         let object = objects.get(&output.object).expect("saved output is in the store");
         for (segment, range) in output.ranges() {
-            let right = self.scenario.outputs[segment.sink as usize]
+            let right = self.workload.outputs[segment.sink as usize]
                 .get(segment.from.bytes as usize..segment.to.bytes as usize);
             let saved = &object[range.start as usize..range.end as usize];
             assert!(
@@ -114,9 +123,9 @@ impl Checker<'_> {
             }
             self.needed.insert(entry.extent.object);
         }
-        assert_eq!(cuts.len(), self.scenario.graph.processes.len(), "a checkpoint lacks cuts");
+        assert_eq!(cuts.len(), self.workload.graph.processes.len(), "a checkpoint lacks cuts");
         spans.sort_by_key(|span| span.indexes.start);
-        for (id, channel) in (0..).zip(&self.scenario.graph.channels) {
+        for (id, channel) in (0..).zip(&self.workload.graph.channels) {
             let written = cuts[&channel.writer].outputs[channel.writer_port as usize].position;
             let read = cuts[&channel.reader].inputs[channel.reader_port as usize].position;
             let saved = spans.iter().filter(|span| span.channel == id).fold(read, |end, span| {
@@ -145,7 +154,7 @@ impl Checker<'_> {
     pub fn allow_trimming(&self, source: &str, offset: u64) {
         let mut fed = self.job().checkpoint.iter().flat_map(|checkpoint| &checkpoint.fed);
         let needed =
-            fed.find(|(id, _)| self.scenario.graph.process(*id).name == source).map_or(0, |(_, from)| *from);
+            fed.find(|(id, _)| self.workload.graph.process(*id).name == source).map_or(0, |(_, from)| *from);
         assert!(
             self.has_ended() || offset <= needed,
             "{source} is trimmed to {offset}, but needed from {needed}"
@@ -154,7 +163,7 @@ impl Checker<'_> {
 
     /// Reads the whole job back as a client would, once it has stopped for good.
     pub fn conclude(mut self, objects: &Objects) -> Tally {
-        let (job, meaning) = (self.job(), &self.scenario.meaning);
+        let (job, meaning) = (self.job(), &self.workload.meaning);
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
         assert_eq!(job.state, right, "the job stops in the wrong state");
         for cycle in &meaning.cycles {
@@ -165,7 +174,7 @@ impl Checker<'_> {
             Some(ledger::decode(read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
         };
         let chapters: Vec<Chapter> = std::iter::successors(Some(job.recent.clone()), earlier).collect();
-        let mut lengths = vec![0; self.scenario.outputs.len()];
+        let mut lengths = vec![0; self.workload.outputs.len()];
         for output in chapters.iter().rev().flat_map(|chapter| &chapter.outputs) {
             self.check_output(output, objects);
             for segment in &output.segments {
@@ -174,7 +183,7 @@ impl Checker<'_> {
             }
         }
         assert!(
-            lengths.into_iter().eq(self.scenario.outputs.iter().map(|bytes| bytes.len() as u64)),
+            lengths.into_iter().eq(self.workload.outputs.iter().map(|bytes| bytes.len() as u64)),
             "output is lost"
         );
         self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);

@@ -22,12 +22,16 @@ use kahn_core::time::Time;
 
 use self::picture::Picture;
 use crate::Tally;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Workload};
 
+/// Watches one job.
 pub struct Checker<'a> {
     scenario: &'a Scenario,
+    workload: &'a Workload,
     trace: bool,
-    pub tally: Tally,
+    tally: Tally,
+    /// The job's runs, by the log.
+    pub begun: Vec<RunId>,
     runs: BTreeMap<RunId, Picture<'a>>,
     ledger: Ledger,
     /// The objects of the committed checkpoint.
@@ -45,10 +49,12 @@ pub struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(scenario: &'a Scenario, index: u64, trace: bool) -> Self {
+    pub fn new(scenario: &'a Scenario, workload: &'a Workload, index: u64, trace: bool) -> Self {
         let (tally, runs, needed, reported, stalls) = Default::default();
         Self {
             scenario,
+            workload,
+            begun: vec![],
             trace,
             tally,
             runs,
@@ -64,11 +70,11 @@ impl<'a> Checker<'a> {
 
     /// The job, as the log has it.
     pub fn job(&self) -> &Job {
-        self.ledger.jobs.values().next().expect("the job has been submitted")
+        &self.ledger.jobs[&self.workload.network.name]
     }
 
     pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) {
-        self.runs.entry(run).or_insert_with(|| Picture::new(&self.scenario.graph)).place(plan, budget);
+        self.runs.entry(run).or_insert_with(|| Picture::new(&self.workload.graph)).place(plan, budget);
     }
 
     pub fn go(&mut self, now: Time, run: RunId, shard: &Shard) {

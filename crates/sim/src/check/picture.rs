@@ -199,10 +199,18 @@ impl<'a> Picture<'a> {
         }
     }
 
-    /// Since when none of these processes has done anything.
+    /// Since when none of these processes has done anything, or been sent anything that it waits for.
     pub fn still_since(&self, processes: &[ProcessId]) -> Time {
-        let processes = processes.iter().map(|&process| &self.processes[process as usize]);
-        processes.map(|process| process.moved_at.max(process.stirred_at)).max().unwrap_or(0)
+        let still_since = |&process: &ProcessId| {
+            let Process { wait, moved_at, stirred_at, .. } = self.processes[process as usize];
+            let answered_at = match wait {
+                WaitView::Read(id) => self.channels[id as usize].written_at,
+                WaitView::Write(id) => self.channels[id as usize].read_at,
+                WaitView::Free | WaitView::Over(_) => 0,
+            };
+            moved_at.max(stirred_at).max(answered_at)
+        };
+        processes.iter().map(still_since).max().unwrap_or(0)
     }
 
     /// A process, and all that it waits on in turn.

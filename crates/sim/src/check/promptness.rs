@@ -27,7 +27,7 @@ impl Checker<'_> {
     }
 
     pub fn audit(&mut self, now: Time, calm_since: Time) {
-        let (run, graph) = (self.job().run, &self.scenario.graph);
+        let (run, graph) = (self.job().run, &self.workload.graph);
         let Some(picture) = self.runs.get_mut(&run).filter(|picture| picture.is_running()) else { return };
         check_budgets(picture);
         for (id, (spec, channel)) in graph.channels.iter().zip(&picture.channels).enumerate() {

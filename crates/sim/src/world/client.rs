@@ -6,39 +6,41 @@ use kahn_core::time::{MILLISECOND, SECOND};
 use kahn_process::Role;
 
 use super::{Event, World};
+use crate::check::Checker;
 use crate::kinds::REGISTRY;
-use crate::scenario::AMPLE_MEMORY;
+use crate::scenario::{AMPLE_MEMORY, Workload};
 
 impl World<'_> {
-    pub(super) fn submit(&mut self) {
-        let (scenario, folder) = (self.scenario, "jobs/job");
-        let (object, json) = (format!("{folder}/network"), Bytes::from(scenario.network.to_json()));
+    pub(super) fn submit(&mut self, workload: &Workload) {
+        let folder = workload.folder();
+        let (object, json) = (format!("{folder}/network"), Bytes::from(workload.network.to_json()));
         let having = |is_meant: fn(Role) -> bool| {
-            let meant = (0..).zip(&scenario.graph.processes).filter(|(_, process)| is_meant(process.role));
+            let meant = (0..).zip(&workload.graph.processes).filter(|(_, process)| is_meant(process.role));
             meant.map(|(id, process)| (id, process.name.clone())).collect()
         };
         let submission = Submission {
-            folder: folder.into(),
+            folder,
             network: Extent::whole(object.clone(), &json),
             kinds: REGISTRY.iter().take(1).map(|kind| (kind.name.to_owned(), kind.version)).collect(),
             sinks: having(|role| role == Role::Sink),
             live_sources: having(|role| matches!(role, Role::Live { .. })),
         };
         self.storage.objects.insert(object, json);
-        self.append_as_client(Change::Submit(scenario.network.name.clone(), submission, scenario.options));
+        self.append_as_client(Change::Submit(workload.network.name.clone(), submission, workload.options));
     }
 
     fn append_as_client(&mut self, change: Change) {
         self.append(ledger::encode(&Record { author: 0, time: 0.0, changes: vec![change] }));
     }
 
-    /// Whether the job has stopped for good, and every worker has let go of its memory.
+    /// Whether every job has stopped for good, and every worker has let go of its memory.
     pub(super) fn is_done(&mut self) -> bool {
-        let state = self.checker.job().state;
-        if state == JobState::OutOfMemory || std::mem::take(&mut self.checker.is_starved_of_memory) {
+        let lacks_memory =
+            |checker: &Checker| checker.job().state == JobState::OutOfMemory || checker.is_starved_of_memory;
+        if self.checkers.iter().any(lacks_memory) {
             self.add_memory();
         }
-        if !state.is_final() {
+        if !self.checkers.iter().all(|checker| checker.job().state.is_final()) {
             return false;
         }
         let is_free = self
@@ -53,7 +55,7 @@ impl World<'_> {
     }
 
     fn add_memory(&mut self) {
-        self.checker.tally.add("submitted again with more memory", 1);
+        self.tally.add("submitted again with more memory", 1);
         for machine in 0..self.machines.len() {
             let memory = &mut self.machines[machine].hardware.memory;
             assert!(*memory < AMPLE_MEMORY, "out of memory with memory to spare");
@@ -63,16 +65,19 @@ impl World<'_> {
             self.schedule(self.now + delay, Event::Boot { machine });
         }
         self.mishaps.disturb(self.now);
-        self.checker.least_memory =
-            self.machines.iter().map(|machine| machine.hardware.memory).min().unwrap_or(0);
-        self.resubmit();
+        for job in 0..self.checkers.len() {
+            self.checkers[job].least_memory =
+                self.machines.iter().map(|machine| machine.hardware.memory).min().unwrap_or(0);
+            self.checkers[job].is_starved_of_memory = false;
+            self.resubmit(job);
+        }
     }
 
-    pub(super) fn resubmit(&mut self) {
-        self.change_job(JobChange::Resubmit(self.scenario.options));
+    pub(super) fn resubmit(&mut self, job: usize) {
+        self.change_job(job, JobChange::Resubmit(self.scenario.workloads[job].options));
     }
 
-    pub(super) fn change_job(&mut self, change: JobChange) {
-        self.append_as_client(Change::Job(self.scenario.network.name.clone(), change));
+    pub(super) fn change_job(&mut self, job: usize, change: JobChange) {
+        self.append_as_client(Change::Job(job.to_string(), change));
     }
 }

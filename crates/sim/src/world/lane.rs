@@ -37,6 +37,7 @@ pub(super) struct Lane {
     shards: BTreeMap<RunId, Hosted>,
     /// A long firing, and when it returns.
     firing: Option<(RunId, Box<Firing>, Time)>,
+    last_firing: RunId,
     /// It holds its shards' lock until then.
     pub busy_until: Time,
     wake_at: Time,
@@ -44,7 +45,14 @@ pub(super) struct Lane {
 
 impl Lane {
     pub fn new() -> Self {
-        Self { inbox: vec![], shards: BTreeMap::new(), firing: None, busy_until: 0, wake_at: NEVER }
+        Self {
+            inbox: vec![],
+            shards: BTreeMap::new(),
+            firing: None,
+            last_firing: 0,
+            busy_until: 0,
+            wake_at: NEVER,
+        }
     }
 
     pub fn runs(&self) -> impl Iterator<Item = RunId> {
@@ -95,7 +103,7 @@ impl World<'_> {
         let is_firing = firing.as_ref().is_some_and(|(.., until)| now < *until);
         let waiting = lane.inbox.iter().position(|mail| is_firing && matches!(mail, Mail::Start(..)));
         let inbox: Vec<Mail> = lane.inbox.drain(..waiting.unwrap_or(lane.inbox.len())).collect();
-        let clock = LaneClock(Cell::new(now - born));
+        let (clock, last_firing) = (LaneClock(Cell::new(now - born)), lane.last_firing);
         let mut has_changed = !inbox.is_empty();
         if let Some((run, done, _)) = firing.take_if(|(.., until)| *until <= now)
             && let Some(hosted) = shards.get_mut(&run)
@@ -106,9 +114,12 @@ impl World<'_> {
         inbox.into_iter().for_each(|mail| self.open_mail(index, &mut shards, &clock, mail));
 
         let mut next = NEVER;
-        for (&run, hosted) in &mut shards {
+        // Runs take turns to go first.
+        let mut turns: Vec<_> = shards.iter_mut().collect();
+        turns.sort_by_key(|(run, _)| **run <= last_firing);
+        for (&run, hosted) in turns {
             if has_changed {
-                self.checker.observe(now, run, &hosted.shard);
+                self.checker(run).observe(now, run, &hosted.shard);
             }
             let turn = match firing {
                 Some(_) => {
@@ -117,14 +128,15 @@ impl World<'_> {
                 }
                 None => hosted.shard.run(&clock, |_| {}),
             };
-            self.checker.observe(now, run, &hosted.shard);
+            self.checker(run).observe(now, run, &hosted.shard);
             self.empty_outbox(index, run, hosted);
             let alarm = hosted.shard.next_alarm().saturating_add(born);
             next = next.min(if matches!(turn, Turn::Busy) { now } else { alarm });
             if let Turn::Fire(mut long) = turn {
                 long.fire();
+                self.worker(index).lanes[thread].last_firing = run;
                 let until = born + LaneClock(clock.0.clone()).now();
-                self.checker.note_firing(now..until);
+                self.checkers.iter_mut().for_each(|checker| checker.note_firing(now..until));
                 firing = Some((run, Box::new(long), until));
             }
         }
@@ -146,17 +158,18 @@ impl World<'_> {
         match mail {
             Mail::Start(run, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
-                self.checker.start(run, &seed.plan, budget);
+                self.checker(run).start(run, &seed.plan, budget);
                 let shard = Box::new(Shard::new(*seed, &REGISTRY));
                 shards.insert(run, Hosted { shard, workers, connections: BTreeMap::new() });
             }
-            Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker.halt(run)),
+            Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker(run).halt(run)),
             Mail::Order(run, order) => {
                 let Some(Hosted { shard, .. }) = shards.get_mut(&run) else { return };
                 if matches!(order, Order::Directive(Directive::Go(_))) {
-                    self.checker.go(self.now, run, shard);
+                    let (now, job) = (self.now, self.job_of(run));
+                    self.checker(run).go(now, run, shard);
                     METER.with_borrow_mut(|meter| {
-                        shard.processes().for_each(|process| meter.paces[process.id as usize].fired = 0);
+                        shard.processes().for_each(|process| meter.paces[job][process.id as usize].fired = 0);
                     });
                 }
                 shard.obey(clock.now(), order);
@@ -199,10 +212,11 @@ impl World<'_> {
                 Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
                 Report::Piece { .. } => self.occasion(Occasion::Piece, Some(index)),
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
-                Report::Notice(Notice::Spoiled(_)) => self.checker.tally.add("checkpoints spoiled", 1),
+                Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => panic!("process {process} failed: {error}"),
                 Report::Notice(Notice::Finding(finding)) => {
-                    self.checker.judge(self.now, run, finding);
+                    let now = self.now;
+                    self.checker(run).judge(now, run, finding);
                     if matches!(finding, Finding::Grew(_)) {
                         self.occasion(Occasion::Growth, Some(index));
                     }

@@ -80,7 +80,7 @@ impl World<'_> {
     pub(super) fn strike(&mut self, Trap { fault, length, .. }: Trap, machine: usize) {
         let (until, count) = (self.now + length, self.machines.len());
         trace!(self.trace, self.now, "FAULT {fault:?} on machine {machine} for {:.3} s", length as f64 / 1e9);
-        self.checker.tally.add(fault.name(), 1);
+        self.tally.add(fault.name(), 1);
         let (mishaps, random) = (&mut self.mishaps, &mut self.random);
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
@@ -106,8 +106,9 @@ impl World<'_> {
             }
             Fault::Reset => self.break_any_connection(),
             Fault::Cancel => {
-                self.change_job(JobChange::Cancel);
-                self.schedule(if coin { until } else { self.now }, Event::Resubmit);
+                let job = other % self.checkers.len();
+                self.change_job(job, JobChange::Cancel);
+                self.schedule(if coin { until } else { self.now }, Event::Resubmit { job });
             }
             Fault::Isolate => {
                 mishaps.cut(until, |from, to| from == machine || to == machine);

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use kahn_core::io::{Input, Request, Ticket};
+use kahn_core::ledger::RunId;
 use kahn_core::time::{MILLISECOND, SECOND, Time};
 
 use self::mishaps::Mishaps;
@@ -21,7 +22,7 @@ use crate::check::Checker;
 use crate::faults::{Occasion, Trap};
 use crate::kinds::{METER, Meter};
 use crate::scenario::{Hardware, Scenario};
-use crate::{Summary, spread};
+use crate::{Summary, Tally, spread};
 
 const TICK: Time = 250 * MILLISECOND;
 /// The job must stop within this long of the last fault, and within this many steps.
@@ -66,7 +67,9 @@ enum Event {
         trap: Trap,
         machine: usize,
     },
-    Resubmit,
+    Resubmit {
+        job: usize,
+    },
 }
 
 struct Machine {
@@ -89,15 +92,20 @@ pub struct World<'a> {
     connections: Vec<Connection>,
     storage: Storage,
     mishaps: Mishaps,
-    checker: Checker<'a>,
-    /// When the job was first seen stopped for good.
+    /// By job.
+    checkers: Vec<Checker<'a>>,
+    tally: Tally,
+    /// When every job was first seen stopped for good.
     stopped_at: Option<Time>,
     digest: u64,
 }
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, mut random: Rng, trace: bool) -> Self {
-        METER.set(Meter { paces: scenario.paces.clone(), spent: 0 });
+        METER.set(Meter {
+            paces: scenario.workloads.iter().map(|workload| workload.paces.clone()).collect(),
+            spent: 0,
+        });
         let machine = |&hardware| Machine { hardware, worker: None, skew: 0.0 };
         // An old log, so that it is soon compacted.
         let log_length = random.u64(150..256);
@@ -113,7 +121,12 @@ impl<'a> World<'a> {
             connections: vec![],
             storage: Storage::new(log_length),
             mishaps: Mishaps::new(scenario),
-            checker: Checker::new(scenario, log_length, trace),
+            checkers: scenario
+                .workloads
+                .iter()
+                .map(|workload| Checker::new(scenario, workload, log_length, trace))
+                .collect(),
+            tally: Tally::default(),
             stopped_at: None,
             digest: 0,
         }
@@ -124,7 +137,7 @@ impl<'a> World<'a> {
             let delay = spread(&mut self.random, MILLISECOND / 10, 100 * MILLISECOND);
             self.schedule(delay, Event::Boot { machine });
         }
-        self.submit();
+        self.scenario.workloads.iter().for_each(|workload| self.submit(workload));
         self.schedule(TICK, Event::Tick);
         for steps in 0..MOST_STEPS {
             let ((now, _), event) = self.events.pop_first().expect("the tick goes on");
@@ -133,7 +146,11 @@ impl<'a> World<'a> {
             let is_tick = matches!(event, Event::Tick);
             self.step(event);
             if is_tick && self.is_done() {
-                let mut tally = self.checker.conclude(&self.storage.objects);
+                let mut tally = self
+                    .checkers
+                    .into_iter()
+                    .map(|checker| checker.conclude(&self.storage.objects))
+                    .fold(self.tally, Tally::merge);
                 tally.add("steps", steps);
                 tally.add("virtual seconds", now / SECOND);
                 return Summary { digest: self.digest, tally };
@@ -148,11 +165,14 @@ impl<'a> World<'a> {
                 self.schedule(self.now + TICK, Event::Tick);
                 self.occasion(Occasion::Tick, None);
                 let calm_since = self.mishaps.calm_since;
-                self.checker.audit(self.now, calm_since);
-                assert!(self.now < calm_since + PATIENCE, "the job never stops: {}", self.checker.describe());
+                for checker in &mut self.checkers {
+                    checker.audit(self.now, calm_since);
+                    let is_overdue = self.now >= calm_since + PATIENCE && !checker.job().state.is_final();
+                    assert!(!is_overdue, "the job never stops: {}", checker.describe());
+                }
             }
             Event::Boot { machine } => self.boot(machine),
-            Event::Resubmit => self.resubmit(),
+            Event::Resubmit { job } => self.resubmit(job),
             Event::Node { worker } => self.step_node(worker),
             Event::Lane { worker, thread } => self.step_lane(worker, thread),
             Event::Arrive { connection, side } => self.arrive(connection, side),
@@ -161,6 +181,18 @@ impl<'a> World<'a> {
             Event::Give { worker, input } => self.give(worker, *input),
             Event::Strike { trap, machine } => self.strike(trap, machine),
         }
+    }
+
+    fn job_of(&self, run: RunId) -> usize {
+        self.checkers
+            .iter()
+            .position(|checker| checker.begun.contains(&run))
+            .expect("a run begins in the log")
+    }
+
+    fn checker(&mut self, run: RunId) -> &mut Checker<'a> {
+        let job = self.job_of(run);
+        &mut self.checkers[job]
     }
 
     fn schedule(&mut self, time: Time, event: Event) {

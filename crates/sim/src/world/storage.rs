@@ -1,6 +1,7 @@
 //! The store, the log and the journal, in memory.
 
 use std::collections::BTreeMap;
+use std::ops::BitOr;
 
 use bytes::Bytes;
 use kahn_core::io::{Input, Reply, Request, Ticket};
@@ -8,6 +9,7 @@ use kahn_core::ledger::{self, Ledger, LogTail};
 use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use super::{Event, World};
+use crate::check::Checker;
 use crate::faults::Occasion;
 use crate::spread;
 
@@ -16,8 +18,8 @@ pub(super) struct Storage {
     /// The log is trimmed up to this index.
     snapshot: (u64, Bytes),
     records: Vec<Bytes>,
-    /// By live source: its journal is trimmed below this offset.
-    journal_starts: BTreeMap<String, u64>,
+    /// By job and live source: its journal is trimmed below this offset.
+    journal_starts: BTreeMap<(usize, String), u64>,
 }
 
 impl Storage {
@@ -25,6 +27,11 @@ impl Storage {
         let snapshot = (index, ledger::encode(&Ledger { index, ..Ledger::default() }));
         Self { objects: BTreeMap::new(), snapshot, records: vec![], journal_starts: BTreeMap::new() }
     }
+}
+
+/// The job that a folder or an object belongs to.
+fn job_in(name: &str) -> usize {
+    name.split('/').nth(1).and_then(|job| job.parse().ok()).expect("it is in a job's folder")
 }
 
 impl World<'_> {
@@ -59,8 +66,9 @@ impl World<'_> {
 
     pub(super) fn perform(&mut self, worker: usize, ticket: Option<Ticket>, request: Box<Request>) {
         let reply = match *request {
-            Request::ReadJournal { ref source, offset, least, most, .. } => {
-                let feed = &self.scenario.feeds[source];
+            Request::ReadJournal { ref folder, ref source, offset, least, most } => {
+                let job = job_in(folder);
+                let feed = &self.scenario.workloads[job].feeds[source];
                 let (total, now) = (feed.bytes.len() as u64, self.now);
                 let is_enough = |&&(_, length): &&(Time, u64)| length >= total.min(offset + least);
                 let (due, _) = *feed.arrivals.iter().find(is_enough).expect("the whole feed arrives");
@@ -69,7 +77,12 @@ impl World<'_> {
                 }
                 let (_, arrived) = *feed.arrivals.iter().rfind(|(time, _)| *time <= now).expect("some has");
                 let range = offset.min(total) as usize..arrived.min(offset + most) as usize;
-                match self.storage.journal_starts.get(source).is_some_and(|&start| offset < start) {
+                match self
+                    .storage
+                    .journal_starts
+                    .get(&(job, source.clone()))
+                    .is_some_and(|&start| offset < start)
+                {
                     true => Err("that part of the journal is trimmed".into()),
                     false => {
                         Ok(Reply::Fed(feed.bytes[range.clone()].to_vec().into(), range.end as u64 == total))
@@ -106,7 +119,7 @@ impl World<'_> {
             }
             Request::Delete { names } => {
                 for name in names {
-                    self.checker.allow_deletion(&name);
+                    self.checkers[job_in(&name)].allow_deletion(&name);
                     objects.remove(&name);
                 }
             }
@@ -128,15 +141,15 @@ impl World<'_> {
             }
             Request::Compact { index, snapshot: state } => {
                 if let Some(position) = position(index) {
-                    self.checker.tally.add("log compactions", 1);
+                    self.tally.add("log compactions", 1);
                     records.drain(..=position);
                     *snapshot = (index, state);
                 }
             }
-            Request::TrimJournal { needed, .. } => {
+            Request::TrimJournal { folder, needed } => {
                 for (source, offset) in needed {
-                    self.checker.allow_trimming(&source, offset);
-                    let start = journal_starts.entry(source).or_default();
+                    self.checkers[job_in(&folder)].allow_trimming(&source, offset);
+                    let start = journal_starts.entry((job_in(&folder), source)).or_default();
                     *start = offset.max(*start);
                 }
             }
@@ -149,6 +162,8 @@ impl World<'_> {
     pub(super) fn append(&mut self, record: Bytes) -> bool {
         self.note_in_digest(crc32fast::hash(&record).into());
         self.storage.records.push(record.clone());
-        self.checker.read_record(self.now, &record, &self.storage.objects)
+        trace!(self.trace, self.now, "LOG {:.2000}", String::from_utf8_lossy(&record));
+        let read = |checker: &mut Checker| checker.read_record(self.now, &record, &self.storage.objects);
+        self.checkers.iter_mut().map(read).fold(false, BitOr::bitor)
     }
 }

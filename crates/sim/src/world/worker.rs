@@ -82,7 +82,7 @@ impl World<'_> {
         let Some(index) = self.machines[machine].worker.take() else { return };
         trace!(self.trace, self.now, "w{index} dies");
         let worker = self.workers[index].take().expect("a machine's worker is alive");
-        worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.checker.halt(run));
+        worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.checker(run).halt(run));
         self.close_sockets(index);
     }
 
