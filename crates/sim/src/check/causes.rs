@@ -11,8 +11,9 @@ use super::Checker;
 use super::picture::{Picture, from_least};
 use crate::scenario::{Scenario, Workload};
 
-/// More than the runtime needs for one process or channel, and for one peer or live source.
+/// More than the runtime needs for one process or channel, for one sink, and for one peer or live source.
 const ITEM_BYTES: u64 = 8 << 10;
+const SINK_BYTES: u64 = 64 << 10;
 const PEER_BYTES: u64 = 320 << 10;
 
 impl Checker<'_> {
@@ -61,7 +62,9 @@ fn enough_memory(Workload { graph, paces, feeds, .. }: &Workload, machines: usiz
         let weight = (tokens + channel.initial.len() as u64) * channel.sizes.heaviest();
         Footprint { sizes: channel.sizes, read_tokens: 0, write_tokens: 0 }.memory(weight) + ITEM_BYTES
     };
-    let fixed = graph.processes.len() as u64 * ITEM_BYTES + (machines - 1 + feeds.len()) as u64 * PEER_BYTES;
+    let fixed = graph.processes.len() as u64 * ITEM_BYTES
+        + graph.sinks().count() as u64 * SINK_BYTES
+        + (machines - 1 + feeds.len()) as u64 * PEER_BYTES;
     2 * graph.channels.iter().map(backlog).sum::<u64>() + fixed
 }
 

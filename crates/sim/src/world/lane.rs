@@ -9,7 +9,7 @@ use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
 use kahn_core::shard::detector::Finding;
 use kahn_core::shard::{Directive, Firing, Message, Notice, Order, Report, Shard, ShardSeed, Turn};
-use kahn_core::time::{Clock, MICROSECOND, MILLISECOND, NEVER, Time};
+use kahn_core::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 use super::{Event, World};
 use crate::faults::Occasion;
@@ -17,6 +17,8 @@ use crate::kinds::{METER, REGISTRY};
 
 /// How late an alarm may be noticed during a long firing.
 const WATCH_PERIOD: Time = 20 * MILLISECOND;
+/// Other runs wait no longer than this for one run's firing.
+const TAKE_OVER_AFTER: Time = 2 * SECOND;
 
 pub(super) enum Mail {
     Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
@@ -27,6 +29,8 @@ pub(super) enum Mail {
 
 struct Hosted {
     shard: Box<Shard>,
+    /// A long firing, and when it returns.
+    firing: Option<(Box<Firing>, Time)>,
     workers: Arc<[Contact]>,
     /// By the peer's index in the run. A run never takes a second connection to a peer.
     connections: BTreeMap<u32, usize>,
@@ -35,8 +39,8 @@ struct Hosted {
 pub(super) struct Lane {
     inbox: Vec<Mail>,
     shards: BTreeMap<RunId, Hosted>,
-    /// A long firing, and when it returns.
-    firing: Option<(RunId, Box<Firing>, Time)>,
+    /// Its thread is in a long firing until then, of this run.
+    free_at: Time,
     last_firing: RunId,
     /// It holds its shards' lock until then.
     pub busy_until: Time,
@@ -48,7 +52,7 @@ impl Lane {
         Self {
             inbox: vec![],
             shards: BTreeMap::new(),
-            firing: None,
+            free_at: 0,
             last_firing: 0,
             busy_until: 0,
             wake_at: NEVER,
@@ -98,53 +102,57 @@ impl World<'_> {
         if now < worker.paused_until.max(lane.busy_until) {
             return self.wake_lane(index, thread, now);
         }
-        let (mut shards, mut firing) = (std::mem::take(&mut lane.shards), lane.firing.take());
+        let (mut shards, mut free_at, mut last_firing) =
+            (std::mem::take(&mut lane.shards), lane.free_at, lane.last_firing);
         // Only the lane's own thread builds a shard.
-        let is_firing = firing.as_ref().is_some_and(|(.., until)| now < *until);
-        let waiting = lane.inbox.iter().position(|mail| is_firing && matches!(mail, Mail::Start(..)));
+        let waiting = lane.inbox.iter().position(|mail| now < free_at && matches!(mail, Mail::Start(..)));
         let inbox: Vec<Mail> = lane.inbox.drain(..waiting.unwrap_or(lane.inbox.len())).collect();
-        let (clock, last_firing) = (LaneClock(Cell::new(now - born)), lane.last_firing);
-        let mut has_changed = !inbox.is_empty();
-        if let Some((run, done, _)) = firing.take_if(|(.., until)| *until <= now)
-            && let Some(hosted) = shards.get_mut(&run)
-        {
-            hosted.shard.complete(clock.now(), *done);
-            has_changed = true;
+        let (clock, mut has_changed) = (LaneClock(Cell::new(now - born)), !inbox.is_empty());
+        for hosted in shards.values_mut() {
+            if let Some((firing, _)) = hosted.firing.take_if(|(_, until)| *until <= now) {
+                hosted.shard.complete(clock.now(), *firing);
+                has_changed = true;
+            }
         }
         inbox.into_iter().for_each(|mail| self.open_mail(index, &mut shards, &clock, mail));
 
-        let mut next = NEVER;
         // Runs take turns to go first.
         let mut turns: Vec<_> = shards.iter_mut().collect();
         turns.sort_by_key(|(run, _)| **run <= last_firing);
+        let mut next = NEVER;
         for (&run, hosted) in turns {
             if has_changed {
                 self.checker(run).observe(now, run, &hosted.shard);
             }
-            let turn = match firing {
-                Some(_) => {
-                    hosted.shard.attend(&clock);
-                    Turn::Idle
+            let mut is_busy = false;
+            if now < free_at || hosted.firing.is_some() {
+                hosted.shard.attend(&clock);
+            } else {
+                match hosted.shard.run(&clock, |_| {}) {
+                    Turn::Idle => {}
+                    Turn::Busy => is_busy = true,
+                    Turn::Fire(mut firing) => {
+                        firing.fire();
+                        let until = born + LaneClock(clock.0.clone()).now();
+                        self.checkers.iter_mut().for_each(|checker| checker.note_firing(now..until));
+                        hosted.firing = Some((Box::new(firing), until));
+                        (free_at, last_firing) = (until.min(now + TAKE_OVER_AFTER), run);
+                    }
                 }
-                None => hosted.shard.run(&clock, |_| {}),
-            };
+            }
             self.checker(run).observe(now, run, &hosted.shard);
             self.empty_outbox(index, run, hosted);
-            let alarm = hosted.shard.next_alarm().saturating_add(born);
-            next = next.min(if matches!(turn, Turn::Busy) { now } else { alarm });
-            if let Turn::Fire(mut long) = turn {
-                long.fire();
-                self.worker(index).lanes[thread].last_firing = run;
-                let until = born + LaneClock(clock.0.clone()).now();
-                self.checkers.iter_mut().for_each(|checker| checker.note_firing(now..until));
-                firing = Some((run, Box::new(long), until));
-            }
+            let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };
+            next = next.min(alarm);
         }
-        if let Some((.., until)) = firing {
-            next = next.checked_next_multiple_of(WATCH_PERIOD).unwrap_or(NEVER).min(until);
+        if now < free_at {
+            next = next.checked_next_multiple_of(WATCH_PERIOD).unwrap_or(NEVER).min(free_at);
         }
+        next =
+            shards.values().flat_map(|hosted| &hosted.firing).map(|(_, until)| *until).fold(next, Time::min);
         let lane = &mut self.worker(index).lanes[thread];
-        (lane.shards, lane.firing, lane.busy_until) = (shards, firing, born + clock.now());
+        (lane.shards, lane.free_at, lane.last_firing, lane.busy_until) =
+            (shards, free_at, last_firing, born + clock.now());
         self.wake_lane(index, thread, next);
     }
 
@@ -160,7 +168,7 @@ impl World<'_> {
                 let budget = self.worker(index).budget.clone();
                 self.checker(run).start(run, &seed.plan, budget);
                 let shard = Box::new(Shard::new(*seed, &REGISTRY));
-                shards.insert(run, Hosted { shard, workers, connections: BTreeMap::new() });
+                shards.insert(run, Hosted { shard, firing: None, workers, connections: BTreeMap::new() });
             }
             Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker(run).halt(run)),
             Mail::Order(run, order) => {
@@ -192,7 +200,7 @@ impl World<'_> {
         &mut self,
         index: usize,
         run: RunId,
-        Hosted { shard, workers, connections }: &mut Hosted,
+        Hosted { shard, workers, connections, .. }: &mut Hosted,
     ) {
         let own = shard.seat();
         for (seat, message) in shard.outbox().messages.drain(..) {
