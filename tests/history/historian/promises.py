@@ -212,8 +212,8 @@ def commands_ride_out_faults(history: History) -> Findings:
         store_was_down = any(
             fault["store"] and overlap(span_of(fault), recent) > 0 for fault in history.faults
         )
-        # The check itself kills with signal 9; `workers` needs a leader to answer.
-        excused = code in (0, -9) or command == "workers" or (command, code) == ("wait", 3)
+        # The check itself kills with signal 9; `workers` and `why` need a leader to answer.
+        excused = code in (0, -9) or command in ("workers", "why") or (command, code) == ("wait", 3)
         excused |= store_was_down and code == 1 and command not in ("wait", "follow")
         what = f"{command} {entry['job'] or ''} exited with {code} at {history.at(entry['time'])}"
         yield Evidence(excused, f"{what}: {entry['errors'].strip()}")

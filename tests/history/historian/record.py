@@ -8,7 +8,8 @@
 | read | job, sink, start, offset, length, crc32; `command` is follow or cat; `whole` if it read to the end |
 | ack | job, durable, sent, start (the feeder's) |
 | exit | command, job, start, code, errors |
-| events, members | what `events` and `workers` printed |
+| followed | job, sink, and the length and crc32 of all that a follower gave |
+| events, members, why | what `events`, `workers` and `why` printed |
 | memory | peak, limit |
 """
 

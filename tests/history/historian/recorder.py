@@ -14,6 +14,7 @@ from random import Random
 from typing import IO, Any, cast
 
 from . import workload
+from .limits import STALL_SECONDS
 from .record import Entry, Writer
 from .workload import Job
 
@@ -81,6 +82,12 @@ class Recorder:
         if answer := self.ask("workers", None, "--json"):
             self.members = json.loads(answer)["workers"]
             self.record.note("members", start=start, workers=self.members)
+
+    def ask_why(self) -> None:
+        """No promise rests on this. Its positions tell a job that is replaying from one that hangs."""
+        for job, status in list(self.statuses.items()):
+            if status["state"] == "running" and time.time() > self.advanced_at[job] + STALL_SECONDS:
+                self.record.note("why", job=job, answer=(self.ask("why", job, "out") or b"").decode())
 
     def read(self, job: str, sink: str, offset: int = 0, most: int | None = None) -> None:
         start = time.time()
@@ -174,7 +181,7 @@ class Recorder:
         self.record.note("run", **self.plan)
         dice = Random(self.plan["seed"])
         routines = [(self.poll_jobs, 0.3), (self.poll_members, 1), (lambda: self.audit(dice), 0.7)]
-        routines.append((self.kill_feeders, 6.1))
+        routines += [(self.kill_feeders, 6.1), (self.ask_why, 3)]
         with ThreadPoolExecutor(4 * len(self.jobs) + len(routines)) as pool:
             background: list[Future[None]] = [pool.submit(self.repeat, *routine) for routine in routines]
             users = [pool.submit(self.use, job, pool) for job in self.jobs]
