@@ -25,8 +25,13 @@ pub enum Control {
     Status(u64, Vec<(RunId, Usage)>),
     /// From a worker: news of a run.
     News(RunId, News),
-    /// To a worker: the leader is alive, and has this many workers.
-    Beat(u32),
+    /// To a worker: the leader is alive.
+    Beat {
+        /// How many workers it has.
+        workers: u32,
+        /// Whether the log and the store answer it. If not, a worker that they do answer should take over.
+        is_able: bool,
+    },
     /// To a worker or client: the node that it reached, with this id, does not lead.
     NotLeader(WorkerId),
     /// To a worker: build and restore its part of a run.

@@ -46,6 +46,7 @@ pub(crate) struct Election {
     trusts_refusal: bool,
     has_joined: bool,
     workers: u32,
+    is_leader_able: bool,
     search: Option<Search>,
     requests: Requests<Purpose>,
     retry_at: Time,
@@ -71,6 +72,7 @@ impl Election {
             trusts_refusal: true,
             has_joined: false,
             workers: 8,
+            is_leader_able: true,
             search: None,
             requests: Requests::default(),
             retry_at: NEVER,
@@ -95,12 +97,13 @@ impl Election {
             Control::NotLeader(id) => {
                 return self.drop_link(io, self.target.is_some_and(|target| target.id != id));
             }
-            Control::Beat(workers) => self.workers = workers,
+            Control::Beat { workers, is_able } => (self.workers, self.is_leader_able) = (workers, is_able),
             _ => {}
         }
         (self.heard_at, self.is_welcome, self.has_joined, self.is_refused) = (io.now, true, true, false);
         // A claim under way may yet succeed, and must be seen through.
         if self.search.is_some()
+            && self.is_leader_able
             && !self.requests.pending().any(|(purpose, ..)| matches!(purpose, Purpose::Claim(_)))
         {
             self.requests.cancel(io, |_| true);
@@ -151,7 +154,7 @@ impl Election {
             self.trusts_refusal = false;
             outcome = self.drop_link(io, false);
         }
-        if !self.is_welcome || silence >= DOUBT {
+        if !self.is_welcome || silence >= DOUBT || !self.is_leader_able {
             // A worker that has just been dropped first learns whether the leader still takes connections.
             let read_at = if self.link.is_some() && !self.is_welcome { io.now + READ_PERIOD } else { io.now };
             let search = self.search.get_or_insert_with(|| Search {
@@ -222,11 +225,13 @@ impl Election {
         if leader.is_some() && leader != self.target {
             let outcome = self.drop_link(io, false);
             (self.target, self.heard_at, self.trusts_refusal) = (leader, io.now, !self.has_joined);
+            self.is_leader_able = true;
             self.dial(io);
             return outcome;
         }
         let is_dead = self.is_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED);
-        let is_silent = log_silence >= LOG_SILENCE && io.now >= self.heard_at + SILENCE;
+        let is_silent =
+            log_silence >= LOG_SILENCE && (io.now >= self.heard_at + SILENCE || !self.is_leader_able);
         match &mut self.search {
             Some(search)
                 if (leader.is_none() || is_dead || is_silent)

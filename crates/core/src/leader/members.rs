@@ -80,7 +80,7 @@ impl Members {
             },
         );
         self.changed_at = io.now;
-        io.send(link, Control::Beat(self.by_link.len() as u32));
+        io.send(link, Control::Beat { workers: self.by_link.len() as u32, is_able: true });
     }
 
     pub fn remove(&mut self, link: Link) -> Option<Contact> {
@@ -119,14 +119,15 @@ impl Members {
     }
 
     /// Sends a beat if one is due, and returns the members that have been silent too long.
-    pub fn beat(&mut self, io: &mut Io) -> Vec<Link> {
+    pub fn beat(&mut self, io: &mut Io, is_able: bool) -> Vec<Link> {
         if io.now < self.beat_at + BEAT / 2 {
             return vec![];
         }
         let is_beat_due = (self.beat_at / BEAT) != (io.now / BEAT);
         self.beat_at = io.now;
         if is_beat_due {
-            self.by_link.keys().for_each(|&link| io.send(link, Control::Beat(self.by_link.len() as u32)));
+            let workers = self.by_link.len() as u32;
+            self.by_link.keys().for_each(|&link| io.send(link, Control::Beat { workers, is_able }));
             self.blame.retain(|_, blame| io.now < blame.last_at.max(blame.shunned_until) + 10 * BLAME_MEMORY);
         }
         let is_silent =

@@ -24,10 +24,13 @@ use crate::control::{Answer, Control, Overview, Question, WorkerView};
 use crate::io::{Action, Io, Link, Reply, Requests, Ticket};
 use crate::ledger::Ledger;
 use crate::plan::Contact;
-use crate::time::{MILLISECOND, Time};
+use crate::time::{MILLISECOND, SECOND, Time};
 
 /// Jobs' timers are looked at this often.
 const TICK: Time = 25 * MILLISECOND;
+/// A leader that has waited this long for the log, or for a network or a manifest, invites others to lead.
+const LOG_PATIENCE: Time = SECOND;
+const STORE_PATIENCE: Time = 5 * SECOND;
 
 pub(crate) struct Leader {
     registry: Arc<Registry>,
@@ -166,14 +169,22 @@ impl Leader {
 
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
-        for link in self.members.beat(io) {
+        let is_late = |since: Time, patience: Time| io.now >= since + patience;
+        let mut needed = self
+            .requests
+            .pending()
+            .filter(|((_, fetching), ..)| !matches!(fetching, Fetching::Collection(_)));
+        let is_able = !self.writer.waiting_since().is_some_and(|since| is_late(since, LOG_PATIENCE))
+            && !needed.any(|(_, since, _)| is_late(since, STORE_PATIENCE));
+        drop(needed);
+        for link in self.members.beat(io, is_able) {
             self.lose(io, link, "was silent for 3 s");
         }
         self.drive(io, |_| true, Driver::advance);
         // A leader that can run nothing lets its beat lapse, so that workers cut off from it can try.
         let is_idle =
             self.drivers.values().any(Driver::is_held) && !self.drivers.values().any(Driver::is_placed);
-        self.writer.advance(io, !is_idle).min(self.requests.retry(io)).min(io.now + TICK)
+        self.writer.advance(io, is_able && !is_idle).min(self.requests.retry(io)).min(io.now + TICK)
     }
 
     fn answer(&mut self, io: &mut Io, link: Link, question: Question) {

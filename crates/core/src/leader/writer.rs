@@ -82,6 +82,14 @@ impl Writer {
         self.is_broken || self.ledger.leader != Some(self.contact)
     }
 
+    /// Since when it has been trying to append or read.
+    pub fn waiting_since(&self) -> Option<Time> {
+        let mut pending = self.requests.pending();
+        pending
+            .find(|(purpose, ..)| matches!(purpose, Purpose::Append(..) | Purpose::Read))
+            .map(|(_, since, _)| since)
+    }
+
     pub fn new_run(&mut self) -> RunId {
         self.last_run += 1;
         self.last_run
