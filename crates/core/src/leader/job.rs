@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result, bail};
+use bytesize::ByteSize;
 use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::Registry;
 use kahn_process::engine::Ending;
@@ -26,6 +27,7 @@ const LINK_GRACE: Time = 150 * MILLISECOND;
 /// A worker that the store has failed for this long, while it serves others, is blamed.
 const STORE_GRACE: Time = 7 * SECOND;
 const START_PATIENCE: Time = 4 * SECOND;
+const REPLAY_REPORT_GAP: Time = 10 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
 
 /// The rest of the leader, as a job sees it.
@@ -74,6 +76,7 @@ pub(super) struct Placed {
     pub unready: BTreeSet<Link>,
     /// When to report that some are still unready.
     overdue_at: Time,
+    replay_report_at: Time,
     pub waves: Waves,
     pub findings: Findings,
     pub usage: BTreeMap<Link, Usage>,
@@ -121,6 +124,7 @@ impl Placed {
     pub fn new(workers: Vec<Contact>, links: BTreeMap<Link, usize>, places: Vec<Place>, now: Time) -> Self {
         Self {
             overdue_at: now + START_PATIENCE,
+            replay_report_at: now,
             waves: Waves::new(links.len(), places.len()),
             findings: Findings::new(places.len()),
             unready: links.keys().copied().collect(),
@@ -374,6 +378,15 @@ impl Driver {
             News::Notice(Notice::Diverged(_)) => {
                 self.audit.iter_mut().for_each(|audit| audit.until = audit.until.min(now + SECOND))
             }
+            News::Notice(Notice::Replaying(sink, bytes)) if now >= placed.replay_report_at => {
+                placed.replay_report_at = now + REPLAY_REPORT_GAP;
+                let (sink, bytes) = (name(sink), ByteSize(bytes));
+                let cause = format!(
+                    "the job is replaying from its checkpoint: sink `{sink}` is {bytes} short of what it has saved"
+                );
+                self.record(context, EventKind::Stall { chain: vec![sink], cause, waits: vec![] });
+            }
+            News::Notice(Notice::Replaying(..)) => {}
             News::Notice(Notice::Over(processes)) => placed.findings.note_over(now, &processes),
             News::Notice(Notice::Finding(finding)) => self.take_finding(context, finding),
             News::PeerLost(peer) => {

@@ -174,7 +174,10 @@ impl Driver {
     /// Spreads the job over workers that have come since it started. Just after a checkpoint that is cheap.
     pub fn use_new_workers(&mut self, context: &mut Context) {
         let Phase::Placed(placed) = &self.phase else { return };
-        let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE;
+        // All that has run since the checkpoint began is replayed, so the older it is the longer a change must
+        // have lasted to be worth that.
+        let replay = context.io.now - placed.waves.began;
+        let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE + 10 * replay;
         let could_use_more = placed.links.len() == placed.workers.len();
         if is_settled && could_use_more && self.choose_workers(context).len() > placed.workers.len() {
             self.restart(context, "more workers have joined".into());

@@ -23,6 +23,8 @@ pub(super) struct Waves {
     number: u64,
     committed: u64,
     due: Time,
+    /// When the last one was ordered.
+    pub began: Time,
     /// `None` unless one is under way.
     parts: Option<Vec<Part>>,
     most_bytes: u64,
@@ -40,6 +42,7 @@ impl Waves {
             number: 0,
             committed: 0,
             due: NEVER,
+            began: 0,
             parts: None,
             most_bytes: 0,
             has_output: false,
@@ -56,6 +59,7 @@ impl Waves {
 
     pub fn due(&mut self, now: Time) -> Option<Directive> {
         (now >= self.due).then(|| {
+            self.began = now;
             (self.number, self.due, self.parts) = (self.number + 1, NEVER, Some(vec![]));
             Directive::Checkpoint { wave: self.number, committed: self.committed }
         })

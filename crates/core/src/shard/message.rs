@@ -217,6 +217,8 @@ pub enum Notice {
     Failed(ProcessId, String),
     /// A sink's replayed output differs from what it has saved.
     Diverged(ProcessId),
+    /// Seconds into the run, this sink still has this many saved bytes to get again.
+    Replaying(ProcessId, u64),
     /// These processes will never fire again.
     Over(Vec<ProcessId>),
     /// This checkpoint cannot be completed.

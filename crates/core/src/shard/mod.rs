@@ -148,6 +148,7 @@ impl Shard {
                 Alarm::Patience => self.review_patience(),
                 Alarm::Housekeeping => {
                     self.decay();
+                    self.report_slow_replay();
                     self.report_held_up_sinks();
                     self.outbox.reports.push(Report::Usage(self.usage()));
                     self.set_alarm(self.now + SECOND, Alarm::Housekeeping);

@@ -5,6 +5,9 @@ use kahn_process::engine::{Batch, Ending};
 use super::channel::Far;
 use super::{Hunger, Notice, Output, Report, Shard};
 use crate::ledger::SinkPosition;
+use crate::time::{SECOND, Time};
+
+const SLOW_REPLAY: Time = 4 * SECOND;
 
 /// What a batch costs while it is staged, besides its tokens.
 pub(super) const STAGED_BATCH_BYTES: u64 = 256;
@@ -90,6 +93,20 @@ impl Shard {
             let output = Output { sink: self.slots[slot].id, from, to: sink.written, batch, ending, staged };
             self.outbox.reports.push(Report::Output(output));
         }
+    }
+
+    /// A sink that is replaying isn't waiting, yet it saves nothing, and that must not go unexplained.
+    pub(super) fn report_slow_replay(&mut self) {
+        if self.started.is_none_or(|(_, at)| self.now < at + SLOW_REPLAY) {
+            return;
+        }
+        let replaying = self.ends.iter().find_map(|end| match &end.far {
+            Far::Store(sink) if !sink.ending_reported && sink.written.bytes < sink.saved.bytes => {
+                Some(Notice::Replaying(self.slots[end.writer?].id, sink.saved.bytes - sink.written.bytes))
+            }
+            _ => None,
+        });
+        replaying.into_iter().for_each(|notice| self.notify(notice));
     }
 
     /// Serves those who waited for staging room, longest first.
