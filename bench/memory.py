@@ -131,7 +131,7 @@ def largest(size: int, mib: int, bench: Bench) -> None:
         made.submit(standing(size, 2 * mib * MIB).json)
         assert made.wait("job") == EXIT_CODES["out_of_memory"]
         waits = made.events("job", "out_of_memory")[0]["waits"]
-        total = 0.998 * max(wait["full"]["fill"] for wait in waits if wait["full"])
+        total = max(wait["full"]["fill"] for wait in waits if wait["full"]) - MIB / 4
     bench.run(standing(size, total, seconds=8), mib)
     bench.notes.append(f"finished {total / MIB:.0f} MiB, {total / (mib * MIB):.1%}")
 
@@ -219,7 +219,7 @@ def overshoot(mib: int, bench: Bench) -> None:
     last, streams = None, []
     for lag in lags:
         fork = network.add("fork", network.add("count", size=64 * KIB))
-        late = network.add("filter", fork, modulus=NEVER, low=lag, high=lag + 1)
+        late = network.add("slice", fork, skip=lag, take=1)
         last = network.add("zip", *([last] if last else []), late)
         streams.append(fork)
     last = network.fresh_backlog(64 * KIB, mib * MIB * 0.36, after=last)
@@ -235,22 +235,23 @@ def turns(bench: Bench) -> None:
     bench.run(network, 512)
 
 
-def restore(size: int, mib: int, bench: Bench) -> None:
+def restore(size: int, mib: int, part: float, bench: Bench) -> None:
     """A standing backlog is written once, and comes back after the worker is killed."""
-    network, total = standing(size, mib * MIB / 2, seconds=25), mib * MIB / 2
+    total = mib * MIB * part
+    # A checkpoint first gives the backlog time to be read.
+    seconds = min(total / (10 * MIB), 120) + 20
+    network = standing(size, total, seconds)
     with bench.workers(mib, 2) as made:
         made.submit(network.json)
-        time.sleep(20)
+        time.sleep(seconds - 2)
         with open(f"/proc/{made.workers[0].pid}/io") as counters:
             written = next(int(line.split()[1]) for line in counters if line.startswith("wchar"))
         bench.notes.append(f"wrote {written / total:.2f} backlogs")
-        assert written < 1.5 * total, "it was written again"
+        assert 0.9 < written / total < 1.2, "it was not written once"
         bench.check_peak(made)
         made.kill_worker(0)
         made.start_worker()
         bench.finish(made, network)
-        fired = made.status("job")["usage"]["kinds"]["count"]["firings"]
-        bench.notes.append(f"{fired} source firings after the restore")
 
 
 def graph(count: int, mib: int, bench: Bench) -> None:
@@ -271,32 +272,50 @@ def graph(count: int, mib: int, bench: Bench) -> None:
         bench.finish(made, network)
 
 
+def resident(made: Cluster, when: str, bench: Bench) -> float:
+    megabytes = made.memory_bytes("VmRSS")[0] / 1e6
+    room = json.loads(made.call("workers", "--json"))["workers"][0]["room"]
+    bench.notes.append(f"{when} {megabytes:.0f} MB resident and {room / MIB:.0f} MiB ungranted")
+    return megabytes
+
+
 def burst(bench: Bench) -> None:
-    """Resident memory before a burst, after it while the job goes on, and once the job has ended."""
-    network = Network()
-    clock = network.add("count", tokens=2, rate=1 / 30)
-    stream = network.add("gather", network.add("count", tokens=16384, size=64 * KIB), clock, counts=[NEVER, 1])
-    network.save(network.backlog(stream, 16384)).save(network.add("count", tokens=2, rate=1 / 30))
-
-    def note(when: str) -> float:
-        resident = made.memory_bytes("VmRSS")[0] / 1e6
-        room = json.loads(made.call("workers", "--json").splitlines()[0])["room"]
-        bench.notes.append(f"{when} {resident:.0f} MB resident, {room / MIB:.0f} MiB free")
-        return resident
-
+    """Two bursts of 512 MiB, 30 s apart. The memory goes back between them and after them."""
+    network, tokens = Network(), 8192
+    turns = network.add("repeat", network.add("count", tokens=2, step=0, rate=1 / 30), times=tokens)
+    network.save(network.backlog(network.add("select", turns, network.add("count", size=64 * KIB)), tokens))
     with bench.workers(2048, 8) as made:
-        time.sleep(2)
-        assert note("idle") < 20
+        time.sleep(3)
+        assert resident(made, "idle", bench) < 20
         made.submit(network.json)
         for seconds in (8, 16, 24):
             time.sleep(8)
-            note(f"at {seconds} s")
+            between = resident(made, f"at {seconds} s", bench)
+        first_grows = len(made.events("job", "grow"))
         bench.finish(made, network)
+        assert between < 100 and len(made.events("job", "grow")) == first_grows + 1, "no decay and regrowth"
         time.sleep(4)
         before = sum(made.cpu_seconds())
         time.sleep(10)
         bench.notes.append(f"idle CPU {(sum(made.cpu_seconds()) - before) / 10:.1%}")
-        assert note("idle again") < 20
+        assert resident(made, "idle again", bench) < 20
+
+
+def decay(bench: Bench) -> None:
+    """A queue needs 512 MiB once, and then a fast writer keeps it full."""
+    network = Network()
+    fork = network.add("fork", network.add("count", size=64 * KIB))
+    stream = network.add("gather", network.add("slice", fork, skip=8192, take=1), fork)
+    paced = network.add("zip", stream, network.add("count", tokens=60_000, rate=1000))
+    network.save(network.add("zip", paced, counts=[1000]))
+    with bench.workers(2048) as made:
+        made.submit(network.json)
+        sizes = []
+        for seconds in (14, 28, 42, 56):
+            time.sleep(14)
+            sizes.append(resident(made, f"at {seconds} s", bench))
+        bench.finish(made, network)
+        assert sizes[-1] < 150, "it did not decay"
 
 
 def resume(bench: Bench) -> None:
@@ -356,11 +375,13 @@ SCENES: dict[str, Callable[[Bench], None]] = {
     **{f"beside-both-{mib}": partial(crowded, True, True, mib) for mib in (64, 512)},
     **{f"overshoot-{mib}": partial(overshoot, mib) for mib in (64, 512)},
     "turns": turns,
-    **{f"restore-{size}-{mib}": partial(restore, size, mib) for size in (8, 1032, 600_000) for mib in (64, 512)},
-    "restore-huge": partial(restore, 64 * MIB, 1024),
+    **{f"restore-{size}-{mib}": partial(restore, size, mib, 0.5) for size in (8, 1032, 600_000) for mib in (64, 256)},
+    "restore-huge": partial(restore, 64 * MIB, 1024, 0.5),
+    **{f"restore-full-{size}": partial(restore, size, 2048, 0.85) for size in (512, 64 * KIB)},
     "graph-128": partial(graph, 5, 128),
     "graph-64": partial(graph, 9, 64),
     "burst": burst,
+    "decay": decay,
     "resume": resume,
     "handover": handover,
     "jobs-at-once": partial(jobs, 0),

@@ -160,7 +160,7 @@ async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: 
         }
         tokio::time::sleep(WATCH_PERIOD).await;
         lanes.watch();
-        if look % 50 == 0 {
+        if look % 100 == 0 {
             memory::follow(&budget);
         }
     }

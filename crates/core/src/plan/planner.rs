@@ -280,7 +280,7 @@ impl Planner<'_> {
         plans
     }
 
-    /// Shares out the discretionary part of one worker's room: some for speed, the rest for stated capacities.
+    /// Shares out the discretionary part of one worker's room: some for speed, most of the rest for stated capacities.
     /// Where that is too little the largest are cut down first; growth restores any that prove needed.
     /// A writer's end is given its window as a share, until [`agree_on_windows`].
     fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, room: u64) {
@@ -296,7 +296,7 @@ impl Planner<'_> {
         };
         let mut left = discretionary(room);
         for stated in [false, true] {
-            let allowed = if stated { left } else { (left / 2).min(room / 8) };
+            let allowed = if stated { left / 4 * 3 } else { (left / 2).min(room / 8) };
             let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
             let mut ends: Vec<_> =
                 ends.filter_map(|end| Some((wish(end).filter(|wish| wish.0 == stated)?.1, end))).collect();

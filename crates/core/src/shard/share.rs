@@ -4,7 +4,7 @@ use kahn_network::ChannelId;
 use kahn_process::engine::Queue;
 
 use super::channel::Far;
-use super::{Report, Shard};
+use super::{Report, Shard, Wait};
 use crate::budget::Claim;
 use crate::plan::Footprint;
 use crate::time::{MILLISECOND, SECOND, Time};
@@ -30,11 +30,23 @@ pub(super) struct Share {
     peak: u64,
     reviewed_at: Time,
     regrowths: u32,
+    /// The queue will never hold a token again, and its least memory has gone back too.
+    is_retired: bool,
 }
 
 impl Share {
     pub fn new(base: u64, stated: u64) -> Self {
-        Self { limit: 0, granted: 0, base, stated, remembered: 0, peak: 0, reviewed_at: 0, regrowths: 0 }
+        Self {
+            limit: 0,
+            granted: 0,
+            base,
+            stated,
+            remembered: 0,
+            peak: 0,
+            reviewed_at: 0,
+            regrowths: 0,
+            is_retired: false,
+        }
     }
 
     #[inline]
@@ -162,6 +174,7 @@ impl Shard {
 
     pub(super) fn reclaim(&mut self, squeeze: bool, spared: &[ChannelId]) {
         for index in 0..self.ends.len() {
+            self.retire_if_over(index);
             let end = &self.ends[index];
             let kept = end.share.base.min(KEPT_SHARE);
             if end.share.granted <= kept || spared.contains(&end.channel) {
@@ -172,6 +185,15 @@ impl Shard {
                 end.share.limit > end.share.base && self.now < end.share.reviewed_at + 100 * MILLISECOND;
             let in_use = if squeeze && !is_needed { 0 } else { end.occupancy(&self.queues[index]) };
             self.shrink(index, kept.max(in_use));
+        }
+    }
+
+    fn retire_if_over(&mut self, index: usize) {
+        let end = &mut self.ends[index];
+        let is_over =
+            end.closed && end.writer.is_none_or(|slot| matches!(self.slots[slot].wait, Wait::Over(_)));
+        if is_over && !std::mem::replace(&mut end.share.is_retired, true) {
+            self.account.release(end.footprint.least());
         }
     }
 
@@ -191,6 +213,7 @@ impl Shard {
     /// the faster. If the capacity was needed after all, a deadlock brings it back in one step.
     pub(super) fn decay(&mut self) {
         for index in 0..self.ends.len() {
+            self.retire_if_over(index);
             self.restore_base(index);
             let (end, weight) = (&mut self.ends[index], self.queues[index].weight());
             let share = &mut end.share;

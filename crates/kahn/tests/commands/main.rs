@@ -2,6 +2,7 @@
 
 mod endings;
 mod live;
+mod memory;
 mod observation;
 mod offline;
 mod recovery;

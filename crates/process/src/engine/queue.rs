@@ -45,7 +45,8 @@ impl TokenSizes {
         const BOOKKEEPING: u64 = 48 + 2 * size_of::<Segment>() as u64;
         let len = self.heaviest();
         let (memory, weight) = match len as usize {
-            _ if !self.uniform => (3, 2),
+            // Lengths that alternate at their worst take 4% more, which the allocator's slack covers.
+            _ if !self.uniform => (7, 5),
             ..PACK_BELOW => (PAGE_BYTES as u64 + BOOKKEEPING, (PAGE_BYTES as u64 - 8) / len * len),
             // Allocators round up to one of four sizes between powers of two, or to 64 KiB.
             _ => (len.next_multiple_of((len.next_power_of_two() / 8).min(1 << 20)) + BOOKKEEPING, len),

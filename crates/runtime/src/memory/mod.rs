@@ -11,7 +11,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -29,8 +29,9 @@ const IDLE_BYTES: u64 = 8 * MIB;
 const HOT_CODE_BYTES: u64 = 9 * MIB;
 
 static GAUGE: OnceLock<Mutex<Gauge>> = OnceLock::new();
-/// What may be allocated before the next reading.
-static ALLOWANCE: AtomicI64 = AtomicI64::new(0);
+/// All the bytes ever allocated, and the count at which the next reading is due.
+static ALLOCATED: AtomicU64 = AtomicU64::new(0);
+static LOOK_AT: AtomicU64 = AtomicU64::new(0);
 static IS_CRAMPED: AtomicBool = AtomicBool::new(false);
 
 /// It is used inside the allocator, so none of its methods may allocate.
@@ -41,6 +42,8 @@ struct Gauge {
     /// Above this even so, tokens are moved together.
     cramped_above: u64,
     has_huge_pages: bool,
+    /// What had been allocated at the last call of [`follow`].
+    followed: u64,
     statm: File,
     code: Range<usize>,
 }
@@ -54,7 +57,15 @@ impl Gauge {
         };
         let code = maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn() as usize)))?;
         let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
-        Some(Self { memory, ceiling, cramped_above: ceiling, has_huge_pages: false, statm, code })
+        Some(Self {
+            memory,
+            ceiling,
+            cramped_above: ceiling,
+            has_huge_pages: false,
+            followed: 0,
+            statm,
+            code,
+        })
     }
 
     /// The resident bytes of data, and of mapped files.
@@ -92,8 +103,9 @@ impl Gauge {
         }
         // Half, because what has been allocated may not have been touched yet.
         let headroom = self.ceiling.saturating_sub(resident + coming) / 2;
-        ALLOWANCE
-            .store(headroom.clamp(self.memory / 256, 4 * sizes.0.max(self.memory / 256)) as i64, Relaxed);
+        // And soon enough to turn huge pages on as a job gets going.
+        let allowance = headroom.min(4 * sizes.0).max(self.memory / 256);
+        LOOK_AT.store(ALLOCATED.load(Relaxed) + allowance, Relaxed);
         Some(resident)
     }
 
@@ -115,7 +127,7 @@ fn before_allocating(bytes: u64) {
     // The allocator's first pages would be huge, and stay resident however little of them is used.
     static FIRST: Once = Once::new();
     FIRST.call_once(|| _ = disable_transparent_huge_pages(true));
-    if ALLOWANCE.fetch_sub(bytes as i64, Relaxed) < bytes as i64 {
+    if ALLOCATED.fetch_add(bytes, Relaxed) + bytes > LOOK_AT.load(Relaxed) {
         with_gauge(|gauge| _ = gauge.look(bytes));
     }
 }
@@ -137,11 +149,14 @@ pub(crate) fn tidy() {
     }
 }
 
-/// Gives free memory back if far more is resident than has been granted, as after a burst.
+/// Gives free memory back after a burst: if far more is resident than has been granted, or than has been
+/// allocated since the last call, a few seconds ago.
 pub(crate) fn follow(budget: &Budget) {
-    let granted = budget.limit() - budget.room() + budget.staging_limit();
+    let (granted, allocated) =
+        (budget.limit() - budget.room() + budget.staging_limit(), ALLOCATED.load(Relaxed));
     with_gauge(|gauge| {
-        if gauge.read().is_some_and(|(data, _)| data > granted + granted / 2 + 32 * MIB) {
+        let lately = allocated - std::mem::replace(&mut gauge.followed, allocated);
+        if gauge.read().is_some_and(|(data, _)| data > (granted + granted / 2 + 32 * MIB).min(8 * lately)) {
             collect(true);
         }
     });
