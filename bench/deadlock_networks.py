@@ -80,13 +80,14 @@ def ring(workers: int, lag: int, full: bool, busy_token: int = 0) -> Json:
     return build.save(*saved)
 
 
-def mesh(workers: int, size: int, tokens: int, rate: float | None, capacity: int | None) -> Json:
+def mesh(workers: int, size: int, tokens: int, rate: float | None, lag: int = 0) -> Json:
     """15,000 processes that endless sources keep full: 30 layers of 250 forks and 250 joins.
 
     Every fork feeds two joins on other workers, so each is a root, and no channel between them is a
     bridge. The one sink takes `tokens` tokens, at `rate` a second or as fast as they come.
+    With `lag`, a ring beside the mesh begins to deadlock after 5 s.
     """
-    build, width = Builder(capacity), 250
+    build, width = Builder(capacity=size), 250
     homes = [column % workers for column in range(width)]
     layer = [
         build.add("random", worker=home, seed=column << 32, size=size) for column, home in enumerate(homes)
@@ -97,7 +98,11 @@ def mesh(workers: int, size: int, tokens: int, rate: float | None, capacity: int
         homes = [(home + workers // 2) % workers for home in homes]
         layer = [build.add("zip", pair, home, size=size) for pair, home in zip(pairs, homes, strict=True)]
     clock = build.add("count", tokens=tokens, rate=rate) if rate else build.add("count", tokens=tokens)
-    return build.save(build.add("zip", [clock, build.tree(layer)]))
+    saved = [build.add("zip", [clock, build.tree(layer)])]
+    if lag:
+        paced = build.add("count", worker=0, tokens=5001 + lag, rate=1000, size=size)
+        saved.append(build.lagged(build.add("slice", [paced], 0, skip=5000), lag, 0, late=range(1, workers)))
+    return build.save(*saved)
 
 
 def uneven_fork() -> Json:

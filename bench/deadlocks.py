@@ -108,7 +108,7 @@ def counters(on: Cluster) -> list[float]:
 
 def backpressure(name: str, size: int, rate: float | None, tokens: int, options: argparse.Namespace) -> None:
     """Reads the counters a quarter and nine tenths of the way through, when every queue has long been full."""
-    network = networks.mesh(options.workers, size, tokens, rate, capacity=size)
+    network = networks.mesh(options.workers, size, tokens, rate)
     with cluster(options.workers, memory="1GiB") as on:
         right = right_answer(on, network)
         on.submit(network, *(["--no-detection"] if options.no_detection else []))
@@ -140,7 +140,7 @@ def episode(name: str, network: Json, workers: int, memory: str, _: argparse.Nam
     report(
         name,
         f"{len(stalls)} detections, {len(outcome.grows) - len(stalls)} predicted, stalled {sum(stalls):.0f} ms"
-        f" of {outcome.seconds:.2f} s, grew {sum(gained.values()) / MIB:.1f} MiB, RSS {resident / MIB:.0f} MiB",
+        f" (longest {max(stalls):.0f}) of {outcome.seconds:.2f} s, grew {sum(gained.values()) / MIB:.1f} MiB, RSS {resident / MIB:.0f} MiB",
     )
 
 
@@ -166,6 +166,9 @@ GROUPS: dict[str, dict[str, Case]] = {
             name, networks.spread_backlog(), 8, "256MiB", options
         ),
         "like-queues": lambda name, options: episode(name, networks.like_queues(), 8, "2GiB", options),
+        "beside-mesh": lambda name, options: episode(
+            name, networks.mesh(16, 8, 50, 5, 4000), 16, "1GiB", options
+        ),
         "expanding": lambda name, options: episode(name, networks.expanding_branch(), 2, "128MiB", options),
     },
 }
