@@ -144,8 +144,8 @@ def like_queues() -> Json:
 
 
 def expanding_branch() -> Json:
-    """A backlog is 1.6 MB before a stage on the branch, and 800 MB after it."""
+    """A backlog is 47 MiB before a stage on the branch, and 32 times that after it."""
     build = Builder(capacity=4 * KIB)
-    fork = build.add("fork", [build.add("count", worker=0, tokens=26_000, size=64)], 0)
-    wide = build.relay(build.add("map", [fork], 0, size=32 * KIB), [1, 1, 0])
-    return build.save(build.add("zip", [wide, build.add("slice", [fork], 0, skip=25_000)], 0))
+    fork = build.add("fork", [build.add("count", worker=0, tokens=49_000, size=KIB)], 0)
+    wide = build.relay(build.add("map", [fork], 0, size=32 * KIB), [0, 0, 0])
+    return build.save(build.add("zip", [wide, build.add("slice", [fork], 0, skip=48_000)], 0))

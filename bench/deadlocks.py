@@ -169,7 +169,7 @@ GROUPS: dict[str, dict[str, Case]] = {
         "beside-mesh": lambda name, options: episode(
             name, networks.mesh(16, 8, 50, 5, 4000), 16, "1GiB", options
         ),
-        "expanding": lambda name, options: episode(name, networks.expanding_branch(), 2, "128MiB", options),
+        "expanding": lambda name, options: episode(name, networks.expanding_branch(), 1, "128MiB", options),
     },
 }
 
