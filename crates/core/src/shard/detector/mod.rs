@@ -14,6 +14,7 @@ mod inquiry;
 mod message;
 mod policy;
 mod probe;
+pub(crate) mod rivals;
 mod watch;
 
 use std::collections::VecDeque;
