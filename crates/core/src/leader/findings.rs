@@ -14,7 +14,6 @@ use super::writer::Sequel;
 use crate::control::{Answer, Control, Why};
 use crate::io::{Io, Link};
 use crate::ledger::{EventKind, GrowthReason, JobState};
-use crate::shard::detector::rivals::{Collector, RIVALS};
 use crate::shard::detector::{Finding, Grew, Hop};
 use crate::shard::{Directive, Prediction};
 use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds};
@@ -41,7 +40,6 @@ struct Held {
 pub(super) struct Findings {
     is_over: Vec<bool>,
     over_at: Time,
-    collector: Collector,
     prune_at: Time,
     /// By class: each channel's latest proven capacity, and the latest prediction.
     proofs: BTreeMap<u32, BTreeMap<ChannelId, (u64, Time)>>,
@@ -62,7 +60,6 @@ impl Findings {
         Self {
             is_over: vec![false; processes],
             over_at: 0,
-            collector: Collector::new(processes),
             prune_at: 0,
             proofs: BTreeMap::new(),
             predicted: BTreeMap::new(),
@@ -127,7 +124,7 @@ impl Driver {
         match finding {
             Finding::Grew(growths) => {
                 for grew in growths {
-                    if grew.reason == GrowthReason::Deadlock && !RIVALS.unpredicted {
+                    if grew.reason == GrowthReason::Deadlock {
                         predictions.extend(findings.predict(
                             now,
                             loaded.classes[grew.channel as usize],
@@ -166,15 +163,6 @@ impl Driver {
                 context.writer.then(self.run, Sequel::Stick(cycle.iter().map(|hop| hop.process).collect()));
             }
             Finding::Deadlock(_) => {}
-            Finding::Waits(changes) => {
-                for (process, length, signature) in findings.collector.take(&loaded.graph, &changes) {
-                    let worker = placed.places[process as usize].seat.worker as usize;
-                    for (&link, _) in placed.links.iter().filter(|(_, index)| **index == worker) {
-                        let prove = Directive::Prove(process, length, signature);
-                        context.io.send(link, Control::Direct(self.run, prove));
-                    }
-                }
-            }
             Finding::Held { sink, signature, cycle } => {
                 let since = findings
                     .held

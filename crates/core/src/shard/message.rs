@@ -114,8 +114,6 @@ pub enum Directive {
     Predict(Prediction),
     /// Follow the waits from this process, and report them under this number.
     Why(ProcessId, u64),
-    /// From the collector: prove the cycle through this process, of this length and signature.
-    Prove(ProcessId, u32, u64),
 }
 
 /// The capacity that like queues have just proved to need.

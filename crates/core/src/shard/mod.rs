@@ -78,8 +78,6 @@ enum Alarm {
     Patience,
     /// Let grown queues decay, and report usage.
     Housekeeping,
-    /// Tell the collector of changed waits.
-    Collect,
 }
 
 /// One thread's part of a run.
@@ -132,9 +130,6 @@ impl Shard {
             Order::Directive(Directive::Abandon(wave)) => self.abandon_wave(wave),
             Order::Directive(Directive::Stick(processes)) => self.stick(&processes),
             Order::Directive(Directive::Predict(prediction)) => self.predict(prediction),
-            Order::Directive(Directive::Prove(process, length, signature)) => {
-                self.prove(process, length, signature)
-            }
             Order::Directive(Directive::Why(process, number)) => self.explain(process, number),
         }
     }
@@ -150,7 +145,6 @@ impl Shard {
                 Alarm::Due(slot) if self.slots[slot].wait == Wait::Timer => self.wake(slot),
                 Alarm::Due(_) => {}
                 Alarm::Watch(slot) => self.detector.due.push((due, slot)),
-                Alarm::Collect => self.collect(clock),
                 Alarm::Patience => self.review_patience(),
                 Alarm::Housekeeping => {
                     self.decay();

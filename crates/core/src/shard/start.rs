@@ -188,9 +188,6 @@ impl Shard {
     pub(super) fn go(&mut self, age: Time) {
         self.started = Some((age, self.now));
         self.set_alarm(self.now + SECOND, Alarm::Housekeeping);
-        if super::detector::rivals::RIVALS.collector {
-            self.set_alarm(self.now, Alarm::Collect);
-        }
         for end in 0..self.ends.len() {
             self.ends[end].moved_at = self.now;
             self.owe_credit(end);

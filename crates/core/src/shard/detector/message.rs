@@ -269,8 +269,6 @@ pub enum Finding {
         /// Whether a queue on the chain would grow if there were memory.
         lacks_memory: bool,
     },
-    /// For the collector: waits that have changed.
-    Waits(Vec<(ProcessId, super::rivals::Reported)>),
     /// The answer to the question with this number.
     Why(u64, Chain),
 }

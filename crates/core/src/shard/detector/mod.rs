@@ -14,7 +14,6 @@ mod inquiry;
 mod message;
 mod policy;
 mod probe;
-pub(crate) mod rivals;
 mod watch;
 
 use std::collections::VecDeque;

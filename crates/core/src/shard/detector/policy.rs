@@ -7,7 +7,6 @@
 use std::cmp::Reverse;
 
 use super::message::{Candidate, Full, Hop};
-use super::rivals::RIVALS;
 use crate::time::Time;
 
 /// A branch gains this many times what it holds.
@@ -40,15 +39,11 @@ pub(super) fn candidates(
             for side in [Some(full.near), full.far].into_iter().flatten() {
                 let lacks_room = side.room < 2 * full.excess;
                 let rank = (lacks_room, bytes, (price.log2() / 2.0).round() as i32, Reverse(side.room));
-                let rank =
-                    if RIVALS.smallest.is_some() { (lacks_room, full.fill(), 0, rank.3) } else { rank };
                 let candidate = Candidate {
                     end: side.place,
                     wait_number: hops[index].wait_number,
                     full: full.clone(),
-                    step: RIVALS
-                        .smallest
-                        .map_or((GAIN * backlog * price) as u64, |factor| (factor - 1) * full.fill()),
+                    step: (GAIN * backlog * price) as u64,
                     stalled: (seen(index) - last_block).max(0) as Time,
                 };
                 ranked.push((rank, candidate));

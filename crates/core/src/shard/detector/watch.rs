@@ -9,7 +9,6 @@
 
 use super::growth::Decision;
 use super::inquiry::SinkWatch;
-use super::rivals::RIVALS;
 use crate::shard::{Alarm, Shard, Wait};
 use crate::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time, scramble};
 
@@ -34,7 +33,6 @@ pub(in crate::shard) struct Watch {
     pub(super) wanted_until: Time,
     /// A sink waits for its next write to this end, which had this many tokens then.
     pub(super) awaited: Option<(usize, u64)>,
-    pub(super) reported: super::rivals::Reported,
     pub(super) decision: Option<Box<Decision>>,
     pub(super) sink: Option<Box<SinkWatch>>,
 }
@@ -49,7 +47,6 @@ impl Watch {
             eager_until: 0,
             wanted_until: 0,
             awaited: None,
-            reported: None,
             decision: None,
             sink,
         }
@@ -167,16 +164,8 @@ impl Shard {
             Some(at) if let Some(retry) = watch.decision.as_ref().and_then(|decision| decision.retry) => {
                 at + retry
             }
-            _ if RIVALS.collector => NEVER,
             Some(at) if is_root => at + period(),
             Some(_) => NEVER,
-            None if RIVALS.periodic => {
-                if is_root {
-                    slot.since + period()
-                } else {
-                    NEVER
-                }
-            }
             None if slot.since < watch.eager_until => slot.since + EAGER_DELAY,
             None if (is_root || slot.since < watch.sought_until) && may_search => slot.since + PROMPT_DELAY,
             None if is_root => slot.since + period(),
