@@ -87,7 +87,7 @@ def mesh(workers: int, size: int, tokens: int, rate: float | None, lag: int = 0)
     bridge. The one sink takes `tokens` tokens, at `rate` a second or as fast as they come.
     With `lag`, a ring beside the mesh begins to deadlock after 5 s.
     """
-    build, width = Builder(capacity=size), 250
+    build, width = Builder(capacity=1), 250
     homes = [column % workers for column in range(width)]
     layer = [
         build.add("random", worker=home, seed=column << 32, size=size) for column, home in enumerate(homes)

@@ -40,8 +40,8 @@ impl Kind for Faulty {
     }
 
     fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
-        while self.hangs && token[0] == self.panic_at {
-            std::thread::park();
+        if self.hangs && token[0] == self.panic_at {
+            std::thread::sleep(std::time::Duration::MAX);
         }
         assert!(token[0] != self.panic_at, "an unlucky number");
         self.unsaved += 1;
