@@ -159,7 +159,11 @@ impl<'a> Picture<'a> {
 
         let before = channel.ends[side];
         if share > before.share && channel.footprints[side].is_some() {
-            channel.unreported_since.get_or_insert(now);
+            // A share that was cut down for lack of memory may come back to what was stated, unannounced.
+let stated = view.channel.and_then(|id| self.graph.channel(id).capacity);
+if stated.is_some_and(|stated| share > stated || view.reader.is_none()) {
+channel.unreported_since.get_or_insert(now);
+}
             channel.still_rises += u32::from(channel.is_still(now));
             self.episodes
                 .iter_mut()

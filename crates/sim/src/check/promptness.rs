@@ -30,10 +30,10 @@ impl Checker<'_> {
         let (run, graph) = (self.job().run, &self.workload.graph);
         let Some(picture) = self.runs.get_mut(&run).filter(|picture| picture.is_running()) else { return };
         check_budgets(picture);
-        for (id, (spec, channel)) in graph.channels.iter().zip(&picture.channels).enumerate() {
+        for (id, channel) in picture.channels.iter().enumerate() {
             let is_overdue = |since: Time| now >= since.max(calm_since).max(self.naps.end) + SECOND;
             assert!(
-                spec.capacity.is_none() || !channel.unreported_since.is_some_and(is_overdue),
+                 !channel.unreported_since.is_some_and(is_overdue),
                 "channel {id} grew in silence"
             );
         }
