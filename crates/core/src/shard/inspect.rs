@@ -16,6 +16,8 @@ pub enum WaitView {
     Read(ChannelId),
     /// It waits for room.
     Write(ChannelId),
+    /// It waits for the store to take its part of a checkpoint.
+    Saving,
     /// It will never fire again.
     Over(Ending),
 }
@@ -56,6 +58,7 @@ impl Shard {
                 Wait::Read(end) if self.ends[end].is_channel() => WaitView::Read(self.ends[end].channel),
                 Wait::Write(end) if self.ends[end].is_channel() => WaitView::Write(self.ends[end].channel),
                 Wait::Over(ending) => WaitView::Over(ending),
+                Wait::Saving => WaitView::Saving,
                 _ => WaitView::Free,
             };
             ProcessView { id: slot.id, wait }

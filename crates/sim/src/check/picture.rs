@@ -75,6 +75,8 @@ pub struct Picture<'a> {
     pub channels: Vec<Channel>,
     pub episodes: Vec<Episode>,
     pub is_whole: bool,
+    /// When a piece of a checkpoint last set out for the store.
+    pub saved_at: Time,
     /// An audit has found every sink over, or behind a deadlock that there is no memory to break.
     pub was_out_of_memory: bool,
     /// Scratch, by process: the walk that first reached it.
@@ -97,6 +99,7 @@ impl<'a> Picture<'a> {
             channels: vec![Channel::default(); graph.channels.len()],
             episodes: vec![],
             is_whole: true,
+            saved_at: 0,
             was_out_of_memory: false,
             walks: vec![0; graph.processes.len()],
         }
@@ -160,10 +163,10 @@ impl<'a> Picture<'a> {
         let before = channel.ends[side];
         if share > before.share && channel.footprints[side].is_some() {
             // A share that was cut down for lack of memory may come back to what was stated, unannounced.
-let stated = view.channel.and_then(|id| self.graph.channel(id).capacity);
-if stated.is_some_and(|stated| share > stated || view.reader.is_none()) {
-channel.unreported_since.get_or_insert(now);
-}
+            let stated = view.channel.and_then(|id| self.graph.channel(id).capacity);
+            if stated.is_some_and(|stated| share > stated || view.reader.is_none()) {
+                channel.unreported_since.get_or_insert(now);
+            }
             channel.still_rises += u32::from(channel.is_still(now));
             self.episodes
                 .iter_mut()
@@ -199,7 +202,7 @@ channel.unreported_since.get_or_insert(now);
             WaitView::Write(id) => {
                 self.channels[id as usize].is_full().then(|| self.graph.channel(id).reader)
             }
-            WaitView::Free | WaitView::Over(_) => None,
+            WaitView::Free | WaitView::Saving | WaitView::Over(_) => None,
         }
     }
 
@@ -210,6 +213,7 @@ channel.unreported_since.get_or_insert(now);
             let answered_at = match wait {
                 WaitView::Read(id) => self.channels[id as usize].written_at,
                 WaitView::Write(id) => self.channels[id as usize].read_at,
+                WaitView::Saving => self.saved_at,
                 WaitView::Free | WaitView::Over(_) => 0,
             };
             moved_at.max(stirred_at).max(answered_at)

@@ -26,27 +26,28 @@ impl Checker<'_> {
         }
     }
 
+    pub fn note_piece(&mut self, now: Time) {
+        self.runs.values_mut().for_each(|picture| picture.saved_at = now);
+    }
+
     pub fn audit(&mut self, now: Time, calm_since: Time) {
         let (run, graph) = (self.job().run, &self.workload.graph);
         let Some(picture) = self.runs.get_mut(&run).filter(|picture| picture.is_running()) else { return };
         check_budgets(picture);
         for (id, channel) in picture.channels.iter().enumerate() {
             let is_overdue = |since: Time| now >= since.max(calm_since).max(self.naps.end) + SECOND;
-            assert!(
-                 !channel.unreported_since.is_some_and(is_overdue),
-                "channel {id} grew in silence"
-            );
+            assert!(!channel.unreported_since.is_some_and(is_overdue), "channel {id} grew in silence");
         }
 
         let is_waiting =
             |&sink: &ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
         let chains: Vec<_> = graph.sinks().filter(is_waiting).map(|sink| picture.chain(sink)).collect();
+        let nap_edge = if now < self.naps.end { self.naps.start } else { self.naps.end };
         for chain in &chains {
             let (sink, fed_at) =
                 (&graph.process(chain[0]).name, picture.processes[chain[0] as usize].moved_at);
             let is_reported = self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
-            let is_overdue =
-                now >= picture.still_since(chain).max(calm_since).max(self.naps.start) + STALL_LIMIT;
+            let is_overdue = now >= picture.still_since(chain).max(calm_since).max(nap_edge) + STALL_LIMIT;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
 
             // Further along the chain, a process may be busy with something else for ever.

@@ -218,7 +218,10 @@ impl World<'_> {
         for report in shard.outbox().reports.drain(..) {
             match &report {
                 Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
-                Report::Piece { .. } => self.occasion(Occasion::Piece, Some(index)),
+                Report::Piece { .. } => {
+                    self.checkers.iter_mut().for_each(|checker| checker.note_piece(self.now));
+                    self.occasion(Occasion::Piece, Some(index));
+                }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => panic!("process {process} failed: {error}"),
