@@ -9,6 +9,8 @@ use serde_json::{Value, json};
 
 use crate::{pick, spread};
 
+const FOR_EVER: u64 = 1 << 40;
+
 /// What a live source is fed.
 pub struct Feed {
     pub bytes: Vec<u8>,
@@ -51,7 +53,7 @@ pub fn draw(
 impl Builder<'_> {
     fn make_move(&mut self) {
         let (ways, size) = (self.random.usize(2..=3), pick(self.random, self.sizes));
-        match self.random.u32(..21) {
+        match self.random.u32(..22) {
             0..=2 => self.stage("fork", json!({}), 1, ways),
             3 => {
                 let counts = self.counts(ways);
@@ -87,6 +89,7 @@ impl Builder<'_> {
             }
             18 => self.starve(),
             19 => self.comb(),
+            20 if self.random.bool() => self.hoard(),
             _ => {
                 let source = self.source();
                 self.streams.push(source);
@@ -135,16 +138,30 @@ impl Builder<'_> {
             self.streams.push(gather);
         } else {
             let endless = self.add("count", json!({}), []);
-            let busy = self.add("gather", json!({ "counts": [1u64 << 40, 1] }), [endless, neglected]);
+            let busy = self.add("gather", json!({ "counts": [FOR_EVER, 1] }), [endless, neglected]);
             if self.random.bool() {
                 return self.waste(busy);
             }
-            // A sink could be reached from here, so this work cannot be stopped as useless.
-            let nothing = self.add("slice", json!({ "skip": 1u64 << 40 }), [busy]);
-            let (control, wanted) = (self.add("count", json!({ "step": 0 }), []), self.take());
-            let select = self.add("select", json!({}), [control, wanted, nothing]);
-            self.streams.push(select);
+            let nothing = self.add("slice", json!({ "skip": FOR_EVER }), [busy]);
+            self.ignore(nothing);
         }
+    }
+
+    /// A backlog without end, on a cycle that no sink ever waits on.
+    fn hoard(&mut self) {
+        let size = pick(self.random, self.sizes);
+        let endless = self.add("count", json!({ "size": size }), []);
+        let fork = self.add("fork", json!({}), [endless]);
+        let nothing = self.add("slice", json!({ "skip": FOR_EVER }), [format!("{fork}.0")]);
+        let zip = self.add("zip", json!({}), [nothing, format!("{fork}.1")]);
+        self.ignore(zip);
+    }
+
+    /// Ends a stream at a port that is never read. A sink could be reached from there, so it is not stopped.
+    fn ignore(&mut self, stream: String) {
+        let (control, wanted) = (self.add("count", json!({ "step": 0 }), []), self.take());
+        let select = self.add("select", json!({}), [control, wanted, stream]);
+        self.streams.push(select);
     }
 
     /// Ends a stream in a loop from which no sink can be reached.

@@ -1,10 +1,11 @@
 //! The five-second promises, which hold while nothing is wrong with the cluster.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kahn_core::budget::Budget;
 use kahn_core::shard::WaitView;
-use kahn_core::time::{SECOND, Time};
+use kahn_core::time::{NEVER, SECOND, Time};
 use kahn_network::ProcessId;
 
 use super::Checker;
@@ -32,79 +33,83 @@ impl Checker<'_> {
 
     pub fn audit(&mut self, now: Time, calm_since: Time) {
         let (run, graph) = (self.job().run, &self.workload.graph);
-        let Some(picture) = self.runs.get_mut(&run).filter(|picture| picture.is_running()) else { return };
+        let Some(picture) = self.runs.get_mut(&run) else { return };
+        let is_live = |&sink: &ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
+        let chains: Vec<_> = graph.sinks().filter(is_live).map(|sink| picture.chain(sink)).collect();
+        picture.was_out_of_memory |= chains.iter().all(|chain| is_out_of_memory(picture, chain));
+        if !picture.is_running() {
+            return;
+        }
         check_budgets(picture);
+        check_deadlocks(picture, &chains, now, calm_since);
+
+        // A firing that holds its thread delays everything but the report of it.
+        let free_since = calm_since.max(self.naps.end);
+        let silent_since = if now < self.naps.end { calm_since.max(self.naps.start) } else { free_since };
         for (id, channel) in picture.channels.iter().enumerate() {
-            let is_overdue = |since: Time| now >= since.max(calm_since).max(self.naps.end) + SECOND;
+            let is_overdue = |since: Time| now >= since.max(free_since) + SECOND;
             assert!(!channel.unreported_since.is_some_and(is_overdue), "channel {id} grew in silence");
         }
-
-        let is_waiting =
-            |&sink: &ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
-        let chains: Vec<_> = graph.sinks().filter(is_waiting).map(|sink| picture.chain(sink)).collect();
-        let nap_edge = if now < self.naps.end { self.naps.start } else { self.naps.end };
         for chain in &chains {
             let (sink, fed_at) =
                 (&graph.process(chain[0]).name, picture.processes[chain[0] as usize].moved_at);
             let is_reported = self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
-            let is_overdue = now >= picture.still_since(chain).max(calm_since).max(nap_edge) + STALL_LIMIT;
+            let is_overdue = now >= picture.still_since(chain).max(silent_since) + STALL_LIMIT;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
-
-            // Further along the chain, a process may be busy with something else for ever.
-            let is_stopped_for = |span: Time, process: &ProcessId| {
-                now >= picture.still_since(&[*process]).max(calm_since).max(self.naps.end) + span
-            };
-            let stopped_for = |span: Time| {
-                let length = chain.iter().take_while(|process| is_stopped_for(span, process)).count();
-                picture.remedies(&chain[..length], now.saturating_sub(span))
-            };
-            let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
-            let is_starved = stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
-            let since = picture.processes[chain[0] as usize].starved_since.unwrap_or(now);
-            assert!(
-                !is_starved || now < since + ROOM_FOR,
-                "{sink} is left to starve: {chain:?} in {picture}"
-            );
-            let is_no_deadlock = picture.awaited(chain[chain.len() - 1]).is_none();
-            self.is_starved_of_memory |=
-                is_reported && is_no_deadlock && !stopped_for(USER_PATIENCE).is_empty();
-            picture.processes[chain[0] as usize].starved_since = is_starved.then_some(since);
+            self.is_starved_of_memory |= check_starvation(picture, chain, now, free_since) && is_reported;
         }
-        picture.was_out_of_memory |= chains.iter().all(|chain| {
-            let Some(member) = picture.awaited(chain[chain.len() - 1]) else { return false };
-            let remedies = picture.remedies(&picture.chain(member), now);
-            !remedies.is_empty() && remedies.iter().all(|(bytes, budget)| *bytes > budget.room())
+    }
+}
+
+fn is_out_of_memory(picture: &Picture, chain: &[ProcessId]) -> bool {
+    let Some(member) = picture.awaited(chain[chain.len() - 1]) else { return false };
+    let remedies = picture.remedies(&picture.chain(member), NEVER);
+    !remedies.is_empty() && remedies.iter().all(|(bytes, budget)| *bytes > budget.room())
+}
+
+/// A full queue at the start of a sink's chain must grow once it is still, whatever goes on beyond it.
+/// Returns whether one has long had no room for that, where no deadlock will stop the job.
+fn check_starvation(picture: &mut Picture, chain: &[ProcessId], now: Time, free_since: Time) -> bool {
+    let stopped_for = |span: Time| {
+        let is_stopped =
+            |&&process: &&ProcessId| now >= picture.still_since(&[process]).max(free_since) + span;
+        picture.remedies(&chain[..chain.iter().take_while(is_stopped).count()], now.saturating_sub(span))
+    };
+    let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
+    let is_starved = stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
+    let since = picture.processes[chain[0] as usize].starved_since.unwrap_or(now);
+    assert!(!is_starved || now < since + ROOM_FOR, "a sink is left to starve: {chain:?} in {picture}");
+    let is_hopeless =
+        picture.awaited(chain[chain.len() - 1]).is_none() && !stopped_for(USER_PATIENCE).is_empty();
+    picture.processes[chain[0] as usize].starved_since = is_starved.then_some(since);
+    is_hopeless
+}
+
+fn check_deadlocks(picture: &mut Picture, chains: &[Vec<ProcessId>], now: Time, calm_since: Time) {
+    for index in 0..picture.episodes.len() {
+        let episode = &picture.episodes[index];
+        // A sink that still gets tokens, as the queues on its way grow, does not wait on the cycle yet.
+        let is_awaited = chains.iter().any(|chain| {
+            chain.contains(&episode.cycle[0])
+                && picture.processes[chain[0] as usize].moved_at <= episode.due_since.unwrap_or(now)
         });
-
-        for index in 0..picture.episodes.len() {
-            let episode = &picture.episodes[index];
-            // A sink that still gets tokens, as the queues on its way grow, does not wait on the cycle yet.
-            let is_awaited = chains.iter().any(|chain| {
-                chain.contains(&episode.cycle[0])
-                    && picture.processes[chain[0] as usize].moved_at <= episode.due_since.unwrap_or(now)
-            });
-            // A cycle that no sink waits on is promised only a fifth of the memory.
-            let is_affordable = |&(bytes, budget): &(u64, &Budget)| {
-                bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 5 } <= budget.room()
-            };
-            let is_due = episode.is_open
-                && now >= calm_since
-                && (episode.is_true && is_awaited
-                    || picture.remedies(&episode.cycle, now).iter().any(is_affordable));
-            let since = episode.due_since.unwrap_or(now).max(calm_since);
-            assert!(
-                !is_due || now < since + DEADLOCK_LIMIT,
-                "the deadlock {:?} lasts: {picture}",
-                episode.cycle
-            );
-            picture.episodes[index].due_since = is_due.then_some(since);
-        }
+        // A cycle that no sink waits on is promised only a fifth of the memory.
+        let is_affordable = |&(bytes, budget): &(u64, &Budget)| {
+            bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 5 } <= budget.room()
+        };
+        let is_due = episode.is_open
+            && now >= calm_since
+            && (episode.is_true && is_awaited
+                || picture.remedies(&episode.cycle, now).iter().any(is_affordable));
+        let since = episode.due_since.unwrap_or(now).max(calm_since);
+        assert!(!is_due || now < since + DEADLOCK_LIMIT, "the deadlock {:?} lasts: {picture}", episode.cycle);
+        picture.episodes[index].due_since = is_due.then_some(since);
     }
 }
 
 /// What is reserved for each worker's queues has really been taken from its budget.
 fn check_budgets(picture: &Picture) {
-    let mut reserved = std::collections::BTreeMap::new();
+    let mut reserved = BTreeMap::new();
     for (spec, channel) in picture.graph.channels.iter().zip(&picture.channels) {
         let hosts =
             [spec.writer, spec.reader].map(|process| picture.processes[process as usize].host.as_ref());
