@@ -74,7 +74,8 @@ impl Shard {
             queue,
             share: end.share.limit,
             footprint: end.footprint,
-            reserved: end.footprint.least() + end.footprint.grant(end.share.granted),
+            reserved: if end.share.is_retired { 0 } else { end.footprint.least() }
+                + end.footprint.grant(end.share.granted),
         })
     }
 

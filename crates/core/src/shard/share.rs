@@ -31,7 +31,7 @@ pub(super) struct Share {
     reviewed_at: Time,
     regrowths: u32,
     /// The queue will never hold a token again, and its least memory has gone back too.
-    is_retired: bool,
+    pub is_retired: bool,
 }
 
 impl Share {
