@@ -159,16 +159,19 @@ impl Shard {
         let period =
             if may_search || !self.detector.predictions.is_empty() { PERIOD } else { THRIFTY_PERIOD };
         // Jitter keeps a long row of roots from each walking the whole row: an early one passes the rest.
-        let period = || period - scramble(slot.id.into()) % (period / 2);
+        // Waking the thread costs more than a look at a root, so many are given the same time.
+        let period_after = |time: Time| {
+            (time + period / 2 + scramble(slot.id.into()) % (period / 2)).next_multiple_of(period / 32)
+        };
         match watch.scouted_at {
             Some(at) if let Some(retry) = watch.decision.as_ref().and_then(|decision| decision.retry) => {
                 at + retry
             }
-            Some(at) if is_root => at + period(),
+            Some(at) if is_root => period_after(at),
             Some(_) => NEVER,
             None if slot.since < watch.eager_until => slot.since + EAGER_DELAY,
             None if (is_root || slot.since < watch.sought_until) && may_search => slot.since + PROMPT_DELAY,
-            None if is_root => slot.since + period(),
+            None if is_root => period_after(slot.since),
             None => NEVER,
         }
     }
