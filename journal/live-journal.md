@@ -79,6 +79,21 @@ without TLS. That spools add up across machines is still an argument. So the sto
 A lost copy is made again without a commit. Writers, menders and readers all rank the spools by one hash, so a reader whose
 named holders are gone finds the new copy next in line, and pages stay immutable.
 
+## Checkpoints on spools
+
+A checkpoint's holders are not recorded. A restore asks the store and then the spools in order of rank, and calls an object
+missing only if every spool says so. The leader collects by asking them all, which is two calls to each for a checkpoint.
+Same program, two runs each:
+
+| parts go to | 100 kB, one at a time | 16 MB, four at a time, MB/s |
+| --- | --- | --- |
+| a directory | 1.2–3.9 ms | 944–2,287 |
+| one MinIO | 2.8–3.2 ms | 1,136–1,386 |
+| three spools (four runs) | 3.3–9.0 ms | 323–362 |
+
+The store won here, and needs no other process to be up for a restore, so spools take checkpoints only when told to. A job
+whose checkpoints were only on three spools went through seven power cuts of all four disks, and saved the right bytes.
+
 ## What went wrong
 
 - One spool reached 730 MB resident in the run with loss, against under 150 MB for the rest. Nothing bounded the writes that

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Lane, Progress, Writer};
 use crate::replica::Replica;
-use crate::spool::{SpoolStatus, Spools};
+use crate::spool::{Objects, SpoolStatus, Spools};
 
 /// Keeps records, and what a reader holds of them, small.
 const SOURCES_PER_LANE: usize = 64;
@@ -83,6 +83,11 @@ impl Journal {
         };
         let trims: Vec<_> = lanes.into_iter().map(trim).collect();
         stream::iter(trims).buffer_unordered(TRIMS_AT_ONCE).try_collect().await
+    }
+
+    /// The store's other objects, through the same connections to the spools.
+    pub fn objects(&self) -> Objects<'_> {
+        Objects(self)
     }
 
     /// Asks the cluster's spools, if it has any, for their room.

@@ -37,7 +37,7 @@ pub use capture::Capture;
 pub use feed::Feed;
 pub use journal::Journal;
 pub use lane::Progress;
-pub use spool::{Spool, SpoolStatus};
+pub use spool::{Objects, Spool, SpoolStatus};
 
 /// A request that the journal can never meet. Trying again is of no use.
 #[derive(Debug, thiserror::Error)]

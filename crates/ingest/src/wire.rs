@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::replica::{decode, encode};
 
 const LONGEST_MESSAGE: u32 = 16 << 20;
-const LONGEST_PAYLOAD: u32 = 64 << 20;
+pub const LONGEST_PAYLOAD: u32 = 64 << 20;
 /// A server hangs up on a client that is silent for this long, which may have lost its power.
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 

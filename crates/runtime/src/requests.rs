@@ -5,9 +5,6 @@ use kahn_core::io::{Reply, Request};
 use kahn_core::ledger::LogTail;
 use kahn_ingest::Journal;
 use kahn_store::Store;
-use tokio::task::JoinSet;
-
-const DELETES_AT_ONCE: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct Storage {
@@ -21,24 +18,14 @@ impl Storage {
     }
 
     pub async fn perform(&self, request: Request) -> Result<Reply> {
-        let (store, log) = (&self.store, self.store.log());
+        let (objects, log) = (self.journal.objects(), self.store.log());
         Ok(match request {
-            Request::Put { name, chunks } => store.put(&name, chunks).await.map(|()| Reply::Done)?,
-            Request::Get { name, range } => match store.get_range(&name, range).await {
-                Err(error) if error.is_not_found() || error.is_corrupt() => Reply::Missing,
-                result => Reply::Bytes(result?),
-            },
-            Request::List { prefix } => Reply::Names(store.list(&prefix).await?),
-            Request::Delete { names } => {
-                for names in names.chunks(DELETES_AT_ONCE) {
-                    let deletes = names.iter().cloned().map(|name| (store.clone(), name));
-                    let deletes = JoinSet::from_iter(
-                        deletes.map(|(store, name)| async move { store.delete(&name).await }),
-                    );
-                    deletes.join_all().await.into_iter().collect::<Result<(), _>>()?;
-                }
-                Reply::Done
+            Request::Put { name, chunks } => objects.put(&name, chunks).await.map(|()| Reply::Done)?,
+            Request::Get { name, range } => {
+                objects.get(&name, range).await?.map_or(Reply::Missing, Reply::Bytes)
             }
+            Request::List { prefix } => Reply::Names(objects.list(&prefix).await?),
+            Request::Delete { names } => objects.delete(names).await.map(|()| Reply::Done)?,
             Request::ReadLog { from } => {
                 let tail = log.read(from).await?;
                 Reply::Tail(LogTail { snapshot: tail.snapshot, records: tail.records })

@@ -42,12 +42,9 @@ impl fmt::Display for ObjectId {
 }
 
 impl ObjectId {
-    pub fn parse(name: &str) -> Option<Self> {
-        let (born, random) = name.split_once('-')?;
-        Some(Self {
-            born: u64::from_str_radix(born, 16).ok()?,
-            random: u64::from_str_radix(random, 16).ok()?,
-        })
+    /// Just the names of objects that were born earlier sort before this.
+    pub fn first_name(born: u64) -> String {
+        Self { born, random: 0 }.to_string()
     }
 }
 

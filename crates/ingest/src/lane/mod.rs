@@ -24,7 +24,7 @@ pub struct Lane {
     store: Store,
     spools: Arc<Spools>,
     /// The name of its log, and the folder of its objects.
-    pub name: String,
+    name: String,
     pub contents: Arc<Replica<Contents>>,
     /// The page that was read last.
     page: Mutex<Option<(ObjectId, Arc<[Batch]>)>>,
@@ -59,7 +59,7 @@ impl Lane {
             return Ok(());
         }
         let mut names = self.store.list(&self.name).await?;
-        let first_kept = self.object_name(ObjectId { born: horizon, random: 0 });
+        let first_kept = format!("{}/{}", self.name, ObjectId::first_name(horizon));
         names.retain(|name| *name < first_kept);
         let delete = |name: String| async move { self.store.delete(&name).await };
         stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
@@ -71,7 +71,7 @@ impl Lane {
         ObjectId { born: self.contents.view().index, random: crate::unique() }
     }
 
-    pub fn object_name(&self, object: ObjectId) -> String {
+    fn object_name(&self, object: ObjectId) -> String {
         format!("{}/{object}", self.name)
     }
 }

@@ -116,7 +116,9 @@ impl Lane {
         };
         let spooled = match holders[..] {
             [] => None,
-            _ => self.spools.get((&self.name, object), &holders, range.clone(), is_intact).await?,
+            _ => {
+                self.spools.get((&self.name, &object.to_string()), &holders, range.clone(), is_intact).await?
+            }
         };
         let bytes = match spooled {
             Some(bytes) => bytes,

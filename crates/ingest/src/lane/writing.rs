@@ -76,7 +76,7 @@ impl Writer {
         }
         let (lane, object, chunks) = (&*self.lane, batch.object, &*chunks);
         let put = || async move {
-            let holders = lane.spools.put(&lane.name, object, chunks).await?;
+            let holders = lane.spools.put(&lane.name, &object.to_string(), chunks).await?;
             if holders.is_empty() {
                 lane.store.put(&lane.object_name(object), chunks.clone()).await?;
             }

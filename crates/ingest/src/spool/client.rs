@@ -16,7 +16,6 @@ use tokio::time::{Instant, timeout};
 
 use super::roster::{self, Holder, Roster};
 use super::{COPIES, Reply, Request, Room, SpoolStatus};
-use crate::lane::ObjectId;
 use crate::replica::Replica;
 use crate::{Complaints, wire};
 
@@ -65,8 +64,8 @@ impl Spools {
         Ok(roster)
     }
 
-    pub(super) async fn ranked(&self, lane: &str, object: ObjectId) -> Result<Vec<Holder>> {
-        Ok(self.roster().await?.view().state.ranked(lane, object))
+    pub(super) async fn ranked(&self, folder: &str, object: &str) -> Result<Vec<Holder>> {
+        Ok(self.roster().await?.view().state.ranked(folder, object))
     }
 
     pub(super) fn is_shunned(&self, holder: &Holder) -> bool {
@@ -106,24 +105,26 @@ impl Spools {
     pub(super) async fn put_one(
         &self,
         holder: &Holder,
-        lane: &str,
-        object: ObjectId,
+        folder: &str,
+        object: &str,
         chunks: &[Bytes],
     ) -> bool {
         matches!(
-            self.call(holder, Request::Put { lane: lane.into(), object }, chunks).await,
+            self.call(holder, Request::Put { folder: folder.into(), object: object.into() }, chunks).await,
             Ok((Reply::Done, _))
         )
     }
 
     /// Returns the spools, each on its own machine, that have synced the object. Returns none if too few
     /// are up, have room and are quick.
-    pub async fn put(&self, lane: &str, object: ObjectId, chunks: &[Bytes]) -> Result<Vec<u64>> {
-        let ranked = self.ranked(lane, object).await?;
+    pub async fn put(&self, folder: &str, object: &str, chunks: &[Bytes]) -> Result<Vec<u64>> {
+        let ranked = self.ranked(folder, object).await?;
         let mut machines = BTreeSet::new();
         let mut spares: Vec<_> = ranked
             .iter()
-            .filter(|holder| !self.is_shunned(holder) && machines.insert(&holder.machine))
+            .filter(|holder| {
+                holder.takes(folder) && !self.is_shunned(holder) && machines.insert(&holder.machine)
+            })
             .collect();
         spares.reverse();
         let patience = slow(chunks.iter().map(|chunk| chunk.len() as u64).sum());
@@ -136,7 +137,7 @@ impl Spools {
                 && let Some(holder) = spares.pop()
             {
                 awaited.push(holder);
-                puts.push(async move { (holder.id, self.put_one(holder, lane, object, chunks).await) });
+                puts.push(async move { (holder.id, self.put_one(holder, folder, object, chunks).await) });
             }
             match timeout(patience, puts.next()).await {
                 Ok(Some((id, is_synced))) => {
@@ -154,19 +155,19 @@ impl Spools {
     /// then the rest, to one of which it may have been copied since.
     pub async fn get(
         &self,
-        (lane, object): (&str, ObjectId),
+        (folder, object): (&str, &str),
         holders: &[u64],
         range: Range<u64>,
         is_intact: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Bytes>> {
-        let mut ranked = self.ranked(lane, object).await?;
+        let mut ranked = self.ranked(folder, object).await?;
         ranked.sort_by_cached_key(|holder| (self.is_shunned(holder), !holders.contains(&holder.id)));
         for holder in &ranked {
-            let request = Request::Get { lane: lane.into(), object, range: range.clone() };
+            let request = Request::Get { folder: folder.into(), object: object.into(), range: range.clone() };
             match self.call(holder, request, &[]).await {
                 Ok((Reply::Done, bytes)) if is_intact(&bytes) => return Ok(Some(bytes)),
                 Ok((Reply::Done, _)) => {
-                    self.shun(holder, format_args!("its copy of {lane}/{object} is corrupt"))
+                    self.shun(holder, format_args!("its copy of {folder}/{object} is corrupt"))
                 }
                 _ => {}
             }
@@ -174,18 +175,21 @@ impl Spools {
         Ok(None)
     }
 
-    /// Asks every spool for its room.
-    pub async fn status(&self) -> Result<Option<SpoolStatus>> {
+    /// Every spool's reply, if it gives one.
+    pub(super) async fn ask_all(&self, request: &Request) -> Result<Vec<Option<Reply>>> {
         let holders: Vec<_> = self.roster().await?.view().state.0.values().cloned().collect();
         let ask = |holder: Holder| async move {
-            match self.call(&holder, Request::Room, &[]).await {
-                Ok((Reply::Room(room), _)) => Some(room),
-                _ => None,
-            }
+            let call = (!self.is_shunned(&holder)).then(|| self.call(&holder, request.clone(), &[]))?;
+            call.await.ok().map(|(reply, _)| reply)
         };
-        let answers: Vec<_> =
-            stream::iter(holders).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).collect().await;
-        let rooms: Vec<&Room> = answers.iter().flatten().collect();
+        Ok(stream::iter(holders).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).collect().await)
+    }
+
+    /// Asks every spool for its room.
+    pub async fn status(&self) -> Result<Option<SpoolStatus>> {
+        let answers = self.ask_all(&Request::Room).await?;
+        let room = |reply: &Reply| if let Reply::Room(room) = reply { Some(*room) } else { None };
+        let rooms: Vec<Room> = answers.iter().flatten().filter_map(room).collect();
         let free_bytes = rooms.iter().map(|room| room.free_bytes).sum();
         let intake: f64 = rooms.iter().map(|room| room.bytes_per_second).sum();
         Ok((!answers.is_empty()).then(|| SpoolStatus {

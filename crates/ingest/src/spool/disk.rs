@@ -3,7 +3,7 @@
 //! | path | holds |
 //! | --- | --- |
 //! | `spool` | the format, the cluster and the spool's id |
-//! | `lanes/LANE/OBJECT` | an object's bytes, and then their CRC-32 |
+//! | `folders/FOLDER/OBJECT` | an object's bytes, and then their CRC-32 |
 //! | `staging/` | objects that are being written |
 
 use std::collections::VecDeque;
@@ -17,12 +17,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode, utf8_percent_encode};
 use tempfile::NamedTempFile;
 
 use super::Room;
 use crate::Refused;
-use crate::lane::ObjectId;
 
 const FORMAT: &str = "kahn spool 1";
 /// What is left to others on the file system.
@@ -37,7 +36,7 @@ struct Usage {
 
 pub struct Disk {
     pub id: u64,
-    lanes: PathBuf,
+    folders: PathBuf,
     staging: PathBuf,
     size: u64,
     usage: Mutex<Usage>,
@@ -47,7 +46,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn open(path: &Path, cluster: &str, size: u64) -> Result<Self> {
-        let (lanes, staging, label) = (path.join("lanes"), path.join("staging"), path.join("spool"));
+        let (folders, staging, label) = (path.join("folders"), path.join("staging"), path.join("spool"));
         make_directory(path)?;
         let root = File::open(path)?;
         root.try_lock().map_err(|error| Refused(format!("another process may be serving it: {error}")))?;
@@ -65,11 +64,11 @@ impl Disk {
         let id =
             id.ok_or_else(|| Refused("it is the spool of another cluster, or of a newer kahn".into()))?;
         absent_is_none(fs::remove_dir_all(&staging))?;
-        [&lanes, &staging].into_iter().try_for_each(|directory| make_directory(directory))?;
-        let disk = Self { id, lanes, staging, size, usage: Mutex::default(), root };
-        for lane in disk.lanes()? {
-            for object in disk.objects(&lane)? {
-                disk.usage().bytes += disk.path(&lane, object).metadata()?.len();
+        [&folders, &staging].into_iter().try_for_each(|directory| make_directory(directory))?;
+        let disk = Self { id, folders, staging, size, usage: Mutex::default(), root };
+        for folder in disk.folders()? {
+            for object in disk.objects(&folder)? {
+                disk.usage().bytes += disk.path(&folder, &object).metadata()?.len();
             }
         }
         Ok(disk)
@@ -81,12 +80,12 @@ impl Disk {
         usage
     }
 
-    fn directory(&self, lane: &str) -> PathBuf {
-        self.lanes.join(utf8_percent_encode(lane, NON_ALPHANUMERIC).to_string())
+    fn directory(&self, folder: &str) -> PathBuf {
+        self.folders.join(file_name(folder))
     }
 
-    fn path(&self, lane: &str, object: ObjectId) -> PathBuf {
-        self.directory(lane).join(object.to_string())
+    fn path(&self, folder: &str, object: &str) -> PathBuf {
+        self.directory(folder).join(file_name(object))
     }
 
     pub fn room(&self) -> Result<Room> {
@@ -102,12 +101,12 @@ impl Disk {
     }
 
     /// Returns once the object would survive a power cut.
-    pub fn put(&self, lane: &str, object: ObjectId, bytes: &[u8]) -> Result<()> {
+    pub fn put(&self, folder: &str, object: &str, bytes: &[u8]) -> Result<()> {
         let checksum = crc32fast::hash(bytes).to_le_bytes();
         let length = (bytes.len() + checksum.len()) as u64;
         ensure!(length <= self.room()?.free_bytes, "it is full");
-        make_directory(&self.directory(lane))?;
-        if publish(&self.staging, &self.path(lane, object), &[bytes, &checksum])? {
+        make_directory(&self.directory(folder))?;
+        if publish(&self.staging, &self.path(folder, object), &[bytes, &checksum])? {
             let mut usage = self.usage();
             usage.bytes += length;
             usage.arrivals.push_back((Instant::now(), length));
@@ -116,8 +115,8 @@ impl Disk {
     }
 
     /// Some bytes of an object, for the caller to check.
-    pub fn get(&self, lane: &str, object: ObjectId, range: Range<u64>) -> Result<Option<Bytes>> {
-        let Some(file) = absent_is_none(File::open(self.path(lane, object)))? else { return Ok(None) };
+    pub fn get(&self, folder: &str, object: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let Some(file) = absent_is_none(File::open(self.path(folder, object)))? else { return Ok(None) };
         ensure!(range.start <= range.end && range.end <= file.metadata()?.len(), "its copy is too short");
         let mut bytes = vec![0; (range.end - range.start) as usize];
         file.read_exact_at(&mut bytes, range.start)?;
@@ -125,52 +124,56 @@ impl Disk {
     }
 
     /// A whole object, unless it is missing or damaged.
-    pub fn load(&self, lane: &str, object: ObjectId) -> Result<Option<Bytes>> {
-        let file = Bytes::from(absent_is_none(fs::read(self.path(lane, object)))?.unwrap_or_default());
+    pub fn load(&self, folder: &str, object: &str) -> Result<Option<Bytes>> {
+        let file = Bytes::from(absent_is_none(fs::read(self.path(folder, object)))?.unwrap_or_default());
         let intact =
             file.split_last_chunk().filter(|(bytes, sum)| crc32fast::hash(bytes).to_le_bytes() == **sum);
         Ok(intact.map(|(bytes, _)| file.slice_ref(bytes)))
     }
 
     /// How long ago an object came, if it is here.
-    pub fn age(&self, lane: &str, object: ObjectId) -> Option<Duration> {
+    pub fn age(&self, folder: &str, object: &str) -> Option<Duration> {
         // If the clock has been set back, it is taken for old.
-        Some(self.path(lane, object).metadata().ok()?.modified().ok()?.elapsed().unwrap_or(Duration::MAX))
+        Some(self.path(folder, object).metadata().ok()?.modified().ok()?.elapsed().unwrap_or(Duration::MAX))
     }
 
-    pub fn lanes(&self) -> Result<Vec<String>> {
-        Ok(names(&self.lanes)?
-            .iter()
-            .map(|name| percent_decode_str(name).decode_utf8_lossy().into())
-            .collect())
+    pub fn folders(&self) -> Result<Vec<String>> {
+        Ok(names(&self.folders)?)
     }
 
-    /// Oldest first.
-    pub fn objects(&self, lane: &str) -> Result<Vec<ObjectId>> {
-        let mut objects: Vec<_> =
-            names(&self.directory(lane))?.iter().filter_map(|name| ObjectId::parse(name)).collect();
-        objects.sort_unstable();
-        Ok(objects)
+    /// Sorted.
+    pub fn objects(&self, folder: &str) -> Result<Vec<String>> {
+        Ok(absent_is_none(names(&self.directory(folder)))?.unwrap_or_default())
     }
 
-    pub fn delete(&self, lane: &str, objects: &[ObjectId]) -> Result<()> {
-        for path in objects.iter().map(|&object| self.path(lane, object)) {
-            let length = path.metadata()?.len();
-            fs::remove_file(path)?;
+    pub fn delete(&self, folder: &str, objects: &[String]) -> Result<()> {
+        for path in objects.iter().map(|object| self.path(folder, object)) {
+            let deleted = path.metadata().and_then(|file| fs::remove_file(&path).map(|()| file.len()));
+            let length = absent_is_none(deleted)?.unwrap_or(0);
             let mut usage = self.usage();
             usage.bytes = usage.bytes.saturating_sub(length);
         }
         Ok(())
     }
 
-    pub fn delete_lane(&self, lane: &str) -> Result<()> {
-        self.delete(lane, &self.objects(lane)?)?;
-        Ok(fs::remove_dir_all(self.directory(lane))?)
+    pub fn delete_folder(&self, folder: &str) -> Result<()> {
+        self.delete(folder, &self.objects(folder)?)?;
+        Ok(fs::remove_dir_all(self.directory(folder))?)
     }
 }
 
+fn file_name(name: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
+    utf8_percent_encode(name, ESCAPED).to_string()
+}
+
 fn names(directory: &Path) -> io::Result<Vec<String>> {
-    directory.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    let name =
+        |entry: fs::DirEntry| percent_decode(entry.file_name().as_encoded_bytes()).decode_utf8_lossy().into();
+    let mut names: Vec<String> =
+        directory.read_dir()?.map(|entry| entry.map(name)).collect::<Result<_, _>>()?;
+    names.sort_unstable();
+    Ok(names)
 }
 
 fn absent_is_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {

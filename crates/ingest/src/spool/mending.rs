@@ -8,10 +8,10 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::disk::Disk;
-use super::roster::{Holder, stay};
+use super::roster::{Holder, is_checkpoints, stay};
 use super::{COPIES, Reply, Request, blocking};
 use crate::Journal;
-use crate::lane::{Lane, ObjectId};
+use crate::lane::ObjectId;
 
 /// A younger object may still be on its way to its other holders.
 const SETTLED_AFTER: Duration = Duration::from_secs(2);
@@ -31,58 +31,60 @@ pub struct Mender<'a> {
 impl Mender<'_> {
     /// `folders` must give those of all the jobs that exist when it is called.
     pub async fn sweep(&self, folders: impl Future<Output = Result<BTreeSet<String>>>) -> Result<()> {
-        // A lane's job was submitted before its first object came, so the lanes are listed first.
-        let lanes = blocking(self.disk, |disk| disk.lanes()).await?;
-        if lanes.is_empty() {
+        // A job was submitted before its first object came, so the disk is listed first.
+        let held = blocking(self.disk, |disk| disk.folders()).await?;
+        if held.is_empty() {
             return Ok(());
         }
-        let (folders, mut outcome) = (folders.await?, Ok(()));
-        for name in lanes {
-            let swept = match folders.iter().any(|folder| name.starts_with(&format!("{folder}/"))) {
-                true => self.sweep_lane(name).await,
-                false => blocking(self.disk, move |disk| disk.delete_lane(&name)).await,
+        let (jobs, mut outcome) = (folders.await?, Ok(()));
+        for folder in held {
+            let swept = match jobs.iter().any(|job| folder.starts_with(&format!("{job}/"))) {
+                true => self.sweep_folder(&folder).await,
+                false => blocking(self.disk, move |disk| disk.delete_folder(&folder)).await,
             };
             outcome = outcome.and(swept);
         }
         outcome
     }
 
-    async fn sweep_lane(&self, name: String) -> Result<()> {
-        let listed = name.clone();
-        let mut objects = blocking(self.disk, move |disk| disk.objects(&listed)).await?;
-        // The logs of jobs that finished long ago are not worth polling.
-        if objects.is_empty() {
-            return Ok(());
+    async fn sweep_folder(&self, folder: &str) -> Result<()> {
+        let name = folder.to_owned();
+        let mut objects = blocking(self.disk, move |disk| disk.objects(&name)).await?;
+        let mut first_kept = String::new();
+        // The leader collects checkpoints, and the logs of jobs that finished long ago are not worth polling.
+        if !is_checkpoints(folder) && !objects.is_empty() {
+            let lane = self.journal.lane_named(folder.into()).await?;
+            lane.contents.refresh().await?;
+            first_kept = ObjectId::first_name(lane.contents.view().state.horizon());
         }
-        let lane = self.journal.lane_named(name.clone()).await?;
-        lane.contents.refresh().await?;
-        let horizon = lane.contents.view().state.horizon();
-        let uptime = self.started.elapsed();
+        let (name, uptime) = (folder.to_owned(), self.started.elapsed());
         let ages = SETTLED_AFTER..=if uptime < OTHERS_START_WITHIN { uptime } else { Duration::MAX };
         let kept = blocking(self.disk, move |disk| {
-            let mut kept = objects.split_off(objects.partition_point(|object| object.born < horizon));
+            let mut kept = objects.split_off(objects.partition_point(|object| *object < first_kept));
             disk.delete(&name, &objects)?;
-            kept.retain(|&object| disk.age(&name, object).is_some_and(|age| ages.contains(&age)));
+            kept.retain(|object| disk.age(&name, object).is_some_and(|age| ages.contains(&age)));
             Ok(kept)
         });
         let kept = kept.await?;
-        let stays: Vec<_> = kept.chunk_by(|one, other| stay(*one) == stay(*other)).collect();
+        let stays: Vec<_> = kept.chunk_by(|one, other| stay(folder, one) == stay(folder, other)).collect();
         for objects in stays {
-            self.mend(&lane, objects).await?;
+            self.mend(folder, objects).await?;
         }
         Ok(())
     }
 
     /// The objects rank the spools alike.
-    async fn mend(&self, lane: &Lane, objects: &[ObjectId]) -> Result<()> {
+    async fn mend(&self, folder: &str, objects: &[String]) -> Result<()> {
         let spools = &self.journal.spools;
-        let mut others = spools.ranked(&lane.name, objects[0]).await?;
-        others.retain(|holder| holder.machine != self.machine && !spools.is_shunned(holder));
+        let mut others = spools.ranked(folder, &objects[0]).await?;
+        others.retain(|holder| {
+            holder.takes(folder) && holder.machine != self.machine && !spools.is_shunned(holder)
+        });
         // For each object with too few copies, the other machines that have one.
-        let mut short: BTreeMap<_, _> = objects.iter().map(|&object| (object, BTreeSet::new())).collect();
+        let mut short: BTreeMap<_, _> =
+            objects.iter().map(|object| (object.clone(), BTreeSet::new())).collect();
         for holder in others.iter().take(HOLDERS_ASKED) {
-            let request =
-                Request::Which { lane: lane.name.clone(), objects: short.keys().copied().collect() };
+            let request = Request::Which { folder: folder.into(), objects: short.keys().cloned().collect() };
             if let Ok((Reply::These(found), _)) = spools.call(holder, request, &[]).await {
                 for object in found {
                     short.entry(object).and_modify(|machines| _ = machines.insert(holder.machine.clone()));
@@ -93,38 +95,41 @@ impl Mender<'_> {
                 break;
             }
         }
-        let copies = stream::iter(short).map(|(object, machines)| self.copy(lane, object, machines, &others));
+        let copies =
+            stream::iter(short).map(|(object, machines)| self.copy(folder, object, machines, &others));
         copies.buffer_unordered(COPIES_AT_ONCE).try_collect().await
     }
 
     /// Gives an object to more machines, or to the store if there are too few.
     async fn copy(
         &self,
-        lane: &Lane,
-        object: ObjectId,
+        folder: &str,
+        object: String,
         mut machines: BTreeSet<String>,
         others: &[Holder],
     ) -> Result<()> {
         let Journal { store, spools, .. } = self.journal;
-        let (name, lane_name) = (lane.object_name(object), lane.name.clone());
+        let name = format!("{folder}/{object}");
         let is_spare = |holder: &Holder, machines: &BTreeSet<_>| {
             !machines.contains(&holder.machine) && !spools.is_shunned(holder)
         };
         if !others.iter().any(|holder| is_spare(holder, &machines)) && store.has(&name).await {
             return Ok(());
         }
+        let own = (folder.to_owned(), object.clone());
         let load = move |disk: &Disk| {
-            let bytes = disk.load(&lane_name, object)?;
-            if bytes.is_none() {
-                tracing::warn!("deleting a corrupt copy of {lane_name}/{object}");
-                disk.delete(&lane_name, &[object])?;
+            let (folder, object) = own;
+            let bytes = disk.load(&folder, &object)?;
+            if bytes.is_none() && disk.age(&folder, &object).is_some() {
+                tracing::warn!("deleting a corrupt copy of {folder}/{object}");
+                disk.delete(&folder, &[object])?;
             }
             Ok(bytes)
         };
         let Some(bytes) = blocking(self.disk, load).await? else { return Ok(()) };
         for holder in others {
             if is_spare(holder, &machines)
-                && spools.put_one(holder, &lane.name, object, std::slice::from_ref(&bytes)).await
+                && spools.put_one(holder, folder, &object, std::slice::from_ref(&bytes)).await
             {
                 machines.insert(holder.machine.clone());
             }

@@ -1,7 +1,8 @@
-//! Spools: disks that hold the journal's objects in place of the store, in copies on distinct machines.
+//! Spools: disks that hold the journal's objects, and perhaps checkpoints, in place of the store, in copies on distinct machines.
 //!
 //! Objects never change and the log has their checksums, so an old, empty or damaged disk can only lack some.
 
+mod checkpoints;
 mod client;
 mod disk;
 mod mending;
@@ -20,11 +21,12 @@ use kahn_transport::{Listener, advertised_address};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+pub use self::checkpoints::Objects;
 pub use self::client::Spools;
 use self::disk::Disk;
 use self::mending::Mender;
-use self::roster::{Holder, Roster};
-use crate::lane::{ObjectId, persist};
+use self::roster::{Holder, Roster, is_checkpoints};
+use crate::lane::persist;
 use crate::{Complaints, Journal, wire};
 
 const COPIES: usize = 3;
@@ -34,11 +36,26 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
 /// Sent with the id of the spool that it is meant for.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Request {
-    Put { lane: String, object: ObjectId },
-    Get { lane: String, object: ObjectId, range: Range<u64> },
-    Which { lane: String, objects: Vec<ObjectId> },
+    Put {
+        folder: String,
+        object: String,
+    },
+    Get {
+        folder: String,
+        object: String,
+        range: Range<u64>,
+    },
+    Which {
+        folder: String,
+        objects: Vec<String>,
+    },
+    List {
+        folder: String,
+    },
+    /// Objects, each with its folder.
+    Delete(Vec<(String, String)>),
     Room,
 }
 
@@ -46,11 +63,11 @@ enum Request {
 enum Reply {
     Done,
     Missing,
-    These(Vec<ObjectId>),
+    These(Vec<String>),
     Room(Room),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Room {
     used_bytes: u64,
     free_bytes: u64,
@@ -83,6 +100,8 @@ pub struct Spool {
     pub machine: Option<String>,
     /// The most bytes to hold.
     pub size: u64,
+    /// Whether to take checkpoints too.
+    pub checkpoints: bool,
 }
 
 impl Spool {
@@ -103,7 +122,7 @@ impl Spool {
         let listener = listener.with_context(|| format!("cannot listen at {}", self.listen))?;
         let address = advertised_address(listener.local_addr());
         let machine = self.machine.clone().unwrap_or_else(|| address.ip().to_string());
-        let holder = Holder { id: disk.id, address, machine };
+        let holder = Holder { id: disk.id, address, machine, takes_checkpoints: self.checkpoints };
 
         let keep_house = async {
             let join =
@@ -151,14 +170,26 @@ impl Desk {
 fn answer(disk: &Disk, (meant, request): (u64, Request), payload: &[u8]) -> Result<(Reply, Vec<Bytes>)> {
     ensure!(meant == disk.id, "another spool has its address now");
     let reply = match request {
-        Request::Put { lane, object } => disk.put(&lane, object, payload).map(|()| Reply::Done)?,
-        Request::Get { lane, object, range } => match disk.get(&lane, object, range)? {
-            Some(bytes) => return Ok((Reply::Done, vec![bytes])),
-            None => Reply::Missing,
-        },
-        Request::Which { lane, mut objects } => {
-            objects.retain(|&object| disk.age(&lane, object).is_some());
+        Request::Put { folder, object } => disk.put(&folder, &object, payload).map(|()| Reply::Done)?,
+        Request::Get { folder, object, range } => {
+            let found = match is_checkpoints(&folder) {
+                // Its reader takes the first copy that it gets, so that has to be a sound one.
+                true => {
+                    let whole = disk.load(&folder, &object)?.filter(|whole| range.end <= whole.len() as u64);
+                    whole.map(|whole| whole.slice(range.start.min(range.end) as usize..range.end as usize))
+                }
+                false => disk.get(&folder, &object, range)?,
+            };
+            return Ok((if found.is_some() { Reply::Done } else { Reply::Missing }, Vec::from_iter(found)));
+        }
+        Request::Which { folder, mut objects } => {
+            objects.retain(|object| disk.age(&folder, object).is_some());
             Reply::These(objects)
+        }
+        Request::List { folder } => Reply::These(disk.objects(&folder)?),
+        Request::Delete(objects) => {
+            objects.into_iter().try_for_each(|(folder, object)| disk.delete(&folder, &[object]))?;
+            Reply::Done
         }
         Request::Room => Reply::Room(disk.room()?),
     };

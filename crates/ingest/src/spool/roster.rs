@@ -6,13 +6,12 @@ use std::net::SocketAddr;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::lane::ObjectId;
 use crate::replica::State;
 
 pub const LOG: &str = "spools";
-/// A lane moves to other spools after this many records: often enough to spread a backlog over all the
-/// disks, and seldom enough that connections are used again.
-const RECORDS_PER_STAY: u64 = 256;
+/// The digits of a birth but for the last two. So a lane moves to other spools every 256 records: often enough
+/// to spread a backlog over all the disks, and seldom enough that connections are used again.
+const STAY_DIGITS: usize = 14;
 
 /// A spool directory, and where it was last served.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +20,18 @@ pub struct Holder {
     pub address: SocketAddr,
     /// Holders with the same one may be lost together.
     pub machine: String,
+    pub takes_checkpoints: bool,
+}
+
+impl Holder {
+    pub fn takes(&self, folder: &str) -> bool {
+        self.takes_checkpoints || !is_checkpoints(folder)
+    }
+}
+
+/// Any other folder on a spool is a lane's.
+pub fn is_checkpoints(folder: &str) -> bool {
+    folder.ends_with("/checkpoints")
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,16 +46,21 @@ impl State for Roster {
     }
 }
 
-/// Objects of a lane with the same stay rank the spools alike.
-pub fn stay(object: ObjectId) -> u64 {
-    object.born / RECORDS_PER_STAY
+/// The start of an object's name. Those of a folder with the same stay rank the spools alike.
+pub fn stay<'a>(folder: &str, object: &'a str) -> &'a str {
+    let start = match is_checkpoints(folder) {
+        // One worker's part of one checkpoint.
+        true => object.rsplit_once('-').map(|(part, _)| part),
+        false => object.get(..STAY_DIGITS),
+    };
+    start.unwrap_or(object)
 }
 
 impl Roster {
     /// Every spool, in the order in which writers, menders and readers all try them. Agreement saves time,
     /// and nothing else depends on it.
-    pub fn ranked(&self, lane: &str, object: ObjectId) -> Vec<Holder> {
-        let key = u64::from(crc32fast::hash(lane.as_bytes())) << 32 ^ stay(object);
+    pub fn ranked(&self, folder: &str, object: &str) -> Vec<Holder> {
+        let key = u64::from(crc32fast::hash(format!("{folder}/{}", stay(folder, object)).as_bytes()));
         let mut holders: Vec<_> = self.0.values().cloned().collect();
         holders.sort_by_cached_key(|holder| Rng::with_seed(key ^ holder.id).u64(..));
         holders

@@ -42,6 +42,7 @@ impl Cluster {
             listen: "127.0.0.1:0".parse().unwrap(),
             machine: Some(number.to_string()),
             size: u64::MAX,
+            checkpoints: true,
         }
     }
 
@@ -71,7 +72,7 @@ impl Cluster {
     fn files(&self, number: usize) -> Vec<PathBuf> {
         let entries =
             |path: PathBuf| path.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
-        entries(self.spool(number).directory.join("lanes")).flat_map(entries).collect()
+        entries(self.spool(number).directory.join("folders")).flat_map(entries).collect()
     }
 
     /// The running spools that have every object.
@@ -199,6 +200,39 @@ async fn trimmed_objects_and_removed_jobs_leave_the_disks() {
     assert!(read_all(&journal, "a", 250_000).await == bytes[250_000..]);
     std::fs::write(cluster.site.directory.path().join("removed"), "").unwrap();
     eventually(async || (0..3).all(|number| cluster.files(number).is_empty())).await;
+}
+
+#[tokio::test]
+async fn checkpoints_outlast_two_holders_and_are_not_called_missing_while_one_is_down() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.start(3, Spool { checkpoints: false, ..cluster.spool(3) }).await;
+    let (folder, bytes) = (format!("{JOB}/checkpoints"), noise(1000));
+    let name = format!("{folder}/1-2-3-4");
+    let get = async |site: &Site| site.journal().objects().get(&name, 10..20).await;
+    eventually(async || {
+        cluster.site.journal().objects().put(&name, vec![bytes.clone()]).await.unwrap();
+        // A busy disk sends it to the store.
+        let is_spooled = cluster.site.objects().await.is_empty();
+        cluster.site.store.delete(&name).await.unwrap();
+        is_spooled
+    })
+    .await;
+    assert_eq!([0, 1, 2, 3].map(|number| cluster.files(number).len()), [1, 1, 1, 0]);
+    for number in 0..3 {
+        cluster.stop(number).await;
+    }
+    std::fs::remove_dir_all(cluster.spool(0).directory).unwrap();
+    std::fs::write(&cluster.files(1)[0], noise(1004)).unwrap();
+    cluster.site.store.delete(&name).await.unwrap();
+    cluster.start(1, cluster.spool(1)).await;
+    assert!(get(&cluster.site).await.is_err());
+    cluster.start(2, cluster.spool(2)).await;
+    assert_eq!(get(&cluster.site).await.unwrap(), Some(bytes.slice(10..20)));
+
+    let journal = cluster.site.journal();
+    assert_eq!(journal.objects().list(&folder).await.unwrap(), std::slice::from_ref(&name));
+    journal.objects().delete(vec![name.clone()]).await.unwrap();
+    assert!(cluster.files(1).is_empty() && cluster.files(2).is_empty());
 }
 
 #[tokio::test]

@@ -33,6 +33,9 @@ pub struct Spool {
     /// The most to hold [default: all but 256MiB of the file system]
     #[arg(long, value_name = "SIZE")]
     size: Option<ByteSize>,
+    /// Take checkpoints too, in place of the store
+    #[arg(long)]
+    checkpoints: bool,
 }
 
 impl Spool {
@@ -45,9 +48,14 @@ impl Spool {
             client.refresh().await?;
             Ok(client.ledger().jobs.values().map(|job| job.submission.folder.clone()).collect())
         };
-        let Self { directory, listen, machine, size, .. } = self;
-        let spool =
-            kahn_ingest::Spool { directory, listen, machine, size: size.map_or(u64::MAX, |size| size.0) };
+        let Self { directory, listen, machine, size, checkpoints, .. } = self;
+        let spool = kahn_ingest::Spool {
+            directory,
+            listen,
+            machine,
+            checkpoints,
+            size: size.map_or(u64::MAX, |size| size.0),
+        };
         spool.run(&journal, folders).await.map_err(blame)
     }
 }
