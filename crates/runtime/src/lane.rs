@@ -17,11 +17,10 @@ use kahn_core::plan::Contact;
 use kahn_core::shard::{Message, Order, Shard, ShardSeed, Turn};
 use kahn_core::time::{Clock, NEVER, SECOND, Time};
 use kahn_process::Registry;
-use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::RealClock;
 use crate::memory;
-use crate::peers::{Parcel, Peers};
+use crate::peers::{Connection, Peers};
 use crate::worker::Inputs;
 
 /// Lanes yield to the threads that carry heartbeats, probes and credit.
@@ -51,7 +50,7 @@ struct Hosted {
     /// This worker's index in `workers`.
     index: u32,
     workers: Arc<[Contact]>,
-    connections: BTreeMap<u32, UnboundedSender<Parcel>>,
+    connections: BTreeMap<u32, Connection>,
 }
 
 type Shards = BTreeMap<RunId, Hosted>;
@@ -79,7 +78,7 @@ pub(crate) struct Lanes {
     clock: RealClock,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic in the runtime ends the worker")
 }
 
@@ -358,11 +357,10 @@ impl Lanes {
                 }
                 continue;
             }
-            let connection =
-                connections.entry(worker).or_insert_with(|| self.peers.connection(workers[worker as usize]));
-            if connection.send(Parcel { run, worker, messages }).is_err() {
-                self.inputs.give(Input::PeerLost(run, worker));
-            }
+            let connection = connections
+                .entry(worker)
+                .or_insert_with(|| self.peers.connection(workers[worker as usize], run, worker));
+            connection.send(run, messages);
         }
         outbox.reports.drain(..).for_each(|report| self.inputs.give(Input::Report(run, thread, report)));
     }
