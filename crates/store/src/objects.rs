@@ -144,17 +144,25 @@ impl Objects {
         Ok(bytes.freeze())
     }
 
-    /// An S3 cluster that is restarting says for a while that its objects don't exist.
+    /// Reads part of an object that is known to have been stored.
     pub async fn get_stored(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let believe_at = Instant::now() + if self.directory.is_some() { Duration::ZERO } else { DISBELIEF };
+        let since = Instant::now();
         loop {
             match self.get(name, Some(range.clone())).await {
-                Err(error) if error.is_not_found() && Instant::now() < believe_at => {
-                    sleep(DISBELIEF / 50).await
-                }
+                Err(error) if error.is_not_found() && self.doubt_denial(since).await => {}
                 result => return result,
             }
         }
+    }
+
+    /// An S3 cluster that is restarting says for a while that its objects don't exist. Returns, after a
+    /// pause, whether a read that began at `since` and was denied should be made again.
+    pub async fn doubt_denial(&self, since: Instant) -> bool {
+        let is_doubtful = self.directory.is_none() && since.elapsed() < DISBELIEF;
+        if is_doubtful {
+            sleep(DISBELIEF / 50).await;
+        }
+        is_doubtful
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {

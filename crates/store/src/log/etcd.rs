@@ -98,7 +98,7 @@ impl EtcdLog {
 
     pub async fn read(&self, from: u64) -> Result<Tail> {
         let mut tail = Tail::default();
-        let mut next = from;
+        let (mut next, since) = (from, tokio::time::Instant::now());
         loop {
             let (last, page) = self.page(next).await?;
             let wanted = next;
@@ -112,7 +112,7 @@ impl EtcdLog {
                         (Page::Trimmed { index, .. }, Slot::Snapshot(snapshot)) => index > snapshot,
                         (Page::Records(_), _) => false,
                     };
-                    if !overtaken {
+                    if !overtaken && !self.large.doubt_denial(since).await {
                         return Err(Error::corrupt(format!("{slot} of the log"), error));
                     }
                 }
