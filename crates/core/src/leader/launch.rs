@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::placement::Host;
 
-use super::job::{Context, Driver, Fetching, Phase, Placed};
+use super::job::{Context, Driver, Fetching, Phase};
 use super::members::Member;
+use super::news::Placed;
 use crate::control::Control;
 use crate::io::Link;
 use crate::ledger::{EventKind, JobState, RunChange};

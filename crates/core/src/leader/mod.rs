@@ -9,6 +9,7 @@ mod findings;
 mod job;
 mod launch;
 mod members;
+mod news;
 mod waves;
 mod writer;
 

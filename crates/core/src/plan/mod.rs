@@ -2,6 +2,7 @@
 
 mod footprint;
 mod planner;
+mod sizing;
 
 use std::net::SocketAddr;
 

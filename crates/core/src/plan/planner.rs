@@ -8,9 +8,8 @@ use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::TokenSizes;
 
-use super::footprint::largest_where;
+use super::sizing::agree_on_windows;
 use super::{Beyond, Contact, EndPlan, Footprint, Place, ProcessPlan, ShardPlan, WorkerPlan};
-use crate::budget::discretionary;
 use crate::checkpoint::PieceEntry;
 use crate::ledger::Job;
 
@@ -20,10 +19,6 @@ const END_BYTES: u64 = 768;
 const PEER_BYTES: u64 = 96 << 10;
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;
-
-/// Unstated capacities, if memory allows: a burst that stays in cache, and enough to cover a round trip.
-const LOCAL_CAPACITY: u64 = 32 << 10;
-const REMOTE_CAPACITY: u64 = 512 << 10;
 
 /// Why a job cannot be placed.
 #[derive(Debug)]
@@ -109,7 +104,7 @@ impl Planner<'_> {
         Ok((Layout { places, reserved: reserved.collect() }, plans))
     }
 
-    fn channel(&self, id: ChannelId) -> &GraphChannel {
+    pub(super) fn channel(&self, id: ChannelId) -> &GraphChannel {
         &self.graph.channels[id as usize]
     }
 
@@ -278,60 +273,6 @@ impl Planner<'_> {
             plans[seat.worker as usize].restore.push((seat.thread, index, piece.clone()));
         }
         plans
-    }
-
-    /// Shares out the discretionary part of one worker's room: some for speed, most of the rest for stated capacities.
-    /// Where that is too little the largest are cut down first; growth restores any that prove needed.
-    /// A writer's end is given its window as a share, until [`agree_on_windows`].
-    fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, room: u64) {
-        let wish = |end: &EndPlan| {
-            let heaviest = end.footprint.sizes.heaviest();
-            match end.beyond {
-                Beyond::Store { .. } | Beyond::Journal { .. } => None,
-                Beyond::Reader(_) => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
-                _ if let Some(stated) = self.channel(end.channel).capacity => Some((true, stated)),
-                Beyond::Writer { .. } => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
-                Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
-            }
-        };
-        let mut left = discretionary(room);
-        for stated in [false, true] {
-            let allowed = if stated { left / 4 * 3 } else { (left / 2).min(room / 8) };
-            let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
-            let mut ends: Vec<_> =
-                ends.filter_map(|end| Some((wish(end).filter(|wish| wish.0 == stated)?.1, end))).collect();
-            let cost = |level: u64| {
-                ends.iter()
-                    .map(|(wish, end)| end.footprint.grant(level.min(*wish)))
-                    .fold(0, u64::saturating_add)
-            };
-            let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(1 << 50);
-            let level = largest_where(highest, |level| cost(level) <= allowed);
-            left -= cost(level);
-            ends.iter_mut().for_each(|(wish, end)| end.share = level.min(*wish));
-        }
-    }
-}
-
-/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
-fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
-    let mut windows = vec![];
-    for shard in shards.values_mut() {
-        for end in &mut shard.ends {
-            if let Beyond::Reader(reader) = end.beyond {
-                let heaviest = end.footprint.sizes.heaviest();
-                let window = std::mem::take(&mut end.share).max(heaviest);
-                shard.reserved += end.footprint.grant(window - heaviest);
-                windows.push((reader, window));
-            }
-        }
-    }
-    for (reader, agreed) in windows {
-        let end =
-            &mut shards.get_mut(&reader.seat).expect("every seat has a shard").ends[reader.index as usize];
-        if let Beyond::Writer { window, .. } = &mut end.beyond {
-            *window = agreed;
-        }
     }
 }
 

@@ -4,6 +4,8 @@
 //! whoever brings mail attends to the shards, so that probes and credit never queue behind a firing.
 //! If the firing doesn't return, a new thread takes the lane over, so that other runs go on.
 
+mod mail;
+
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -14,10 +16,11 @@ use std::thread::Thread;
 use kahn_core::io::Input;
 use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
-use kahn_core::shard::{Message, Order, Shard, ShardSeed, Turn};
+use kahn_core::shard::{Shard, ShardSeed, Turn};
 use kahn_core::time::{Clock, NEVER, SECOND, Time};
 use kahn_process::Registry;
 
+pub(crate) use self::mail::Mail;
 use crate::clock::RealClock;
 use crate::memory;
 use crate::peers::{Connection, Peers};
@@ -29,13 +32,6 @@ const NICENESS: i32 = 5;
 const HUNG_AFTER: Time = 4 * SECOND;
 /// Other runs wait no longer than this for one run's firing.
 const TAKE_OVER_AFTER: Time = 2 * SECOND;
-
-pub(crate) enum Mail {
-    Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
-    Order(RunId, Order),
-    Message(RunId, Message),
-    Stop(RunId),
-}
 
 enum Stage {
     /// The shard is yet to be built, or being built, and its mail waits.
@@ -128,21 +124,6 @@ impl Lanes {
 
     pub fn count(&self) -> u32 {
         self.lanes.len() as u32
-    }
-
-    /// Leaves mail for a lane's own thread, or for the next look of the watch.
-    pub fn post(&self, thread: u32, mail: impl IntoIterator<Item = Mail>) {
-        let Some(lane) = self.lanes.get(thread as usize) else { return };
-        lock(&lane.inbox).extend(mail);
-        lane.wake();
-    }
-
-    /// Leaves mail, and deals with it at once for any lane that is in a long firing.
-    pub fn deliver(&self, mut mail: Vec<(u32, Mail)>) {
-        while let Some(&(thread, _)) = mail.first() {
-            self.post(thread, mail.extract_if(.., |(to, _)| *to == thread).map(|(_, mail)| mail));
-            self.lanes.get(thread as usize).into_iter().for_each(|lane| self.stand_in(lane));
-        }
     }
 
     /// Keeps the timers of lanes in long firings going, and names processes that don't return.
@@ -306,62 +287,5 @@ impl Lanes {
             lane.firing_since.store(0, SeqCst);
             (shards, true)
         })
-    }
-
-    /// Returns whether there was any.
-    fn open_mail(&self, lane: &Lane, shards: &mut Shards) -> bool {
-        let (inbox, now) = (std::mem::take(&mut *lock(&lane.inbox)), self.clock.now());
-        let had_mail = !inbox.is_empty();
-        for mail in inbox {
-            match mail {
-                Mail::Start(run, seed, workers) => {
-                    let (index, connections) = (seed.plan.seat.worker, BTreeMap::new());
-                    shards.insert(
-                        run,
-                        Hosted {
-                            stage: Stage::Building(Some(seed), vec![]),
-                            is_busy: false,
-                            index,
-                            workers,
-                            connections,
-                        },
-                    );
-                }
-                Mail::Stop(run) => drop(shards.remove(&run)),
-                Mail::Order(run, _) | Mail::Message(run, _) => {
-                    match (shards.get_mut(&run).map(|hosted| &mut hosted.stage), mail) {
-                        (Some(Stage::Building(_, waiting)), mail) => waiting.push(mail),
-                        (Some(Stage::Built(shard)), Mail::Order(_, order)) => shard.obey(now, order),
-                        (Some(Stage::Built(shard)), Mail::Message(_, message)) => shard.receive(now, message),
-                        _ => {}
-                    }
-                }
-            }
-        }
-        had_mail
-    }
-
-    /// Delivers a shard's outbox. The lane's lock is held, which keeps its messages in order.
-    fn send(&self, run: RunId, Hosted { stage, index, workers, connections, .. }: &mut Hosted) {
-        let Stage::Built(shard) = stage else { return };
-        let (thread, outbox) = (shard.seat().thread, shard.outbox());
-        let mut by_worker = BTreeMap::<u32, Vec<(u32, Message)>>::new();
-        for (seat, message) in outbox.messages.drain(..) {
-            by_worker.entry(seat.worker).or_default().push((seat.thread, message));
-        }
-        for (worker, mut messages) in by_worker {
-            if worker == *index {
-                while let Some(&(thread, _)) = messages.first() {
-                    let own = messages.extract_if(.., |(to, _)| *to == thread);
-                    self.post(thread, own.map(|(_, message)| Mail::Message(run, message)));
-                }
-                continue;
-            }
-            let connection = connections
-                .entry(worker)
-                .or_insert_with(|| self.peers.connection(workers[worker as usize], run, worker));
-            connection.send(run, messages);
-        }
-        outbox.reports.drain(..).for_each(|report| self.inputs.give(Input::Report(run, thread, report)));
     }
 }

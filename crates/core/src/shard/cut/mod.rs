@@ -5,15 +5,19 @@
 //! waits to read up to its markers, and then nothing need be saved. It never holds an input back: a reader
 //! that is ahead just drops some tokens after a restore.
 
+mod saving;
+
 use anyhow::ensure;
 use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::{Queue, guarded};
 
-use super::channel::Far;
-use super::outside::{STAGED_BATCH_BYTES, StoreWaiter};
-use super::{Alarm, ChannelMessage, Notice, Report, Shard, Wait, WaveMessage};
+use self::saving::Duty;
+pub(super) use self::saving::EndCut;
 use crate::checkpoint::{Cut, Piece, PortCut, TokenSpan};
+use crate::shard::channel::Far;
+use crate::shard::outside::{STAGED_BATCH_BYTES, StoreWaiter};
+use crate::shard::{Alarm, ChannelMessage, Report, Shard, Wait, WaveMessage};
 use crate::time::{MILLISECOND, SECOND, Time};
 
 /// Saving this little is cheaper than waiting for it to be read.
@@ -23,10 +27,6 @@ const PATIENT_BYTES_PER_SECOND: u64 = 10 << 20;
 /// The longest wait, for queues or for a state to be cheap to save.
 const MOST_PATIENCE: Time = 120 * SECOND;
 const REVIEW_PERIOD: Time = 250 * MILLISECOND;
-/// How much a process may read past its cut while it lacks a marker. All of it must be restored at once.
-const LOGGED_WEIGHT: u64 = 16 << 10;
-/// A piece is at most this heavy, and a small part of the staging room: each thread may pass that by one.
-const PIECE_WEIGHT: u64 = 1 << 20;
 
 /// The checkpoint under way.
 #[derive(Default)]
@@ -73,37 +73,6 @@ impl CutProgress {
     }
 }
 
-/// An end's part in the wave.
-#[derive(Default)]
-pub(super) struct EndCut {
-    /// This end saves no token from here on: the marker, or where the writer took over.
-    until: Option<u64>,
-    duty: Duty,
-    has_asked: bool,
-    awaits_staging: bool,
-    /// A wave in which this end saved tokens, and up to where.
-    saved: (u64, u64),
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Duty {
-    #[default]
-    None,
-    /// The writer has cut. What it sends becomes the reader's to save.
-    Sending,
-    Saving {
-        next: u64,
-        consumed_at_cut: u64,
-    },
-}
-
-impl EndCut {
-    /// Whether the queue holds tokens that must be saved before they leave it.
-    pub fn has_unsaved(&self, queue: &Queue) -> bool {
-        matches!(self.duty, Duty::Saving { next, .. } if next < queue.pushed().min(self.until.unwrap_or(u64::MAX)))
-    }
-}
-
 impl Shard {
     pub(super) fn order_wave(&mut self, number: u64, committed: u64) {
         if self.join_wave(number) {
@@ -139,7 +108,7 @@ impl Shard {
         for index in 0..self.ends.len() {
             let cut = &mut self.ends[index].cut;
             let was_saving = cut.duty != Duty::None;
-            *cut = EndCut { saved: cut.saved, ..EndCut::default() };
+            cut.clear();
             if was_saving {
                 self.release_held(index);
             }
@@ -216,32 +185,9 @@ impl Shard {
             || (cut.is_logging() && cut.saving.clone().into_iter().any(|end| self.holds_reader(end)))
     }
 
-    fn holds_reader(&mut self, index: usize) -> bool {
-        let lacks_marker = |shard: &Self| {
-            let (end, queue) = (&shard.ends[index], &shard.queues[index]);
-            matches!(end.cut.duty, Duty::Saving { consumed_at_cut, .. } if end.cut.until.is_none()
-                && queue.consumed_weight() - consumed_at_cut + end.footprint.read_weight() > LOGGED_WEIGHT)
-        };
-        if lacks_marker(self) {
-            self.hurry(index);
-        }
-        lacks_marker(self) || self.ends[index].cut.has_unsaved(&self.queues[index])
-    }
-
     fn unhold(&mut self, slot: usize) {
         if self.slots[slot].wait == Wait::Saving {
             self.wake_later(slot);
-        }
-    }
-
-    /// Lets tokens leave a queue again, now that they need not be saved first.
-    fn release_held(&mut self, end: usize) {
-        match self.ends[end].reader {
-            Some(reader) => self.unhold(reader),
-            None => {
-                self.send_tokens(end);
-                self.note_room(end);
-            }
         }
     }
 
@@ -249,12 +195,6 @@ impl Shard {
         self.slots[slot].cut.awaits_staging = false;
         self.try_cut(slot);
         self.unhold(slot);
-    }
-
-    pub(super) fn resume_saving(&mut self, end: usize) {
-        self.ends[end].cut.awaits_staging = false;
-        self.save_tokens(end);
-        self.release_held(end);
     }
 
     fn cut_all(&mut self) {
@@ -374,96 +314,6 @@ impl Shard {
         }
         self.finish_duty();
         Ok(())
-    }
-
-    fn owner(&self, end: usize) -> usize {
-        self.ends[end].reader.or(self.ends[end].writer).expect("a queue has a process")
-    }
-
-    fn begin_saving(&mut self, index: usize) {
-        let (process, wave) = (self.slots[self.owner(index)].id, self.wave.number);
-        let (end, queue) = (&mut self.ends[index], &self.queues[index]);
-        let mut next = queue.head();
-        // What the last checkpoint saved of this backlog need not be written again.
-        if Some(end.cut.saved.0) == self.wave.committed && end.cut.saved.1 > next {
-            self.outbox.reports.push(Report::Keep { wave, process, channel: end.channel, first: next });
-            next = end.cut.saved.1;
-        }
-        end.cut.duty = Duty::Saving { next, consumed_at_cut: queue.consumed_weight() };
-        self.save_tokens(index);
-    }
-
-    /// Saves the tokens that are this end's to save, as far as they have come and there is room.
-    #[inline]
-    pub(super) fn save_tokens(&mut self, end: usize) {
-        if self.ends[end].cut.duty != Duty::None {
-            self.do_duty(end);
-        }
-    }
-
-    fn do_duty(&mut self, index: usize) {
-        while self.ends[index].cut.has_unsaved(&self.queues[index]) {
-            let (end, queue) = (&mut self.ends[index], &self.queues[index]);
-            let Duty::Saving { next, .. } = &mut end.cut.duty else { unreachable!() };
-            if end.cut.awaits_staging {
-                break;
-            } else if !self.account.budget().may_stage() {
-                end.cut.awaits_staging = true;
-                self.awaiting_store.push_back(StoreWaiter::Tokens(index));
-                break;
-            }
-            let most = PIECE_WEIGHT.min(self.account.budget().staging_limit() / 32);
-            let (first, batch) = (*next, queue.copy(*next, end.cut.until.unwrap_or(u64::MAX), 1, most));
-            *next += batch.len();
-            let lightest = end.footprint.sizes.lightest();
-            let weight = batch
-                .runs()
-                .map(|run| run.shape())
-                .map(|(len, count)| lightest.max(len as u64) * count as u64)
-                .sum();
-            let span = TokenSpan { channel: end.channel, indexes: first..*next, weight };
-            let (bytes, piece) =
-                (end.footprint.memory(weight), Piece::Tokens { channel: end.channel, first, batch });
-            self.report_piece(self.owner(index), Some(span), piece, bytes);
-        }
-        let (end, queue) = (&mut self.ends[index], &self.queues[index]);
-        let Some(until) = end.cut.until else { return };
-        let done_up_to = if let Duty::Saving { next, .. } = end.cut.duty { next } else { queue.head() };
-        if done_up_to >= until {
-            if end.cut.duty != Duty::Sending {
-                end.cut.saved = (self.wave.number, done_up_to);
-            }
-            end.cut.duty = Duty::None;
-            if let Some(reader) = end.reader {
-                let saving = &mut self.slots[reader].cut.saving;
-                saving
-                    .iter()
-                    .rposition(|&saving| saving == index)
-                    .map(|position| saving.swap_remove(position));
-            }
-            self.finish_duty();
-        } else if end.writer.is_none()
-            && queue.pushed() < until
-            && !std::mem::replace(&mut end.cut.has_asked, true)
-        {
-            // The rest may never get credit, so the writer must save it.
-            self.send_on_wave(index, WaveMessage::SaveRest);
-        }
-    }
-
-    /// A reader that goes away between its cut and the saving of its input takes needed tokens with it.
-    pub(super) fn close_in_wave(&mut self, end: usize) {
-        match self.ends[end].cut.duty {
-            Duty::None => {}
-            Duty::Sending => {
-                self.ends[end].cut.duty = Duty::None;
-                self.finish_duty();
-            }
-            Duty::Saving { .. } => {
-                self.notify(Notice::Spoiled(self.wave.number));
-                self.abandon_wave(self.wave.number);
-            }
-        }
     }
 
     fn report_piece(&mut self, slot: usize, tokens: Option<TokenSpan>, piece: Piece, bytes: u64) {

@@ -1,0 +1,70 @@
+//! The capacities and windows with which a run's queues start.
+
+use std::collections::BTreeMap;
+
+use kahn_network::placement::Seat;
+
+use super::Planner;
+use super::footprint::largest_where;
+use super::{Beyond, EndPlan, ShardPlan};
+use crate::budget::discretionary;
+
+/// Unstated capacities, if memory allows: a burst that stays in cache, and enough to cover a round trip.
+const LOCAL_CAPACITY: u64 = 32 << 10;
+const REMOTE_CAPACITY: u64 = 512 << 10;
+
+/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
+pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
+    let mut windows = vec![];
+    for shard in shards.values_mut() {
+        for end in &mut shard.ends {
+            if let Beyond::Reader(reader) = end.beyond {
+                let heaviest = end.footprint.sizes.heaviest();
+                let window = std::mem::take(&mut end.share).max(heaviest);
+                shard.reserved += end.footprint.grant(window - heaviest);
+                windows.push((reader, window));
+            }
+        }
+    }
+    for (reader, agreed) in windows {
+        let end =
+            &mut shards.get_mut(&reader.seat).expect("every seat has a shard").ends[reader.index as usize];
+        if let Beyond::Writer { window, .. } = &mut end.beyond {
+            *window = agreed;
+        }
+    }
+}
+
+impl Planner<'_> {
+    /// Shares out the discretionary part of one worker's room: some for speed, most of the rest for stated capacities.
+    /// Where that is too little the largest are cut down first; growth restores any that prove needed.
+    /// A writer's end is given its window as a share, until [`agree_on_windows`].
+    pub(super) fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, room: u64) {
+        let wish = |end: &EndPlan| {
+            let heaviest = end.footprint.sizes.heaviest();
+            match end.beyond {
+                Beyond::Store { .. } | Beyond::Journal { .. } => None,
+                Beyond::Reader(_) => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
+                _ if let Some(stated) = self.channel(end.channel).capacity => Some((true, stated)),
+                Beyond::Writer { .. } => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
+                Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
+            }
+        };
+        let mut left = discretionary(room);
+        for stated in [false, true] {
+            let allowed = if stated { left / 4 * 3 } else { (left / 2).min(room / 8) };
+            let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
+            let mut ends: Vec<_> =
+                ends.filter_map(|end| Some((wish(end).filter(|wish| wish.0 == stated)?.1, end))).collect();
+            let cost = |level: u64| {
+                ends.iter()
+                    .map(|(wish, end)| end.footprint.grant(level.min(*wish)))
+                    .fold(0, u64::saturating_add)
+            };
+            let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(1 << 50);
+            let level = largest_where(highest, |level| cost(level) <= allowed);
+            left -= cost(level);
+            ends.iter_mut().for_each(|(wish, end)| end.share = level.min(*wish));
+        }
+    }
+}
