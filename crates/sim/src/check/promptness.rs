@@ -93,9 +93,9 @@ fn check_deadlocks(picture: &mut Picture, chains: &[Vec<ProcessId>], now: Time, 
             chain.contains(&episode.cycle[0])
                 && picture.processes[chain[0] as usize].moved_at <= episode.due_since.unwrap_or(now)
         });
-        // A cycle that no sink waits on is promised only a fifth of the memory.
+        // A cycle that no sink waits on is promised only a tenth of the memory.
         let is_affordable = |&(bytes, budget): &(u64, &Budget)| {
-            bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 5 } <= budget.room()
+            bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 10 } <= budget.room()
         };
         let is_due = episode.is_open
             && now >= calm_since
