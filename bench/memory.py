@@ -14,6 +14,7 @@ import argparse
 import contextlib
 import json
 import os
+import subprocess
 import sys
 import time
 import zlib
@@ -21,9 +22,10 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, Json, cluster, kahn
+from cluster import KAHN, Cluster, Json, cluster, kahn
 
 KIB, MIB, NEVER = 1 << 10, 1 << 20, 1 << 62
 SIZES = [8, 1000, 1032, 2504, 20 * KIB, 64 * KIB, 70_000, 600_000]
@@ -84,7 +86,7 @@ class Bench:
         with cluster(0, threads, f"{mib}MiB") as made:
             if self.uses_s3:
                 made.store = f"{os.environ['KAHN_TEST_S3']}/{made.folder.name}"  # type: ignore[assignment]
-                kahn("init", made.store, "--etcd", os.environ["KAHN_TEST_ETCD"])
+                made.call("init", "--etcd", os.environ["KAHN_TEST_ETCD"])
             for _ in range(count):
                 made.start_worker()
             yield made
@@ -95,7 +97,7 @@ class Bench:
         self.notes.append(f"peak {peak:.0f} of {mib} MiB")
         assert peak <= mib, "over the cap"
 
-    def finish(self, made: Cluster, network: Network, state: str = "finished") -> None:
+    def finish(self, made: Cluster, network: Network, *flags: str, state: str = "finished") -> None:
         code, status = made.wait(network.name), made.status(network.name)
         assert code == EXIT_CODES[state], f"{status['state']}: {status['cause']}"
         stalls = [event["stalled_ms"] for event in made.events(network.name, "grow")]
@@ -103,7 +105,7 @@ class Bench:
         self.notes.append(f"{seconds:.1f} s, {len(stalls)} grows, longest stall {max(stalls, default=0):.0f} ms")
         if state == "finished":
             right = made.folder / f"right-{network.name}"
-            kahn("reference", made.folder / f"{network.name}.json", right)
+            kahn("reference", made.folder / f"{network.name}.json", right, *flags)
             for name, sink in status["sinks"].items():
                 expected = (right / f"{name}.bin").read_bytes()
                 assert expected, "the scene checks nothing"
@@ -238,20 +240,30 @@ def turns(bench: Bench) -> None:
 def restore(size: int, mib: int, part: float, bench: Bench) -> None:
     """A standing backlog is written once, and comes back after the worker is killed."""
     total = mib * MIB * part
-    # A checkpoint first gives the backlog time to be read.
-    seconds = min(total / (10 * MIB), 120) + 20
-    network = standing(size, total, seconds)
+    network, tokens = Network(), int(total) // size
+    verdict, held = network.delay(network.add("count", tokens=tokens, size=size), tokens)
+    gate = network.add("live")
+    network.save(network.add("zip", verdict, gate, held, counts=[1, 1, tokens]))
     with bench.workers(mib, 2) as made:
+
+        def written() -> float:
+            counters = Path(f"/proc/{made.workers[0].pid}/io").read_text().split()
+            return int(counters[counters.index("wchar:") + 1]) / (tokens * size)
+
         made.submit(network.json)
-        time.sleep(seconds - 2)
-        with open(f"/proc/{made.workers[0].pid}/io") as counters:
-            written = next(int(line.split()[1]) for line in counters if line.startswith("wchar"))
-        bench.notes.append(f"wrote {written / total:.2f} backlogs")
-        assert 0.9 < written / total < 1.2, "it was not written once"
+        give_up_at = time.monotonic() + 300
+        while written() < 0.99 and time.monotonic() < give_up_at:
+            time.sleep(1)
+        time.sleep(10 + 2.5 * min(total / (10 * MIB), 30))
+        bench.notes.append(f"wrote {written():.2f} backlogs")
+        assert 0.99 < written() < 1.2, "it was not written once"
         bench.check_peak(made)
         made.kill_worker(0)
         made.start_worker()
-        bench.finish(made, network)
+        (fed := made.folder / "fed").write_bytes(bytes(8))
+        with fed.open() as stream:
+            subprocess.run([KAHN, "feed", "job", gate, "--store", made.store], stdin=stream, check=True)
+        bench.finish(made, network, "--feed", f"{gate}={fed}")
 
 
 def graph(count: int, mib: int, bench: Bench) -> None:
@@ -324,7 +336,7 @@ def resume(bench: Bench) -> None:
     network.save(network.add("count", tokens=50, rate=10))
     with bench.workers(256) as made:
         made.submit(network.json)
-        bench.finish(made, network, "out_of_memory")
+        bench.finish(made, network, state="out_of_memory")
         assert sorted(sink["saved_bytes"] for sink in made.status("job")["sinks"].values()) == [0, 400]
         bench.check_peak(made)
         made.kill_worker(0)
@@ -332,7 +344,6 @@ def resume(bench: Bench) -> None:
         made.start_worker()
         made.submit(network.json)
         bench.finish(made, network)
-        bench.notes.append(f"{made.status('job')['usage']['kinds']['count']['firings']} of 4800 tokens made")
 
 
 def handover(bench: Bench) -> None:

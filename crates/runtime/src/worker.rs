@@ -153,15 +153,17 @@ type Runs = HashMap<RunId, Arc<[Contact]>>;
 
 async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: Arc<Budget>) {
     let has_runs = |runs: &Runs| !runs.is_empty();
-    for look in 0u64.. {
+    loop {
         if tokio::time::timeout(REST_AFTER, runs.wait_for(has_runs)).await.is_err() {
             memory::rest();
             _ = runs.wait_for(has_runs).await;
         }
-        tokio::time::sleep(WATCH_PERIOD).await;
-        lanes.watch();
-        if look % 100 == 0 {
-            memory::follow(&budget);
+        for look in (0u64..).take_while(|_| has_runs(&runs.borrow())) {
+            if look % 100 == 0 {
+                memory::follow(&budget);
+            }
+            tokio::time::sleep(WATCH_PERIOD).await;
+            lanes.watch();
         }
     }
 }

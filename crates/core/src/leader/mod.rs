@@ -29,6 +29,9 @@ use crate::time::{MILLISECOND, SECOND, Time};
 
 /// Jobs' timers are looked at this often.
 const TICK: Time = 25 * MILLISECOND;
+/// A leader that has had no job for a while looks for one less often.
+const REST_AFTER: Time = 2000 * MILLISECOND;
+const RESTING_TICK: Time = 200 * MILLISECOND;
 /// A leader that has waited this long for the log, or for a network or a manifest, invites others to lead.
 const LOG_PATIENCE: Time = SECOND;
 const STORE_PATIENCE: Time = 5 * SECOND;
@@ -185,7 +188,10 @@ impl Leader {
         // A leader that can run nothing lets its beat lapse, so that workers cut off from it can try.
         let is_idle =
             self.drivers.values().any(Driver::is_held) && !self.drivers.values().any(Driver::is_placed);
-        self.writer.advance(io, is_able && !is_idle).min(self.requests.retry(io)).min(io.now + TICK)
+        let due = self.writer.advance(io, is_able && !is_idle).min(self.requests.retry(io));
+        let is_resting = self.drivers.is_empty()
+            && io.now >= self.members.released_at.max(self.members.changed_at) + REST_AFTER;
+        if is_resting { io.now + RESTING_TICK } else { due.min(io.now + TICK) }
     }
 
     fn answer(&mut self, io: &mut Io, link: Link, question: Question) {

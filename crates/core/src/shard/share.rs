@@ -30,6 +30,8 @@ pub(super) struct Share {
     peak: u64,
     reviewed_at: Time,
     regrowths: u32,
+    /// The position at which it last lacked the memory to grow, and since when.
+    refused: Option<(u64, Time)>,
     /// The queue will never hold a token again, and its least memory has gone back too.
     pub is_retired: bool,
 }
@@ -45,6 +47,7 @@ impl Share {
             peak: 0,
             reviewed_at: 0,
             regrowths: 0,
+            refused: None,
             is_retired: false,
         }
     }
@@ -102,6 +105,15 @@ impl Shard {
         if 2 * cost(self, least.saturating_add(step)) > budget.room() {
             self.reclaim_everywhere(claim == Claim::Needed && budget.room() < budget.limit() / 4, spared);
         }
+        // After a long wait, crumbs would only move the wait a few tokens on, and useless work can wait for ever.
+        let position = self.queues[index].pushed();
+        let refused = self.ends[index].share.refused.filter(|&(at, _)| at == position);
+        if refused.is_some_and(|(_, since)| self.now >= since + 2 * SECOND)
+            && (claim == Claim::Unclaimed || budget.room() < least / 16)
+        {
+            return None;
+        }
+        self.ends[index].share.refused = refused.or(Some((position, self.now)));
         // A fast writer fills whatever it is given, so a step is bold only if every like queue could take it
         // from memory that no other backlog is promised.
         let room = budget.room_for(claim);
@@ -126,7 +138,7 @@ impl Shard {
         }
         let share = &mut self.ends[index].share;
         share.regrowths += u32::from(std::mem::take(&mut share.remembered) > 0);
-        share.reviewed_at = self.now;
+        (share.reviewed_at, share.refused) = (self.now, None);
         self.note_room(index);
         true
     }

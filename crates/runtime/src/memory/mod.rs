@@ -22,9 +22,9 @@ use rustix::thread::disable_transparent_huge_pages;
 use self::allocator::collect;
 
 const MIB: u64 = 1 << 20;
-/// Huge pages round memory up, so they are for large workers, between being idle and half full.
+/// Huge pages round memory up, also behind the allocator's back, so they are only for large workers that
+/// have runs and are less than half full.
 const HUGE_PAGES_FROM: u64 = 1 << 30;
-const IDLE_BYTES: u64 = 8 * MIB;
 /// The pages of the program that a busy worker touches, which come back soon after they are dropped.
 const HOT_CODE_BYTES: u64 = 9 * MIB;
 
@@ -32,6 +32,8 @@ static GAUGE: OnceLock<Mutex<Gauge>> = OnceLock::new();
 /// All the bytes ever allocated, and the count at which the next reading is due.
 static ALLOCATED: AtomicU64 = AtomicU64::new(0);
 static LOOK_AT: AtomicU64 = AtomicU64::new(0);
+/// How often the worker has become idle.
+static RESTS: AtomicU64 = AtomicU64::new(0);
 static IS_CRAMPED: AtomicBool = AtomicBool::new(false);
 
 /// It is used inside the allocator, so none of its methods may allocate.
@@ -41,6 +43,7 @@ struct Gauge {
     ceiling: u64,
     /// Above this even so, tokens are moved together.
     cramped_above: u64,
+    has_runs: bool,
     has_huge_pages: bool,
     /// What had been allocated at the last call of [`follow`].
     followed: u64,
@@ -61,6 +64,7 @@ impl Gauge {
             memory,
             ceiling,
             cramped_above: ceiling,
+            has_runs: false,
             has_huge_pages: false,
             followed: 0,
             statm,
@@ -90,8 +94,7 @@ impl Gauge {
             self.drop_code();
             sizes = self.read()?;
         }
-        let wants_huge_pages =
-            self.memory >= HUGE_PAGES_FROM && (IDLE_BYTES..self.memory / 2).contains(&sizes.0);
+        let wants_huge_pages = self.memory >= HUGE_PAGES_FROM && self.has_runs && sizes.0 < self.memory / 2;
         if std::mem::replace(&mut self.has_huge_pages, wants_huge_pages) != wants_huge_pages {
             _ = disable_transparent_huge_pages(!wants_huge_pages);
         }
@@ -103,9 +106,7 @@ impl Gauge {
         }
         // Half, because what has been allocated may not have been touched yet.
         let headroom = self.ceiling.saturating_sub(resident + coming) / 2;
-        // And soon enough to turn huge pages on as a job gets going.
-        let allowance = headroom.min(4 * sizes.0).max(self.memory / 256);
-        LOOK_AT.store(ALLOCATED.load(Relaxed) + allowance, Relaxed);
+        LOOK_AT.store(ALLOCATED.load(Relaxed) + headroom.max(self.memory / 256), Relaxed);
         Some(resident)
     }
 
@@ -140,12 +141,13 @@ pub(crate) fn configure(memory: u64) {
     }
 }
 
-/// Lets go of the pages that this thread has emptied. It acts at most once a second.
+/// Lets go of the pages that this thread has emptied. It is cheap enough to call often.
 pub(crate) fn tidy() {
-    thread_local!(static TIDIED_AT: Cell<Instant> = Cell::new(Instant::now()));
-    if TIDIED_AT.get().elapsed() >= Duration::from_secs(1) {
-        TIDIED_AT.set(Instant::now());
-        collect(false);
+    thread_local!(static TIDIED: Cell<(Instant, u64)> = Cell::new((Instant::now(), 0)));
+    let ((tidied_at, known_rests), rests) = (TIDIED.get(), RESTS.load(Relaxed));
+    if rests > known_rests || tidied_at.elapsed() >= Duration::from_secs(1) {
+        TIDIED.set((Instant::now(), rests));
+        collect(rests > known_rests);
     }
 }
 
@@ -159,13 +161,16 @@ pub(crate) fn follow(budget: &Budget) {
         if gauge.read().is_some_and(|(data, _)| data > (granted + granted / 2 + 32 * MIB).min(8 * lately)) {
             collect(true);
         }
+        gauge.has_runs = true;
+        gauge.look(0);
     });
 }
 
-/// Gives back all that an idle worker can.
+/// Gives back all that an idle worker can. Each thread does its part in [`tidy`].
 pub(crate) fn rest() {
-    collect(true);
+    RESTS.fetch_add(1, Relaxed);
     with_gauge(|gauge| {
+        gauge.has_runs = false;
         gauge.drop_code();
         gauge.look(0);
     });
