@@ -44,9 +44,9 @@ pub struct Budget {
 impl Budget {
     /// The budget of a worker whose resident size must stay under `memory`.
     pub fn for_worker(memory: u64, threads: u32) -> Self {
-        let program = 11 * MIB + u64::from(threads) * (MIB / 8);
+        let program = 12 * MIB + u64::from(threads) * (MIB / 8);
         let allocator_slack = (memory / 16).max(4 * MIB);
-        let staging = (memory / 40).max(2 * MIB);
+        let staging = memory / 40;
         Self::new(memory.saturating_sub(program + allocator_slack + staging), staging)
     }
 

@@ -30,6 +30,11 @@ impl Footprint {
         weight.saturating_mul(self.sizes.memory_per_kib()).div_ceil(1024) + self.sizes.page_slack(weight)
     }
 
+    /// The memory that they take on their way to the store. Short tokens are copied once more.
+    pub(crate) fn staged(self, weight: u64) -> u64 {
+        self.memory(weight) + if self.sizes.packs() { weight } else { 0 }
+    }
+
     /// The memory that it needs with no share at all. Placement reserves this.
     pub(crate) fn least(self) -> u64 {
         self.memory(self.read_weight() + self.write_weight())

@@ -89,7 +89,7 @@ impl Shard {
         };
         sink.ending_reported = ending.is_some();
         if from.bytes < sink.written.bytes || ending.is_some() {
-            let staged = self.account.budget().stage(end.footprint.memory(weight) + STAGED_BATCH_BYTES);
+            let staged = self.account.budget().stage(end.footprint.staged(weight) + STAGED_BATCH_BYTES);
             let output = Output { sink: self.slots[slot].id, from, to: sink.written, batch, ending, staged };
             self.outbox.reports.push(Report::Output(output));
         }

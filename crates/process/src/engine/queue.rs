@@ -56,8 +56,12 @@ impl TokenSizes {
 
     /// The most memory in the part-filled pages at the ends of a queue that holds up to `weight`.
     pub fn page_slack(self, weight: u64) -> u64 {
-        let packs = !self.uniform || (self.largest as usize) < PACK_BELOW;
-        if packs { 2 * (2 * weight).min(PAGE_BYTES as u64) } else { 0 }
+        if self.packs() { 2 * (2 * weight).min(PAGE_BYTES as u64) } else { 0 }
+    }
+
+    /// Whether some tokens may be short enough to be stored back to back.
+    pub fn packs(self) -> bool {
+        !self.uniform || (self.largest as usize) < PACK_BELOW
     }
 }
 

@@ -127,7 +127,7 @@ impl Shard {
                 .sum();
             let span = TokenSpan { channel: end.channel, indexes: first..*next, weight };
             let (bytes, piece) =
-                (end.footprint.memory(weight), Piece::Tokens { channel: end.channel, first, batch });
+                (end.footprint.staged(weight), Piece::Tokens { channel: end.channel, first, batch });
             self.report_piece(self.owner(index), Some(span), piece, bytes);
         }
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
