@@ -66,7 +66,9 @@ class Network:
         tokens = int(total) // size
         stream = self.add("count", tokens=tokens, size=size)
         if after:
-            stream = self.add("select", self.add("repeat", self.add("map", after, mul=0), times=tokens), stream)
+            stream = self.add(
+                "select", self.add("repeat", self.add("map", after, mul=0), times=tokens), stream
+            )
         return self.backlog(stream, tokens, seconds)
 
     def save(self, stream: str) -> Network:
@@ -102,14 +104,18 @@ class Bench:
         assert code == EXIT_CODES[state], f"{status['state']}: {status['cause']}"
         stalls = [event["stalled_ms"] for event in made.events(network.name, "grow")]
         seconds = status["stopped_at"] - status["origin"]
-        self.notes.append(f"{seconds:.1f} s, {len(stalls)} grows, longest stall {max(stalls, default=0):.0f} ms")
+        self.notes.append(
+            f"{seconds:.1f} s, {len(stalls)} grows, longest stall {max(stalls, default=0):.0f} ms"
+        )
         if state == "finished":
             right = made.folder / f"right-{network.name}"
             kahn("reference", made.folder / f"{network.name}.json", right, *flags)
             for name, sink in status["sinks"].items():
                 expected = (right / f"{name}.bin").read_bytes()
                 assert expected, "the scene checks nothing"
-                assert (sink["saved_bytes"], sink["crc32"]) == (len(expected), zlib.crc32(expected)), "wrong output"
+                assert (sink["saved_bytes"], sink["crc32"]) == (len(expected), zlib.crc32(expected)), (
+                    "wrong output"
+                )
 
     def run(self, network: Network, mib: int, threads: int = 1, count: int = 1) -> None:
         with self.workers(mib, threads, count) as made:
@@ -144,7 +150,9 @@ def remote(size: int, mib: int, bench: Bench) -> None:
     fork = network.add("fork", network.add("count", tokens=tokens, size=size, group="a"), group="a")
     verdict = network.add("zip", fork, counts=[tokens], group="a")
     clock = network.add("count", tokens=2, rate=0.3, group="b")
-    bench.run(network.save(network.add("zip", verdict, clock, fork, counts=[1, 2, tokens], group="b")), mib, 1, 2)
+    bench.run(
+        network.save(network.add("zip", verdict, clock, fork, counts=[1, 2, tokens], group="b")), mib, 1, 2
+    )
 
 
 def mixed(sizes: list[int], mib: int, bench: Bench) -> None:
@@ -369,15 +377,24 @@ SCENES: dict[str, Callable[[Bench], None]] = {
     **{f"half-32-threads-{size}": partial(half, size, 64, 32) for size in (8, 64 * KIB)},
     **{f"largest-{size}": partial(largest, size, 2048) for size in SIZES},
     **{f"smallest-worker-{size}": partial(largest, size, 64) for size in SIZES},
-    **{f"remote-{size}-{mib}": partial(remote, size, mib) for size in (8, 1032, 70_000) for mib in (64, 1024)},
+    **{
+        f"remote-{size}-{mib}": partial(remote, size, mib) for size in (8, 1032, 70_000) for mib in (64, 1024)
+    },
     **{f"mixed-short-{mib}": partial(mixed, [8, 16], mib) for mib in (64, 512)},
     **{f"mixed-all-{mib}": partial(mixed, [8, 1000, 1032, 70_000], mib) for mib in (64, 512)},
     "mixed-alternating": partial(mixed, [8, 1032], 512),
     "huge-local": partial(huge, 1, 512),
     "huge-remote": partial(huge, 2, 512),
     "huge-backlog": partial(half, 64 * MIB, 1024, 1),
-    **{f"flood-{size}-{sinks}": partial(flood, size, sinks, 64) for size in (8, 1032, 70_000) for sinks in (1, 16)},
-    **{f"threads-{count}-{mib}": partial(threads, count, mib) for count, mib in ((8, 64), (32, 128), (32, 1024))},
+    **{
+        f"flood-{size}-{sinks}": partial(flood, size, sinks, 64)
+        for size in (8, 1032, 70_000)
+        for sinks in (1, 16)
+    },
+    **{
+        f"threads-{count}-{mib}": partial(threads, count, mib)
+        for count, mib in ((8, 64), (32, 128), (32, 1024))
+    },
     **{f"succession-{mib}": partial(succession, mib) for mib in (64, 1024)},
     **{f"holes-{size}-{mib}": partial(holes, size, mib) for size in (2048, 64 * KIB) for mib in (128, 1024)},
     **{f"expanding-{mib}": partial(expanding, mib) for mib in (64, 512)},
@@ -386,7 +403,11 @@ SCENES: dict[str, Callable[[Bench], None]] = {
     **{f"beside-both-{mib}": partial(crowded, True, True, mib) for mib in (64, 512)},
     **{f"overshoot-{mib}": partial(overshoot, mib) for mib in (64, 512)},
     "turns": turns,
-    **{f"restore-{size}-{mib}": partial(restore, size, mib, 0.5) for size in (8, 1032, 600_000) for mib in (64, 256)},
+    **{
+        f"restore-{size}-{mib}": partial(restore, size, mib, 0.5)
+        for size in (8, 1032, 600_000)
+        for mib in (64, 256)
+    },
     "restore-huge": partial(restore, 64 * MIB, 1024, 0.5),
     **{f"restore-full-{size}": partial(restore, size, 2048, 0.85) for size in (512, 64 * KIB)},
     "graph-128": partial(graph, 5, 128),

@@ -13,6 +13,7 @@ use crate::time::{MILLISECOND, SECOND, Time};
 const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
+const LARGE_QUEUE: u64 = 16 << 20;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
 /// With more like queues than this on a worker, each step costs many detections.
 const MANY_ALIKE: u64 = 8;
@@ -105,11 +106,12 @@ impl Shard {
         if 2 * cost(self, least.saturating_add(step)) > budget.room() {
             self.reclaim_everywhere(claim == Claim::Needed && budget.room() < budget.limit() / 4, spared);
         }
-        // After a long wait, crumbs would only move the wait a few tokens on, and useless work can wait for ever.
+        // After a long wait for memory, crumbs would only move a large queue's wait a few tokens on.
         let position = self.queues[index].pushed();
         let refused = self.ends[index].share.refused.filter(|&(at, _)| at == position);
         if refused.is_some_and(|(_, since)| self.now >= since + 2 * SECOND)
-            && (claim == Claim::Unclaimed || budget.room() < least / 16)
+            && least >= LARGE_QUEUE
+            && budget.room_for(claim) < least / 16
         {
             return None;
         }

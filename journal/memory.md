@@ -1,0 +1,64 @@
+# Keeping a worker under its cap
+
+All figures are from `bench/memory.py`, on a 32-core machine that other work kept at a load of 50 to 100, so times are
+rough. "Before" is 817faf6, where a static budget was the only guard and the conformance cases all passed.
+
+## What broke
+
+| Scene | Before | After | Cause |
+| --- | --- | --- | --- |
+| `largest-65536`, 2 GiB | peak 2,468 MiB | 1,878 | padding for alignment |
+| `holes-65536-1024` | peak 1,449 MiB | 993 | pinned pages |
+| `threads-8-64` | peak 74 MiB | 60 | probably free memory kept until a timer ran out |
+| `half-1000`, `-1032`, `-70000`, and any with 32 threads, on 64 MiB | out of memory | finish | a budget of 33 MiB, less 1 MiB a thread |
+| `beside-stated-64`, `beside-a-loop-64` | out of memory | finish | the same, and unproved grants of up to 3/4 and 1/5 of it |
+| `jobs-at-once`, `jobs-in-turn` | one job out of memory | both finish | no notion of taking turns |
+| an idle worker of 2 GiB | 23 MB; 37 after a job | 11; 20 | huge pages, and start-up code |
+
+## The allocator
+
+**Alignment.** Tokens are aligned to 64. mimalloc 3 serves that by adding 63 bytes, so 64 KiB tokens took 80 KiB blocks,
+six to a 512 KiB page. Without huge pages the padding is never touched, which is why workers under 1 GiB hid it. Plain
+blocks of those sizes are aligned anyway, so the allocator asks for one and checks.
+
+**When to give memory back.** mimalloc's timer purges after a second. That was too late for the cap, since a thread
+fills gigabytes a second, and too early for speed: in the full-size observation, clearing pages again took 15 to 18% of
+the CPU. Reading the resident size on a timer has the first fault too. So the allocator counts bytes, and reads the size
+when half of the headroom could have gone. Far from the cap that is one read for hundreds of MB.
+
+**Pinned pages.** If a filter keeps every sixth token of a backlog, the budget sees a sixth and the pages all stay.
+Copying deep queues into pages of their own would rule that out, at two copies of every sample in the observation's
+verdict queues; that was not built. Instead, a worker that is near its cap after purging stops its threads and
+reallocates every queued token. The `holes` scenes, which include it, take 0.3 to 1 s on a quiet core.
+
+**Huge pages.** Turning them off when the worker started was too late: the first allocations had already made 6 MB of
+them. And the kernel's collapsing swelled an idle worker from 28 to 40 MB of data in ten seconds. They are now off from
+the first allocation, and on only while a worker of 1 GiB or more has runs and is under half full.
+
+**The program's own pages** are 15 to 17 MB, a quarter of the smallest worker. Dropping them near the cap leaves 10 to
+13 MB; I had guessed 7. With 11 MiB set aside, a brim-full 64 MiB worker on S3 reached 65.8 during a checkpoint. It
+reached 63.1 with 12 MiB, less staging, and short tokens charged for their second copy. That margin is thin.
+
+## Who may have the budget
+
+A fast writer fills any grant, and what it has written cannot be taken back. So the half that is promised holds only if
+everything unproved, together, fits in the rest: starting capacities, stated ones, unclaimed cycles and the overshoot of
+a fourfold step. They share one pool, and past it a step is a sixth. That costs detections: `turns` went from 53 growths
+to about 100, of 2 ms each.
+
+Cutting a stated capacity down would have made `grow` events below what the user stated, so those steps stop at the
+stated capacity and are not reported.
+
+**Crumbs.** When another pipeline ended, its few KB let a parked 220 MiB queue grow by a token, with a `stalled_ms` of
+5,153, and the job ran out of memory all the same. A queue of 16 MiB or more that has waited 2 s now needs room for a
+sixteenth of itself. With the rule applied to queues of any size, 1 of 80,000 simulated seeds broke a promise for it. The
+simulator's tight budgets are too small to reach it as it stands, so only the `resume` scene covers it.
+
+**Two jobs.** Both can fill half and park. The first to be confirmed rolls back and waits, and every release restarts
+the others' confirmation, or the second would be declared out of memory just as room appeared.
+
+## Wrong guesses
+
+- A checkpoint of 64 MiB tokens seemed to hang after three pieces. It had finished: its marker was cut while the backlog
+  was still filling, and the next one was being patient.
+- `overshoot` first failed because its network really did need an endless backlog.
