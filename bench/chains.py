@@ -11,6 +11,7 @@ import struct
 import sys
 import time
 from collections.abc import Iterable
+from itertools import pairwise
 
 from cluster import Cluster, Json, cluster, cpu_model
 
@@ -37,7 +38,7 @@ def chains(count: int, tokens: int, size: int) -> Json:
         stages += [{"kind": "add"}] * STAGES + [{"kind": "zip", "counts": [tokens]}, {"kind": "sink"}]
         names = [f"{stage['kind']}_{chain}_{index}" for index, stage in enumerate(stages)]
         processes.update(zip(names, stages, strict=True))
-        channels += [{"from": a, "to": b} for a, b in zip(names, names[1:], strict=False)]
+        channels += [{"from": a, "to": b} for a, b in pairwise(names)]
     return {"name": "job", "processes": processes, "channels": channels}
 
 
@@ -53,7 +54,10 @@ def corner_turn(workers: int, tokens: int, size: int) -> Json:
         for port, b in enumerate(b for b in range(workers) if b != a):
             processes[f"zip_{a}_{b}"] = {"kind": "zip", "counts": [tokens], "group": str(b)}
             processes[f"sink_{a}_{b}"] = {"kind": "sink", "group": str(b)}
-            channels += [{"from": f"fork_{a}.{port}", "to": f"zip_{a}_{b}"}, {"from": f"zip_{a}_{b}", "to": f"sink_{a}_{b}"}]
+            channels += [
+                {"from": f"fork_{a}.{port}", "to": f"zip_{a}_{b}"},
+                {"from": f"zip_{a}_{b}", "to": f"sink_{a}_{b}"},
+            ]
     return {"name": "job", "processes": processes, "channels": channels}
 
 
@@ -86,11 +90,13 @@ def main() -> None:
             start, seconds = run(workers, chains(options.chains, tokens, size), expected)
             cpu = sum(workers.cpu_seconds())
         hops = options.chains * STAGES * tokens / seconds
-        print(f"started in {start:.2f} s, ran {seconds:.1f} s ({cpu:.1f} of CPU): {hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
+        print(f"started in {start:.2f} s, ran {seconds:.1f} s with {cpu:.1f} s of CPU")
+        print(f"{hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
     else:
         with cluster(options.threads) as workers:
             _, seconds = run(workers, corner_turn(options.threads, tokens, size), digest(range(tokens), size))
-            sent, cpu = options.threads * (options.threads - 1) * tokens * size / 1e9, sum(workers.cpu_seconds())
+            cpu = sum(workers.cpu_seconds())
+        sent = options.threads * (options.threads - 1) * tokens * size / 1e9
         print(f"ran {seconds:.1f} s: {sent / seconds:.1f} GB/s, {sent / cpu:.2f} GB per CPU-second")
 
 

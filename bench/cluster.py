@@ -71,7 +71,9 @@ class Cluster:
 
     def memory_bytes(self, field: str = "VmHWM") -> list[int]:
         """Each worker's peak resident size, or with `VmRSS` its present one."""
-        lines = (line for w in self.workers for line in Path(f"/proc/{w.pid}/status").read_text().splitlines())
+        lines = (
+            line for w in self.workers for line in Path(f"/proc/{w.pid}/status").read_text().splitlines()
+        )
         return [int(line.split()[1]) * 1024 for line in lines if line.startswith(field)]
 
     def cpu_seconds(self) -> tuple[float, float]:

@@ -10,11 +10,13 @@ from __future__ import annotations
 import argparse
 import hashlib
 import json
+import struct
+import subprocess
 import sys
 import time
 from collections import Counter
 
-from cluster import Cluster, Json, cluster, cpu_model, kahn, percentile
+from cluster import KAHN, Cluster, Json, cluster, cpu_model, kahn, percentile
 
 JOB = "observation"
 BLOCK_BYTES = 512 * 1024
@@ -63,6 +65,7 @@ def observe(options: argparse.Namespace, network: Json, *flags: str) -> tuple[fl
         cores = options.workers * options.threads
         report_usage(status["usage"], *workers.cpu_seconds(), seconds * cores)
         report_growths(growths)
+        report_sky(workers)
         for recovery in workers.events(JOB, "recovery"):
             print(f"recovery: all running again after {recovery['paused_ms']:.0f} ms")
         sinks = sorted((name, sink["saved_bytes"], sink["crc32"]) for name, sink in status["sinks"].items())
@@ -94,6 +97,16 @@ def report_growths(growths: list[Json]) -> None:
     )
 
 
+def report_sky(workers: Cluster) -> None:
+    """Shows that the run met what makes the dump queues grow."""
+    command = [KAHN, "cat", JOB, "candidates", "--store", str(workers.store)]
+    records = struct.iter_unpack(
+        "<d16xH4xH", subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
+    )
+    pulses = (f"{at:.1f} s (verdict after {blocks} blocks)" for at, blocks, confirmed in records if confirmed)
+    print(f"confirmed pulses: {', '.join(pulses)}")
+
+
 def with_capacities(network: Json, growths: list[Json]) -> Json:
     """Every channel that grew is given the largest capacity that any reached."""
     grown, largest = {growth["channel"] for growth in growths}, max(growth["to"] for growth in growths)
@@ -106,8 +119,9 @@ def with_capacities(network: Json, growths: list[Json]) -> Json:
 
 def main() -> None:
     options = arguments()
-    flags = ["--antennas", options.antennas, "--seconds", options.blocks * BLOCK_SECONDS, "--seed", options.seed]
-    network = json.loads(kahn("observe", "--print", *flags, *(["--pace", options.pace] if options.pace else [])))
+    flags = f"--antennas {options.antennas} --seconds {options.blocks * BLOCK_SECONDS} --seed {options.seed}"
+    pace = ["--pace", options.pace] if options.pace else []
+    network = json.loads(kahn("observe", "--print", *flags.split(), *pace))
     print(f"{options.workers} workers of {options.threads} threads and {options.memory} on {cpu_model()}")
     speed, digest, growths = observe(options, network)
     if options.given:
