@@ -21,6 +21,8 @@ pub struct Process {
     pub moved_at: Time,
     /// When it last turned to another wait.
     pub stirred_at: Time,
+    /// When it was last seen waiting for the store.
+    pub held_at: Option<Time>,
     /// For a sink: since when the audits have found it starved by a queue that has room to grow.
     pub starved_since: Option<Time>,
     pub host: Option<(Seat, Arc<Budget>)>,
@@ -89,6 +91,7 @@ impl<'a> Picture<'a> {
             wait: WaitView::Free,
             moved_at: 0,
             stirred_at: 0,
+            held_at: None,
             starved_since: None,
             host: None,
             is_going: false,
@@ -132,6 +135,9 @@ impl<'a> Picture<'a> {
             let process = &mut self.processes[view.id as usize];
             if !process.is_going {
                 return false;
+            }
+            if [process.wait, view.wait].contains(&WaitView::Saving) {
+                process.held_at = Some(now);
             }
             if process.wait != view.wait {
                 (process.wait, process.stirred_at, has_changed) = (view.wait, now, true);

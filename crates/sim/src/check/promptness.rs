@@ -76,11 +76,15 @@ fn check_starvation(picture: &mut Picture, chain: &[ProcessId], now: Time, free_
         picture.remedies(&chain[..chain.iter().take_while(is_stopped).count()], now.saturating_sub(span))
     };
     let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
-    let is_starved = stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
+    // A slow store is backpressure, for which nothing may grow.
+    let last = &picture.processes[chain[chain.len() - 1] as usize];
+    let is_held = last.wait == WaitView::Saving || last.held_at.is_some_and(|at| now < at + SECOND / 10);
+    let is_starved = !is_held && stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
     let since = picture.processes[chain[0] as usize].starved_since.unwrap_or(now);
     assert!(!is_starved || now < since + ROOM_FOR, "a sink is left to starve: {chain:?} in {picture}");
-    let is_hopeless =
-        picture.awaited(chain[chain.len() - 1]).is_none() && !stopped_for(USER_PATIENCE).is_empty();
+    let is_hopeless = !is_held
+        && picture.awaited(chain[chain.len() - 1]).is_none()
+        && !stopped_for(USER_PATIENCE).is_empty();
     picture.processes[chain[0] as usize].starved_since = is_starved.then_some(since);
     is_hopeless
 }
