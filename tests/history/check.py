@@ -35,7 +35,7 @@ def local(options: argparse.Namespace) -> int:
     # Settings for proxies, or for a real store, must not reach the programs.
     for name in set(os.environ) - {"PATH", "KAHN_LOG"}:
         del os.environ[name]
-    cluster = Cluster(options.kahn, options.folder, options.workers, options.minio)
+    cluster = Cluster(options.kahn, options.folder, options.workers, options.minio, options.disks)
     recorder = recorder_for(options, cluster.store)
     with ThreadPoolExecutor() as pool:
         recording = pool.submit(recorder.run)
@@ -46,6 +46,8 @@ def local(options: argparse.Namespace) -> int:
     recorder.read_everything()
     for server in cluster.etcd + cluster.minio:
         server.kill()
+    for disk in cluster.disks.values():
+        disk.cut_power()
     if (code := judge(options)) == 0:
         shutil.rmtree(cluster.data)
     return code
@@ -93,6 +95,7 @@ def main() -> int:
             add(
                 "--minio", type=int, default=0, choices=[0, 1, 4], help="servers, beside etcd; 0: a directory"
             )
+            add("--disks", action="store_true", help="put those on loop devices, and cut their power too")
             add("--faults", nargs="+", default=[], help="only these kinds, from historian/faults.py")
         if action is worker:
             add("--listen", required=True)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from . import memory
+from .disk import Disk
 from .hosts import Hosts
 from .record import Writer
 
@@ -60,16 +61,20 @@ def await_success(*line: str) -> None:
 class Cluster:
     """With no MinIO servers, the store is a directory."""
 
-    def __init__(self, kahn: str, folder: Path, workers: int, minio_servers: int) -> None:
+    def __init__(self, kahn: str, folder: Path, workers: int, minio_servers: int, disks: bool) -> None:
         self.hosts = Hosts(folder / "logs")
         self.record = Writer(folder / "cluster.jsonl")
         self.data = folder / "data"
         self.etcd: list[Server] = []
         self.minio: list[Server] = []
+        self.disks: dict[str, Disk] = {}
         self.store = "s3://kahn/history" if minio_servers else str(self.data)
         if minio_servers:
-            self.start_etcd([self.hosts.add(101 + index) for index in range(3)])
-            self.start_minio([self.hosts.add(111 + index) for index in range(minio_servers)])
+            hosts = [self.hosts.add(number) for number in (101, 102, 103, *range(111, 111 + minio_servers))]
+            if disks:
+                self.disks = {host: Disk(self.data / host) for host in hosts}
+            self.start_etcd(hosts[:3])
+            self.start_minio(hosts[3:])
             members = ",".join(f"http://{server.host}:2379" for server in self.etcd)
             await_success(kahn, "init", "--store", self.store, "--etcd", members)
         hosts = [self.hosts.add(1 + index) for index in range(workers)]
@@ -78,7 +83,7 @@ class Cluster:
     def start_etcd(self, hosts: list[str]) -> None:
         members = ",".join(f"{host}=http://{host}:2380" for host in hosts)
         for host in hosts:
-            line = ["etcd", "--name", host, "--data-dir", str(self.data / host), "--pre-vote"]
+            line = ["etcd", "--name", host, "--data-dir", str(self.data / host / "etcd"), "--pre-vote"]
             line += [
                 f"--{flag}-urls=http://{host}:2380" for flag in ("listen-peer", "initial-advertise-peer")
             ]
@@ -93,10 +98,10 @@ class Cluster:
         os.environ.update(MINIO_ROOT_USER="kahn", MINIO_ROOT_PASSWORD=secret, MINIO_BROWSER="off")
         # MINIO_CI_CD lets the servers share one disk.
         os.environ.update(MINIO_UPDATE="off", MINIO_CALLHOME_ENABLE="off", MINIO_CI_CD="1")
-        drives = [f"http://{host}:9000{self.data / host}" for host in hosts]
+        drives = [f"http://{host}:9000{self.data / host}/minio" for host in hosts]
         for host in hosts:
             line = ["minio", "server", "--address", f"{host}:9000", "--certs-dir", str(self.data / "certs")]
-            line += drives if len(hosts) > 1 else [str(self.data / host)]
+            line += drives if len(hosts) > 1 else [f"{self.data / host}/minio"]
             self.minio.append(Server(self.hosts, host, line))
         signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"kahn:{secret}"]
         signing += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]

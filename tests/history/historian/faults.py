@@ -13,7 +13,7 @@ from .recorder import STOPPED, Recorder
 LENGTHS = (0.3, 1.5, 3, 3, 5, 7, 12)
 # Faults through which the rest of the cluster can hold every job, and so must carry on.
 SURVIVABLE = {"kill", "kill_leader", "restart", "pause", "pause_leader", "isolate", "isolate_leader"}
-SURVIVABLE |= {"kill_etcd", "pause_etcd"}
+SURVIVABLE |= {"kill_etcd", "pause_etcd", "destroy", "power_cut_etcd"}
 # It is told how long to last, and returns the hosts that it touched.
 Fault = Callable[[float], list[str]]
 
@@ -45,6 +45,22 @@ class Injector:
             server.kill()
             server.start()
         return hosts_of(servers)
+
+    def power_cut(self, servers: Sequence[Server], seconds: float, wipe: bool = False) -> list[str]:
+        """The hosts fall silent, closing no connection, and come back with only what they had synced."""
+        hosts = hosts_of(servers)
+        self.hosts.drop(hosts, self.everyone)
+        self.recorder.kill_feeders()
+        for server in servers:
+            server.kill()
+        for disk in [self.cluster.disks[host] for host in hosts if host in self.cluster.disks]:
+            disk.cut_power()
+            (disk.format if wipe else disk.mount)()
+        time.sleep(seconds)
+        self.hosts.heal()
+        for server in servers:
+            server.start()
+        return hosts
 
     def pause(self, servers: Sequence[Server], seconds: float) -> list[str]:
         for server in servers:
@@ -91,6 +107,7 @@ class Injector:
             "kill_leader": lambda seconds: self.kill(self.leader(), seconds),
             "kill_all": lambda seconds: self.kill(self.workers, seconds),
             "restart": lambda _: self.kill(self.some(2), 0),
+            "destroy": lambda seconds: self.power_cut(self.some(1), seconds),
             "pause": lambda seconds: self.pause(self.some(1), seconds),
             "pause_leader": lambda seconds: self.pause(self.leader(), seconds),
             "pause_all": lambda seconds: self.pause(self.workers, seconds),
@@ -113,6 +130,15 @@ class Injector:
                     self.leader(), seconds, hosts_of(self.store)
                 ),
             }
+        if self.cluster.disks:
+            faults |= {
+                "power_cut_etcd": lambda seconds: self.power_cut([choice(etcd)], seconds),
+                "power_cut_minio": lambda seconds: self.power_cut([choice(minio)], seconds),
+                "power_cut_all": lambda seconds: self.power_cut([*self.workers, *self.store], seconds),
+            }
+            if len(minio) > 1:
+                # Always the same one: MinIO can't survive a second loss before it has healed the first.
+                faults["destroy_minio"] = lambda seconds: self.power_cut(minio[-1:], seconds, wipe=True)
         return faults
 
     def await_progress(self, until: float) -> None:

@@ -1,0 +1,34 @@
+"""A file system in a file, which can lose power."""
+
+import fcntl
+import os
+import struct
+from pathlib import Path
+
+from .hosts import run
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+WITHOUT_FLUSHING = struct.pack("I", 2)
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.image = folder, Path(f"{folder}.img")
+        folder.mkdir(parents=True)
+        self.format()
+
+    def format(self) -> None:
+        self.image.unlink(missing_ok=True)
+        # MinIO makes a folder and a file for each small object.
+        run("sh", "-c", 'mkfs.ext4 -q -i 8192 "$0" 6G >/dev/null', str(self.image))
+        self.mount()
+
+    def mount(self) -> None:
+        run("mount", "-o", "loop,dirsync", str(self.image), str(self.folder))
+
+    def cut_power(self) -> None:
+        """Unmounts it, and drops all that was not synced."""
+        descriptor = os.open(self.folder, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
+        os.close(descriptor)
+        run("umount", str(self.folder))
