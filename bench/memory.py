@@ -18,7 +18,6 @@ import subprocess
 import sys
 import time
 import zlib
-from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -26,29 +25,24 @@ from pathlib import Path
 from typing import Any
 
 from cluster import KAHN, Cluster, Json, cluster, kahn
+from deadlock_networks import FOREVER, KIB, MIB, Builder
 
-KIB, MIB, NEVER = 1 << 10, 1 << 20, 1 << 62
 SIZES = [8, 1000, 1032, 2504, 20 * KIB, 64 * KIB, 70_000, 600_000]
 EXIT_CODES = {"finished": 0, "out_of_memory": 4}
 
 
 class Network:
-    """Ports are numbered in the order in which they are connected."""
+    """Backlogs, and what fills them."""
 
     def __init__(self, name: str = "job") -> None:
-        self.name = name
-        self.json: Json = {"name": name, "processes": {}, "channels": []}
-        self.outputs: Counter[str] = Counter()
+        self.name, self.builder = name, Builder(None)
 
-    def add(self, kind: str, *inputs: str, capacity: int | None = None, **params: Any) -> str:
-        name = f"{kind}{len(self.json['processes'])}"
-        self.json["processes"][name] = {"kind": kind, **params}
-        for port, writer in enumerate(inputs):
-            stated = {"capacity": capacity} if capacity else {}
-            ends = {"from": f"{writer}.{self.outputs[writer]}", "to": f"{name}.{port}"}
-            self.json["channels"].append(ends | stated)
-            self.outputs[writer] += 1
-        return name
+    @property
+    def json(self) -> Json:
+        return self.builder.save() | {"name": self.name}
+
+    def add(self, kind: str, *inputs: str, **params: Any) -> str:
+        return self.builder.add(kind, inputs, **params)
 
     def delay(self, stream: str, tokens: int, seconds: float = 0) -> tuple[str, str]:
         """Returns a verdict on that many tokens, which comes no sooner than `seconds`, and the tokens."""
@@ -197,7 +191,7 @@ def holes(size: int, mib: int, bench: Bench) -> None:
     """Every sixth token of a backlog stays, which pins its pages, while other sizes fill the memory."""
     network, kept = Network(), int(mib * MIB * 0.6) // size // 6
     verdict, tokens = network.delay(network.add("count", tokens=6 * kept, size=size), 6 * kept)
-    released = network.add("slice", network.add("gather", verdict, tokens, counts=[1, NEVER]), skip=1)
+    released = network.add("slice", network.add("gather", verdict, tokens, counts=[1, FOREVER]), skip=1)
     second, survivors = network.delay(network.add("filter", released, modulus=6, high=1), kept)
     other = network.fresh_backlog(800_000, mib * MIB * 0.5, after=second)
     bench.run(network.save(network.add("zip", other, survivors, counts=[1, kept])), mib)
@@ -216,9 +210,10 @@ def crowded(with_loop: bool, with_stated: bool, mib: int, bench: Bench) -> None:
     network = Network()
     last = network.fresh_backlog(64 * KIB, mib * MIB / 2, after=network.fresh_backlog(8, 8, seconds=3))
     if with_stated:
-        last = network.add("zip", last, network.add("count", size=64 * KIB), capacity=mib * MIB)
+        last = network.add("zip", last, network.add("count", size=64 * KIB))
+        network.builder.channels[-1]["capacity"] = mib * MIB
     if with_loop:
-        useless = network.backlog(network.add("count", size=64 * KIB), NEVER)
+        useless = network.backlog(network.add("count", size=64 * KIB), FOREVER)
         last = network.add("slice", network.add("gather", last, useless), take=1)
     bench.run(network.save(last), mib)
 
@@ -290,6 +285,18 @@ def graph(count: int, mib: int, bench: Bench) -> None:
         sizes = made.memory_bytes()
         made.kill_worker(sizes.index(max(sizes)))
         bench.finish(made, network)
+
+
+def oversized(bench: Bench) -> None:
+    """A network too large for any worker to lead is refused."""
+    network = Network()
+    stream = network.add("count")
+    for _ in range(60_000):
+        stream = network.add("add", stream)
+    with bench.workers(64, 1, 8) as made:
+        made.submit(network.save(stream).json)
+        assert made.wait("job") == EXIT_CODES["out_of_memory"]
+        bench.notes.append(made.status("job")["cause"])
 
 
 def resident(made: Cluster, when: str, bench: Bench) -> float:
@@ -412,6 +419,7 @@ SCENES: dict[str, Callable[[Bench], None]] = {
     **{f"restore-full-{size}": partial(restore, size, 2048, 0.85) for size in (512, 64 * KIB)},
     "graph-128": partial(graph, 5, 128),
     "graph-64": partial(graph, 9, 64),
+    "graph-oversized": oversized,
     "burst": burst,
     "decay": decay,
     "resume": resume,

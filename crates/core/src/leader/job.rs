@@ -252,8 +252,8 @@ impl Driver {
         let has_kind = |(kind, version): (&String, &u32)| {
             context.registry.get(kind).is_some_and(|kind| kind.version == *version)
         };
-        // A leader that lacks a kind holds the job until another leads.
-        if self.job(context).submission.kinds.iter().all(has_kind) {
+        // A leader that lacks a kind, or the memory, holds the job until another leads.
+        if self.job(context).submission.kinds.iter().all(has_kind) && self.can_be_led_here(context) {
             let graph =
                 Network::from_json(str::from_utf8(&verified(extent, reply)?)?)?.resolve(context.registry)?;
             self.loaded = Some(Loaded { classes: Planner::classes(&graph), graph });

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytesize::ByteSize;
 use kahn_network::placement::Host;
 
 use super::job::{Context, Driver, Fetching, Phase};
@@ -18,6 +19,8 @@ const SETTLE: Time = 500 * MILLISECOND;
 const RETRY: Time = SECOND;
 /// The leader's memory for each process and channel of a job.
 const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);
+/// And the most that loading a network takes, for each byte of its JSON.
+const LOADING_BYTES: u64 = 24;
 pub(super) const CROWDED_OUT: &str = "other jobs hold the memory that its queues need";
 
 impl Driver {
@@ -77,10 +80,7 @@ impl Driver {
                 *name == self.name && matches!(fetching, Fetching::Network(_))
             };
             if !context.requests.pending().any(|(purpose, ..)| is_loading(purpose)) {
-                self.hold(
-                    context,
-                    "the leading worker's build lacks some of the job's kinds, or has other versions".into(),
-                );
+                self.explain_unloaded(context);
             }
             return;
         };
@@ -158,6 +158,35 @@ impl Driver {
                     format!("it does not fit: {why}. Run it again with a larger --memory, or more workers");
                 self.stop(context, JobState::OutOfMemory, Some(cause));
             }
+        }
+    }
+
+    fn loading_bytes(&self, context: &Context) -> u64 {
+        let json = &self.job(context).submission.network.range;
+        (json.end - json.start) * LOADING_BYTES
+    }
+
+    pub fn can_be_led_here(&self, context: &Context) -> bool {
+        let mut own = context.members.iter().filter(|(link, _)| **link == Link::Own);
+        own.all(|(_, member)| member.profile.memory >= self.loading_bytes(context))
+    }
+
+    fn explain_unloaded(&mut self, context: &mut Context) {
+        let needed = self.loading_bytes(context);
+        let lack = format!("the leading worker needs {} for a network this large", ByteSize(needed));
+        if self.can_be_led_here(context) {
+            self.hold(
+                context,
+                "the leading worker's build lacks some of the job's kinds, or has other versions".into(),
+            );
+        } else if context.members.iter().any(|(_, member)| member.profile.memory >= needed) {
+            self.hold(context, format!("{lack}. Stop the smaller workers, so that a large one leads"));
+        } else if self.has_enough_workers(context) {
+            self.stop(
+                context,
+                JobState::OutOfMemory,
+                Some(format!("{lack}. Run it again with a larger --memory")),
+            );
         }
     }
 
