@@ -194,7 +194,7 @@ def holes(size: int, mib: int, bench: Bench) -> None:
     released = network.add("slice", network.add("gather", verdict, tokens, counts=[1, FOREVER]), skip=1)
     second, survivors = network.delay(network.add("filter", released, modulus=6, high=1), kept)
     other = network.fresh_backlog(800_000, mib * MIB * 0.5, after=second)
-    bench.run(network.save(network.add("zip", other, survivors, counts=[1, kept])), mib)
+    bench.run(network.save(network.add("zip", other, survivors, counts=[1, kept])), mib, 4)
 
 
 def expanding(mib: int, bench: Bench) -> None:

@@ -13,7 +13,7 @@ rough. "Before" is 817faf6, where a static budget was the only guard and the con
 | `half-1000`, `-1032`, `-70000`, and any with 32 threads, on 64 MiB | out of memory | finish | a budget of 33 MiB, less 1 MiB a thread |
 | `beside-stated-64`, `beside-a-loop-64` | out of memory | finish | the same, and unproved grants of up to 3/4 and 1/5 of it |
 | `jobs-at-once`, `jobs-in-turn` | one job out of memory | both finish | no notion of taking turns |
-| an idle worker of 2 GiB | 23 MB; 37 after a job | 11; 20 | huge pages, and start-up code |
+| an idle worker of 2 GiB | 23 MB; 37 after a job | 11; 14 | huge pages, and start-up code |
 
 ## The allocator
 
@@ -29,11 +29,13 @@ when half of the headroom could have gone. Far from the cap that is one read for
 **Pinned pages.** If a filter keeps every sixth token of a backlog, the budget sees a sixth and the pages all stay.
 Copying deep queues into pages of their own would rule that out, at two copies of every sample in the observation's
 verdict queues; that was not built. Instead, a worker that is near its cap after purging stops its threads and
-reallocates every queued token. The `holes` scenes, which include it, take 0.3 to 1 s on a quiet core.
+reallocates every queued token. The `holes` scenes, which include it, take 0.3 to 1 s with little else running. At first one thread
+moved the tokens of all. With two threads that reached 135 MiB of 128 in 18 of 24 runs: mimalloc leaves a page that
+another thread owns for its owner to free, and the owner was asleep. Now each moves its own.
 
 **Huge pages.** Turning them off when the worker started was too late: the first allocations had already made 6 MB of
 them. And the kernel's collapsing swelled an idle worker from 28 to 40 MB of data in ten seconds. They are now off from
-the first allocation, and on only while a worker of 1 GiB or more has runs and is under half full.
+the first allocation, and on only while a worker of 1 GiB or more has runs, and is between 32 MiB and half full.
 
 **The program's own pages** are 15 to 17 MB, a quarter of the smallest worker. Dropping them near the cap leaves 10 to
 13 MB; I had guessed 7. With 11 MiB set aside, a brim-full 64 MiB worker on S3 reached 65.8 during a checkpoint. It

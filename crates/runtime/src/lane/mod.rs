@@ -178,9 +178,14 @@ impl Lanes {
                 idle_runs = 0;
             }
             if memory::is_cramped() {
-                drop(shards);
-                memory::relieve(|| self.lanes.iter().for_each(|lane| self.relocate_tokens(lane)));
-                (shards, idle_runs) = (lock(&lane.shards), 0);
+                self.lanes.iter().for_each(Lane::wake);
+                memory::relieve(self.lanes.len(), || {
+                    for hosted in shards.values_mut() {
+                        if let Stage::Built(shard) = &mut hosted.stage {
+                            shard.relocate_tokens();
+                        }
+                    }
+                });
             }
             if self.clock.now() >= tidy_at {
                 memory::tidy();
@@ -201,22 +206,6 @@ impl Lanes {
             let Some((relocked, was_busy)) = self.take_turn(lane, shards, run) else { return lane.wake() };
             shards = relocked;
             (last_run, idle_runs) = (run, if was_busy { 0 } else { idle_runs + 1 });
-        }
-    }
-
-    /// A lane lets go of its lock when memory is cramped, unless one of its processes hangs.
-    fn relocate_tokens(&self, lane: &Lane) {
-        let give_up_at = self.clock.now() + SECOND / 4;
-        while self.clock.now() < give_up_at {
-            if let Ok(mut shards) = lane.shards.try_lock() {
-                for hosted in shards.values_mut() {
-                    if let Stage::Built(shard) = &mut hosted.stage {
-                        shard.relocate_tokens();
-                    }
-                }
-                return;
-            }
-            std::thread::yield_now();
         }
     }
 

@@ -23,10 +23,13 @@ use self::allocator::collect;
 
 const MIB: u64 = 1 << 20;
 /// Huge pages round memory up, also behind the allocator's back, so they are only for large workers that
-/// have runs and are less than half full.
-const HUGE_PAGES_FROM: u64 = 1 << 30;
+/// have runs, and are between this much and half full.
+const HUGE_PAGES_ABOVE: u64 = 32 * MIB;
+const LARGE_WORKER: u64 = 1 << 30;
 /// The pages of the program that a busy worker touches, which come back soon after they are dropped.
 const HOT_CODE_BYTES: u64 = 9 * MIB;
+/// How long threads wait for one that is in a long firing, or has many tokens to move.
+const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
 
 static GAUGE: OnceLock<Mutex<Gauge>> = OnceLock::new();
 /// All the bytes ever allocated, and the count at which the next reading is due.
@@ -94,7 +97,9 @@ impl Gauge {
             self.drop_code();
             sizes = self.read()?;
         }
-        let wants_huge_pages = self.memory >= HUGE_PAGES_FROM && self.has_runs && sizes.0 < self.memory / 2;
+        let wants_huge_pages = self.memory >= LARGE_WORKER
+            && self.has_runs
+            && (HUGE_PAGES_ABOVE..self.memory / 2).contains(&sizes.0);
         if std::mem::replace(&mut self.has_huge_pages, wants_huge_pages) != wants_huge_pages {
             _ = disable_transparent_huge_pages(!wants_huge_pages);
         }
@@ -106,8 +111,16 @@ impl Gauge {
         }
         // Half, because what has been allocated may not have been touched yet.
         let headroom = self.ceiling.saturating_sub(resident + coming) / 2;
-        LOOK_AT.store(ALLOCATED.load(Relaxed) + headroom.max(self.memory / 256), Relaxed);
+        let allowance = if sizes.0 < HUGE_PAGES_ABOVE { headroom.min(HUGE_PAGES_ABOVE) } else { headroom };
+        LOOK_AT.store(ALLOCATED.load(Relaxed) + allowance.max(self.memory / 256), Relaxed);
         Some(resident)
+    }
+
+    /// If moving tokens didn't help, it is tried again only as the cap comes closer.
+    fn note_relief(&mut self) {
+        let resident = self.look(0).unwrap_or(0);
+        self.cramped_above =
+            self.ceiling.max(resident.midpoint(self.memory)).max(resident + self.memory / 256);
     }
 
     /// Most of the program's resident code ran only at start-up, or merely lies near code that did.
@@ -182,23 +195,26 @@ pub(crate) fn is_cramped() -> bool {
     IS_CRAMPED.load(Relaxed)
 }
 
-/// Has the first thread that comes move tokens together, while the others wait.
-pub(crate) fn relieve(relocate_tokens: impl FnOnce()) {
-    static TURN: Mutex<()> = Mutex::new(());
-    collect(true);
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-    if !is_cramped() {
-        return;
-    }
+/// Has each of some threads move its own tokens together, and wait for the rest. Only the thread that owns
+/// a page can free it.
+pub(crate) fn relieve(threads: usize, relocate_tokens: impl FnOnce()) {
+    static FINISHED: Mutex<usize> = Mutex::new(0);
+    let finished = || FINISHED.lock().unwrap_or_else(PoisonError::into_inner);
     relocate_tokens();
-    collect(true);
-    let mut resident = 0;
-    with_gauge(|gauge| {
-        resident = gauge.look(0).unwrap_or(0);
-        // If that didn't help, it is tried again only as the cap comes closer.
-        gauge.cramped_above =
-            gauge.ceiling.max(resident.midpoint(gauge.memory)).max(resident + gauge.memory / 256);
-    });
-    IS_CRAMPED.store(false, Relaxed);
-    tracing::debug!("tokens were moved together, which left {} MiB resident", resident / MIB);
+    let began = Instant::now();
+    {
+        let mut finished = finished();
+        *finished += usize::from(is_cramped());
+    }
+    while is_cramped() {
+        collect(true);
+        let mut finished = finished();
+        if is_cramped() && (*finished >= threads || began.elapsed() >= RELIEF_PATIENCE) {
+            with_gauge(Gauge::note_relief);
+            *finished = 0;
+            IS_CRAMPED.store(false, Relaxed);
+        }
+        drop(finished);
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
