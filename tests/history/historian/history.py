@@ -76,6 +76,11 @@ class History:
     def of(self, type: str, job: str) -> list[Entry]:
         return [entry for entry in self.entries[type] if entry["job"] == job]
 
+    def last_read(self, job: str, sink: str) -> list[Entry]:
+        """The `cat` of the whole sink that follows the run, unless it failed."""
+        after = self.of("events", job)[0]["time"]
+        return [entry for entry in self.of("read", job) if entry["sink"] == sink and entry["start"] >= after]
+
     def at(self, time: float) -> str:
         return f"{time - self.origin:.1f} s"
 

@@ -28,9 +28,8 @@ def at_most(measured: float, limit: float, what: str) -> Evidence:
 
 def identical_output(history: History) -> Findings:
     for (job, sink), right in history.right.items():
-        last = [entry for entry in history.of("read", job) if entry["sink"] == sink and entry["whole"]][-1:]
         followed = [entry for entry in history.of("followed", job) if entry["sink"] == sink]
-        for reader, entries in ("cat", last), ("cat --follow", followed):
+        for reader, entries in ("cat", history.last_read(job, sink)), ("cat --follow", followed):
             got = [(entry["length"], entry["crc32"]) for entry in entries]
             wanted = len(right), zlib.crc32(right)
             yield Evidence(
@@ -61,6 +60,7 @@ def saved_output_stays(history: History) -> Findings:
                 known = most[bisect.bisect_left(times, seen.start)]
                 what = f"{seen.command} at {history.at(seen.time)} showed {seen.end} bytes of {job}.{sink}"
                 yield Evidence(seen.end >= known, f"{what}, after {known} had been saved")
+        yield Evidence(bool(history.last_read(job, sink)), f"{job}.{sink} could not be read in the end")
 
 
 def acknowledged_input_stays(history: History) -> Findings:
