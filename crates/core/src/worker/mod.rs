@@ -255,10 +255,10 @@ impl Run {
     }
 
     fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests) -> Option<News> {
-        // A journal may be quiet for any time.
-        let mut pending = requests.pending();
-        let (_, since, error) =
-            pending.find(|((run, purpose), ..)| *run == id && !matches!(purpose, Purpose::Journal(..)))?;
+        // A journal may be quiet for any time, but reading it should not fail.
+        let (_, since, error) = requests.pending().find(|((run, purpose), _, error)| {
+            *run == id && (error.is_some() || !matches!(purpose, Purpose::Journal(..)))
+        })?;
         (io.now >= since.max(self.complained_at) + STORE_PATIENCE).then(|| {
             self.complained_at = io.now;
             News::StoreTrouble(self.uploads.waiting_sinks(), error.map(str::to_owned))
