@@ -70,3 +70,14 @@ the page cache, and this virtual disk syncs faster than most real ones.
 
 S3 payloads are unsigned, since object_store would hash them on the runtime's thread. Callers keep their
 objects' checksums in the log.
+
+## A repeated put lost saved output
+
+"Safe to retry" was wrong. The history check, on four MinIO nodes with power cuts, found three objects gone that the log
+named: saved output and acknowledged input. A put had been asked of a second server while the first was stuck; one attempt was
+acknowledged and the other cut short. With MinIO alone and healthy, putting a key and then cutting short a second put of it
+lost 37 of 500 objects. With `If-None-Match: *` on both, it lost none of 500.
+
+So every put to a bucket is conditional, and "already exists" counts as success once a `HEAD` shows the object whole. This
+leans on a condition that MinIO is known to skip while it lacks a read quorum. A fresh name for each attempt, with the log
+naming the winner, would lean on nothing; it has not been built, because checkpoint manifests name their own objects.

@@ -104,7 +104,16 @@ impl Objects {
         let (path, place) = self.locate(name)?;
         let payload = PutPayload::from_iter(chunks);
         let patience = patience(payload.content_length() as u64);
-        self.call(&place, patience, |server| server.put(&path, payload.clone())).await.map(drop)
+        // Attempts overlap and are cut short, and MinIO loses an object whose overwrite is cut short.
+        let mode = if self.directory.is_some() { PutMode::Overwrite } else { PutMode::Create };
+        self.call(&place, patience, |server| put_once(server, &path, payload.clone(), mode.clone())).await
+    }
+
+    /// Overwrites an object, one attempt at a time.
+    pub async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (path, place) = self.locate(name)?;
+        let once = Patience { ask_another: patience(0).give_up, ..patience(0) };
+        self.call(&place, once, |server| server.put(&path, bytes.clone().into())).await.map(drop)
     }
 
     /// Stores the object unless it exists. Some S3 servers break that promise under faults, so it only
@@ -197,6 +206,23 @@ impl Objects {
             self.call(&place, LISTING, |server| listing(server).try_collect()).await?;
         names.sort_unstable();
         Ok(names)
+    }
+}
+
+async fn put_once(
+    server: &dyn ObjectStore,
+    path: &Path,
+    payload: PutPayload,
+    mode: PutMode,
+) -> object_store::Result<()> {
+    let size = payload.content_length() as u64;
+    match server.put_opts(path, payload, mode.into()).await {
+        // That is also what an attempt that is still under way looks like, and it may yet fail.
+        Err(object_store::Error::AlreadyExists { source, .. }) => match server.head(path).await {
+            Ok(found) if found.size == size => Ok(()),
+            _ => Err(object_store::Error::Generic { store: "S3", source }),
+        },
+        other => other.map(drop),
     }
 }
 

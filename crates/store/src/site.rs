@@ -125,7 +125,7 @@ impl Site {
                 let (objects, bytes) = (self.objects().await?, descriptor.encode().into());
                 match mode {
                     Save::IfAbsent => objects.create(descriptor::NAME, bytes).await?,
-                    Save::Replace => objects.put(descriptor::NAME, vec![bytes]).await?,
+                    Save::Replace => objects.replace(descriptor::NAME, bytes).await?,
                 }
             }
         }

@@ -18,6 +18,11 @@ async fn objects_come_back_whole_and_in_part(fixture: Fixture) {
         assert!(error.is_corrupt(), "{error}");
     }
 
+    if store.to_string().starts_with("s3://") {
+        store.put("jobs/x/1", vec![noise(whole.len())]).await.unwrap();
+        assert!(store.get("jobs/x/1").await.unwrap() == whole, "a bucket's object was overwritten");
+    }
+
     store.put("empty", Vec::new()).await.unwrap();
     assert_eq!(store.get("empty").await.unwrap(), "");
 
