@@ -101,6 +101,15 @@ impl Workload {
         Some(Self { network, graph, feeds, meaning, outputs, paces, options })
     }
 
+    /// How long its slowest paced source takes to give all that is needed of it.
+    pub fn paced_time(&self) -> Time {
+        let rates = self.graph.processes.iter().map(|process| process.params.get("rate")?.as_f64());
+        let times = rates
+            .zip(&self.paces)
+            .filter_map(|(rate, pace)| Some((pace.needed as f64 / rate?) as Time * SECOND));
+        times.max().unwrap_or(0)
+    }
+
     /// The prefix of its objects in the store.
     pub fn folder(&self) -> String {
         format!("jobs/{}", self.network.name)

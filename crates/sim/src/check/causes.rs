@@ -96,6 +96,7 @@ fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: 
                 Some(episode) => episode.is_spent = true,
                 None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
             }
+            picture.deadlock_growths += 1;
             "growths: deadlock"
         }
         GrowthReason::Starvation => {
@@ -106,8 +107,8 @@ fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: 
             "growths: starvation"
         }
         GrowthReason::Predicted => {
-            let proofs = picture.episodes.iter().filter(|episode| !episode.is_true).count();
-            assert!(proofs >= 2, "channel {channel} grew as predicted, after {proofs} deadlocks");
+            let proofs = picture.deadlock_growths;
+            assert!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} deadlocks");
             "growths: predicted"
         }
     }

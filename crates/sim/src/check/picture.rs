@@ -76,6 +76,7 @@ pub struct Picture<'a> {
     pub processes: Vec<Process>,
     pub channels: Vec<Channel>,
     pub episodes: Vec<Episode>,
+    pub deadlock_growths: u64,
     pub is_whole: bool,
     /// When a piece of a checkpoint last set out for the store.
     pub saved_at: Time,
@@ -101,6 +102,7 @@ impl<'a> Picture<'a> {
             processes: vec![process; graph.processes.len()],
             channels: vec![Channel::default(); graph.channels.len()],
             episodes: vec![],
+            deadlock_growths: 0,
             is_whole: true,
             saved_at: 0,
             was_out_of_memory: false,

@@ -21,11 +21,11 @@ use self::worker::Worker;
 use crate::check::Checker;
 use crate::faults::{Occasion, Trap};
 use crate::kinds::{METER, Meter};
-use crate::scenario::{Hardware, Scenario};
+use crate::scenario::{Hardware, Scenario, Workload};
 use crate::{Summary, Tally, spread};
 
 const TICK: Time = 250 * MILLISECOND;
-/// The job must stop within this long of the last fault, and within this many steps.
+/// Jobs must stop within this long of the last fault, pacing aside, and within this many steps.
 const PATIENCE: Time = 600 * SECOND;
 const MOST_STEPS: u64 = 5_000_000;
 
@@ -95,6 +95,7 @@ pub struct World<'a> {
     /// By job.
     checkers: Vec<Checker<'a>>,
     tally: Tally,
+    patience: Time,
     /// When every job was first seen stopped for good.
     stopped_at: Option<Time>,
     digest: u64,
@@ -127,6 +128,7 @@ impl<'a> World<'a> {
                 .map(|workload| Checker::new(scenario, workload, log_length, trace))
                 .collect(),
             tally: Tally::default(),
+            patience: PATIENCE + scenario.workloads.iter().map(Workload::paced_time).sum::<Time>(),
             stopped_at: None,
             digest: 0,
         }
@@ -167,7 +169,8 @@ impl<'a> World<'a> {
                 let calm_since = self.mishaps.calm_since;
                 for checker in &mut self.checkers {
                     checker.audit(self.now, calm_since);
-                    let is_overdue = self.now >= calm_since + PATIENCE && !checker.job().state.is_final();
+                    let is_overdue =
+                        self.now >= calm_since + self.patience && !checker.job().state.is_final();
                     assert!(!is_overdue, "the job never stops: {}", checker.describe());
                 }
             }
