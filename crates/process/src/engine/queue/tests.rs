@@ -1,0 +1,83 @@
+
+use super::*;
+
+fn split(batch: &Batch) -> Vec<Vec<u8>> {
+    let tokens = |run: Run| {
+        let (len, count) = run.shape();
+        (0..count).map(|index| run.bytes()[index * len..][..len].to_vec()).collect::<Vec<_>>()
+    };
+    batch.runs().flat_map(tokens).collect()
+}
+
+#[test]
+fn behaves_like_a_plain_deque() {
+    let mut seed = 1u64;
+    let mut draw = |below: u64| {
+        seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (seed >> 33) % below
+    };
+    let mut queue = Queue::new(TokenSizes { largest: 5000, uniform: false });
+    let (mut model, mut len) = (VecDeque::<Vec<u8>>::new(), 8);
+    for step in 0..100_000u64 {
+        if draw(4) == 0 {
+            len = [0, 1, 8, 64, 65, 1023, 1024, 5000][draw(8) as usize];
+        }
+        let token = vec![step as u8; len];
+        let some = draw(6).min(model.len() as u64);
+        match draw(8) {
+            0..3 => {
+                queue.push(Token::from_slice(&token));
+                model.push_back(token);
+            }
+            3 => {
+                let mut batch = Batch::default();
+                (0..4).for_each(|_| batch.push_bytes(&token));
+                queue.append(batch.runs());
+                model.extend(split(&batch));
+            }
+            4 => {
+                (0..some as usize).for_each(|index| assert_eq!(*queue.take(), model[index]));
+                queue.rewind();
+                let copied = queue.copy(queue.head() + some / 2, queue.head() + some, 0, u64::MAX);
+                queue.relocate();
+                assert!(split(&copied).iter().eq(model.range(some as usize / 2..some as usize)));
+            }
+            5 => {
+                queue.drop_below(queue.head() + some);
+                model.drain(..some as usize);
+            }
+            _ => {
+                model.drain(..some as usize).for_each(|expected| assert_eq!(*queue.take(), expected));
+                queue.consume();
+            }
+        }
+        assert_eq!(queue.len(), model.len() as u64);
+        assert_eq!(queue.weight(), model.iter().map(|token| token.len().max(8) as u64).sum::<u64>());
+    }
+}
+
+#[test]
+fn passes_short_tokens_on_edited_and_in_order() {
+    let sizes = TokenSizes { largest: 64, uniform: false };
+    let (mut from, mut to, mut passed) = (Queue::new(sizes), Queue::new(sizes), vec![]);
+    let token = |index: usize| vec![index as u8; if index % 700 < 650 { 64 } else { 9 }];
+    for round in 0..40 {
+        (round * 300..(round + 1) * 300).for_each(|index| from.push(Token::from_slice(&token(index))));
+        while from.pass_short(&mut to, [1000, 7][round % 2], |bytes| bytes[0] ^= 1).is_some() {
+            let first = to.head();
+            passed.extend(split(&to.copy(first, u64::MAX, 0, u64::MAX)));
+            to.drop_below(to.pushed());
+        }
+        assert_eq!((from.weight(), to.weight(), from.consumed_weight()), (0, 0, to.consumed_weight()));
+    }
+    passed.iter_mut().for_each(|bytes| bytes[0] ^= 1);
+    assert!(passed.into_iter().eq((0..12_000).map(token)));
+}
+
+#[test]
+fn drops_replayed_tokens_by_index() {
+    let mut queue = Queue::new(TokenSizes { largest: 8, uniform: true });
+    queue.drop_below(3);
+    (0..5u64).for_each(|value| queue.push(Token::from_slice(&value.to_le_bytes())));
+    assert_eq!((queue.len(), queue.take().cast::<u64>()[0]), (2, 3));
+}
