@@ -1,0 +1,97 @@
+# The deadlock detector
+
+## The problem
+
+A deadlock across 40 workers should end within 50 ms, and looking for it should cost under 1% of CPU and bytes. The
+two pull apart, because under backpressure nearly all of 15,000 processes are blocked, and each wait looks like the
+start of a deadlock. Whether a cycle is real is a separate matter, settled by positions at the far end of each channel.
+Every option below ends in that same proof; they differ in who looks, and when.
+
+## The choice
+
+- **Only roots start a search.** Somewhere round an artificial cycle the waits turn from reading to writing. That
+  process has a second output, or else the cycle follows a loop of the graph and so has a feedback channel. A
+  write-blocked process of either sort is a root. No cycle crosses a bridge, so a search stops at one. A plain chain
+  under backpressure sends nothing.
+- **The first lap carries no path.** Nearly every search ends at a running process, so a *scout* has a fixed size:
+  a sum of hashed wait numbers, and an anchor that moves at doubling intervals (Brent), which also catches a cycle that
+  it only runs into. The *proof*, which must find the same sum, is the only lap to gather sizes and free memory.
+- **Marks, not resting probes.** The wait that closes a cycle is often a read, long after the root blocked. A scout
+  marks those that it meets, and they scout when they next block. That needs no stored probe and no back-off.
+- **An allowance that work earns**: a step for every 200 µs of firings, a byte for every 400 sent, and a trickle.
+- **Sinks ask, readers don't.** One inquiry from a waiting sink finds a true deadlock, shows which cycles are worth
+  memory, finds starved queues and explains a stall. Probes from read waits would give only the first.
+- **Long firings leave the shard's lock**, so a probe doesn't wait for one at each of 80 hops.
+
+Two options were dropped on paper. A probe for every wait older than 10 ms is about 15,000 probes for each block of the
+observation. Pruning probes by label priority can livelock when a lap outlasts the period, as each new label kills the last.
+
+## Rivals
+
+Both are in 9d0e23f, chosen by `KAHN_RIVAL`. The **collector** has every shard tell the leader, each 10 ms, which waits
+older than 2 ms have changed; the leader finds cycles and has them proven. **Periodic** is scouts from roots twice a
+second, with no prompt ones and no marks.
+
+`bench/deadlocks.py idle beside-mesh small-slow large-slow`, all three at once on 32 cores of an AMD EPYC, at a load of
+50 to 190. Detector time is by the clock, so that load inflates it, and all three predate the shared alarms below.
+
+| | scouts | collector | periodic |
+| --- | --- | --- | --- |
+| 306 deadlocks across 40 workers: p50, p99, max (ms) | 16, 24, 29 | 13, 22, 54 | 390, 508, 510 |
+| the longest beside 15,000 held-back processes (ms) | 458 | 51 | 509 |
+| 8-byte tokens, 5 a second: CPU, bytes | 1.7%, 0.5% | 7.8%, 52% | 2.9%, 0.2% |
+| 16 KiB tokens, 2 a second: CPU, bytes | 1.8%, 0.00% | 3.9%, 0.11% | 2.2%, 0.01% |
+
+The collector's CPU leaves out the leader's part. It is a little quicker, having one lap to make and not two, and much
+quicker once the scouts' allowance is spent. But it pays for every wait, and all of that lands on one worker. Scouts stay.
+
+## What the benchmark changed
+
+The mesh has 7,500 forks, each feeding two joins on other workers, with room for one token in every queue. Its slow sink is
+the hard case: little work to set the cost against, and every wait 200 ms long. Loads were 40 to 115.
+
+| `small-slow` | CPU | bytes |
+| --- | --- | --- |
+| a fixed allowance for prompt scouts; roots twice a second regardless | 5.3% | 3.1% |
+| an earned allowance; without it, roots every 1.5 to 3 s | 0.9% to 1.7% | 0.5% |
+| roots' alarms rounded to shared times (c731f1e) | 0.3% | 0.5% |
+
+Wrong guesses:
+
+- That probes were the cost. In one run the periodic rival sent no bytes at all and still took 1.8%: each root's
+  jittered alarm woke an idle thread, with cold caches.
+- That roots could fall silent without an allowance (5862622), since a sink finds any deadlock that holds it up. But one
+  that no sink waits on *yet* is also promised an end within 5 s.
+- The first mesh had one local output for each fork, where most scouts ended without a message. And its last queues had
+  room for 2,048 tokens, so that with large tokens nothing was held back.
+
+## Figures
+
+`bench/deadlocks.py` at c731f1e, on an otherwise idle machine with 32 cores of an AMD EPYC (family 25, model 1).
+
+| a deadlock across 40 workers | samples | p50 | p99 | max |
+| --- | --- | --- | --- | --- |
+| nothing else running | 306 | 14 ms | 19 ms | 23 ms |
+| every thread saturated by short firings | 306 | 96 ms | 140 ms | 155 ms |
+| every thread saturated by firings that write 32 MiB | 144 | 107 ms | 436 ms | 472 ms |
+| across 16, beside the slow mesh, which spends the allowance | 6 | | | 424 ms |
+
+From outside, a job ends 15.6 ms sooner for each deadlock that it is spared by starting large enough. Its events say 14.8.
+
+| 15,000 processes on 16 workers | cores in use | detector's CPU | MB/s sent | detector's bytes |
+| --- | --- | --- | --- | --- |
+| 8 bytes, slow sink | 1.6 | 0.26% | 0.62 | 0.24% |
+| 8 bytes, fast sink | 25.5 | 0.05% | 32 | 0.02% |
+| 16 KiB, slow sink | 1.5 | 0.26% | 481 | under 0.01% |
+| 16 KiB, fast sink | 21.2 | 0.15% | 11,000 | under 0.01% |
+
+Nothing grew. Bytes are set against payload alone, without credit or framing.
+
+## Limits
+
+- The CPU counter has the detector's own code, but not the wake-ups and socket calls that it causes, nor setting alarms.
+  In four pairs of `small-slow` runs the workers used 18%, 12%, 8% and 1% more CPU than with `--no-detection`, which
+  always ran second; runs of one setting differed by up to 13%. Side by side on a swamped machine, two runs used
+  1.00 cores each with detection, and two 1.02 and 1.07 without. So the whole cost there is not resolved to 1%.
+- A sink slower than a token in 1.5 s brings back the roots' scouts, with almost no traffic to set them against.
+- Each hop needs a thread to be scheduled. When other programs swamped the machine, stalls reached 1.4 s.
