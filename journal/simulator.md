@@ -59,6 +59,8 @@ grow again every 20 to 40 ms. The sink keeps moving, and each step is reported.
 | an event for any rise of a share | a share cut down for lack of memory comes back to its stated size | only above the stated capacity |
 | no stop for lack of memory above a bound | the bound left out the sinks' queues to the store | 64 KiB more for each sink |
 | that every sink was seen held while all workers were up | a worker whose processes no longer matter can die unnoticed just before the stop | also seen when one is gone |
+| an end within 600 s | a source paced at 2 tokens a second fed a `zip` that takes 17 a firing | the time that pacing takes is added |
+| two deadlocks seen before a predicted growth | one call broke five in a row, unseen (below) | three `deadlock` growths reported |
 
 Two blind spots remain, as the checker looks between calls and not inside them. A shard can break a deadlock,
 and then prove and break the next in the same call; that second growth is excused if its cycle lies within the
@@ -107,3 +109,23 @@ must form again. The quick batch of 2,000 seeds would miss its loss, and that of
 
 ## Seeds run
 
+Seeds 0 to 999,999 on 17fd985, with overflow checks on: **none failed**. They took 423 s on 12 threads of a
+busy 32-core machine. The quick batch takes 8 s on two cores.
+
+| reached | times |
+| --- | --- |
+| steps, and virtual seconds | 4.1 billion, 3.4 million |
+| jobs finished, and deadlocked | 996,777 and 169,770 |
+| faults | 910,312 |
+| recoveries, and restores from a checkpoint | 332,334 and 209,772 |
+| growths for deadlock, starvation, and by prediction | 4,377,059, 165,968 and 239,977 |
+| checkpoints committed, and spoiled | 2,998,070 and 39,877 |
+| stalls reported | 246,226 |
+| out of memory while running, and at placement | 11,814 and 44,930 |
+| log compactions | 436,270 |
+
+The same million on 9b8118e failed twice, at seeds 873,877 and 921,386. Those are the last two of the
+checker's mistakes above.
+
+The check on out-of-memory stops is weaker than the promise. It shows that nothing could grow at the end, and
+that twice all the tokens did not fit; it does not compute the least backlog that the job needs.
