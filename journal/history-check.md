@@ -1,0 +1,42 @@
+# The history check
+
+The simulator drives the protocols, but not the sockets, the store's client or real servers, and it shares its authors'
+beliefs. `tests/history` was written from the brief and the manual, and knows only the command line. The Rust source was
+first opened after the check had landed, to plant the bugs below.
+
+## Choices
+
+- **Record, then judge.** Readers note only lengths, CRCs and times, so a record is a few MB and can be judged again.
+- **Its own model** of the kinds gives the right bytes. `kahn reference` would share the kinds' bugs.
+- **The feeder forgets.** It is killed every 6 s and with every kill, and restarts from its highest acknowledgement.
+- **Namespaces inside a process namespace**, with no names: nothing can leak out or outlive the check.
+- **Faults wait for progress** two times in three, so that a hang can't hide behind the next fault. Else they pile up.
+- **Power cuts** are ext4's shutdown call, without a flush, on a loop device. Tried by itself, it emptied an unsynced
+  file and kept a synced one.
+
+The time limits were set before the first run, and have not moved. Two things changed afterwards. `lagged` went from
+one-token queues of 32 KiB tokens to four of 16 KiB, after a run that passed, to halve its traffic. And
+`saved_output_stays` said "held" of a run that had lost output, which only `identical_output` caught: it compared lengths,
+and a read that fails has none. It now asks that the last read succeeds.
+
+## Planted bugs
+
+Each ran once, with the seeds and sizes of the two tests in CI.
+
+| bug | caught by |
+| --- | --- |
+| `feed` acknowledges a batch before it is committed | `acknowledged_input_stays` and four others, at 6.8 s |
+| after a restore, a sink saves the replayed start of a batch in place of its new end | `identical_output`, `commands_ride_out_faults` |
+
+## What it found
+
+Other work kept the 32 cores at a load of 50 to 300 throughout, which lengthens every time here.
+
+| seeds | failure | outcome |
+| --- | --- | --- |
+| 2, 4, 5, 6 | A restarting MinIO answers 404 for objects that it has. Readers exited, and three jobs failed | fixed, first for objects and then for the log's snapshots |
+| 1 to 4 | `paused` with no cause under a new leader | fixed |
+| 4 | A leader cut from the store alone was not replaced, and stopped every job | fixed |
+| 4, 5, 6 | Nothing saved for 15 to 30 s after a recovery, with no cause. Probably slow replay through tiny queues | a replay now gives a `stall` event; it is no faster |
+| 7, 8 | **Saved output, acknowledged input and a snapshot of the log were lost**: a put repeated under one name, then cut short, makes MinIO delete the first | puts are conditional: [store-and-log.md](store-and-log.md) |
+| 7 | A job whose journal had lost an object blamed a quiet source | changed; no later run has lost one |
