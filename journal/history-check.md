@@ -40,3 +40,25 @@ Other work kept the 32 cores at a load of 50 to 300 throughout, which lengthens 
 | 4, 5, 6 | Nothing saved for 15 to 30 s after a recovery, with no cause. Probably slow replay through tiny queues | a replay now gives a `stall` event; it is no faster |
 | 7, 8 | **Saved output, acknowledged input and a snapshot of the log were lost**: a put repeated under one name, then cut short, makes MinIO delete the first | puts are conditional: [store-and-log.md](store-and-log.md) |
 | 7 | A job whose journal had lost an object blamed a quiet source | changed; no later run has lost one |
+
+## Still broken at 521fe70
+
+| seed | store | faults | verdict |
+| --- | --- | --- | --- |
+| 11 | directory | 74 | all held. Worst: deadlock stall 0.04 s, replacement 4.8 s, resumption 4.2 s, untouched job 0.6 s, 96 of 256 MiB |
+| 9 | etcd, four MinIO, power cuts | 45 | output identical. 21 pauses over 15 s; one `cat` was told "not found" of an object that was read later |
+| 10 | the same | 49 | output identical. 17 pauses over 15 s, and 3 replacements over 10 s |
+| 7 | the same, mostly the store's faults | 14 | **one saved object lost**. 10 pauses over 15 s, and 3 with no cause |
+
+The lost object's put was in flight when every MinIO server was killed. Afterwards one disk had its shard, two had an empty
+folder, and the fourth, which must have had the other shard, had been wiped. So the retry was presumably told "already
+exists" of an object with no redundancy. Only a 200 shows that a put is durable.
+
+The longest pauses are `feed` retrying one name after a MinIO server died: six, of 34 to 106 s. The feeder that is
+restarted, and so takes new names, never waited 20 s. The guess is that MinIO keeps the dead server's lock on the name. A
+fresh name for each attempt should cure both. Of the other pauses, the one examined was a replay, whose positions advanced.
+
+## Real machines
+
+Not done: two requests for a cluster, of 16 and of 13 machines, were refused for lack of capacity. `check.py worker`,
+`record` and `judge` have been tried together only on loopback, with no faults.
