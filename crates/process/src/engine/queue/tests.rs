@@ -1,4 +1,3 @@
-
 use super::*;
 
 fn split(batch: &Batch) -> Vec<Vec<u8>> {
