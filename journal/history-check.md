@@ -56,7 +56,8 @@ exists" of an object with no redundancy. Only a 200 shows that a put is durable.
 
 The longest pauses are `feed` retrying one name after a MinIO server died: six, of 34 to 106 s. The feeder that is
 restarted, and so takes new names, never waited 20 s. The guess is that MinIO keeps the dead server's lock on the name. A
-fresh name for each attempt should cure both. Of the other pauses, the one examined was a replay, whose positions advanced.
+fresh name for each attempt should cure both. Of the other pauses in seeds 9 and 10,
+the one examined was a replay, whose positions advanced.
 
 ## Real machines
 
