@@ -1,6 +1,19 @@
 //! Immutable objects in a directory or a bucket.
+//!
+//! In a bucket, only a put that is itself acknowledged is durable: one that failed may leave a key that can
+//! be read but has too few copies, or that stays locked, and overwriting can lose it. So a later attempt
+//! goes to a *spare* key, `NAME~/RANDOM`, where a read looks if the plain key fails it.
 
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    path::PathBuf,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
@@ -79,7 +92,7 @@ impl Objects {
     }
 
     /// The object's path, in which awkward characters are escaped, and its place.
-    fn locate(&self, name: &str) -> Result<(Path, String)> {
+    pub fn locate(&self, name: &str) -> Result<(Path, String)> {
         let place = self.place(name);
         if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
             return Err(Error::refused(place, "no part of an object's name may be empty, \".\" or \"..\""));
@@ -104,9 +117,12 @@ impl Objects {
         let (path, place) = self.locate(name)?;
         let payload = PutPayload::from_iter(chunks);
         let patience = patience(payload.content_length() as u64);
-        // Attempts overlap and are cut short, and MinIO loses an object whose overwrite is cut short.
-        let mode = if self.directory.is_some() { PutMode::Overwrite } else { PutMode::Create };
-        self.call(&place, patience, |server| put_once(server, &path, payload.clone(), mode.clone())).await
+        if self.directory.is_some() {
+            return self.call(&place, patience, |server| server.put(&path, payload.clone())).await.map(drop);
+        }
+        let is_first = AtomicBool::new(true);
+        let attempt = |server| put_once(server, &path, payload.clone(), is_first.swap(false, Relaxed));
+        self.call(&place, patience, attempt).await
     }
 
     /// Overwrites an object, one attempt at a time.
@@ -132,6 +148,37 @@ impl Objects {
 
     pub async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
         let (path, place) = self.locate(name)?;
+        let mut plain = pin!(self.get_key(path.clone(), place.clone(), range.clone()));
+        let mut spare = pin!(async {
+            let mut read = Ok(None);
+            for spare in self.spares(&path, &place).await? {
+                read = self.get_key(spare, place.clone(), range.clone()).await.map(Some);
+                if read.is_ok() {
+                    break;
+                }
+            }
+            read
+        });
+        let plain = match timeout(patience(0).ask_another, &mut plain).await {
+            Ok(plain) => plain,
+            Err(_) => tokio::select! {
+                plain = &mut plain => plain,
+                spare = &mut spare => return if let Ok(Some(bytes)) = spare { Ok(bytes) } else { or_spare(plain.await, spare) },
+            },
+        };
+        if plain.is_ok() { plain } else { or_spare(plain, spare.await) }
+    }
+
+    async fn spares(&self, path: &Path, place: &str) -> Result<Vec<Path>> {
+        if self.directory.is_some() {
+            return Ok(Vec::new());
+        }
+        let folder = spare_folder(path);
+        let listing = |server: &dyn ObjectStore| server.list(Some(&folder)).map_ok(|object| object.location);
+        self.call(place, patience(0), |server| listing(server).try_collect()).await
+    }
+
+    async fn get_key(&self, path: Path, place: String, range: Option<Range<u64>>) -> Result<Bytes> {
         let options = GetOptions::new().with_range(range.clone());
         let reply = self.call(&place, patience(0), |server| server.get_opts(&path, options.clone())).await?;
         if let Some(range) = range.filter(|range| *range != reply.range) {
@@ -176,7 +223,14 @@ impl Objects {
 
     pub async fn delete(&self, name: &str) -> Result<()> {
         let (path, place) = self.locate(name)?;
-        optional(self.call(&place, patience(0), |server| server.delete(&path)).await).map(drop)
+        for spare in self.spares(&path, &place).await? {
+            self.delete_key(&spare, &place).await?;
+        }
+        self.delete_key(&path, &place).await
+    }
+
+    pub async fn delete_key(&self, path: &Path, place: &str) -> Result<()> {
+        optional(self.call(place, patience(0), |server| server.delete(path)).await).map(drop)
     }
 
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
@@ -196,7 +250,8 @@ impl Objects {
         }
         let start = self.prefix.as_ref().len();
         let name = |path: Path| {
-            percent_decode_str(path.as_ref()[start..].trim_start_matches('/'))
+            let key = path.as_ref()[start..].trim_start_matches('/');
+            percent_decode_str(key.split_once("~/").map_or(key, |(plain, _)| plain))
                 .decode_utf8_lossy()
                 .into_owned()
         };
@@ -205,6 +260,7 @@ impl Objects {
         let mut names: Vec<String> =
             self.call(&place, LISTING, |server| listing(server).try_collect()).await?;
         names.sort_unstable();
+        names.dedup();
         Ok(names)
     }
 }
@@ -213,17 +269,25 @@ async fn put_once(
     server: &dyn ObjectStore,
     path: &Path,
     payload: PutPayload,
-    mode: PutMode,
+    is_first: bool,
 ) -> object_store::Result<()> {
-    let size = payload.content_length() as u64;
-    match server.put_opts(path, payload, mode.into()).await {
-        // That is also what an attempt that is still under way looks like, and it may yet fail.
-        Err(object_store::Error::AlreadyExists { source, .. }) => match server.head(path).await {
-            Ok(found) if found.size == size => Ok(()),
-            _ => Err(object_store::Error::Generic { store: "S3", source }),
-        },
-        other => other.map(drop),
+    if is_first {
+        match server.put_opts(path, payload.clone(), PutMode::Create.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => {}
+            result => return result.map(drop),
+        }
     }
+    let spare = spare_folder(path).join(format!("{:016x}", fastrand::u64(..)));
+    server.put_opts(&spare, payload, PutMode::Create.into()).await.map(drop)
+}
+
+fn or_spare(plain: Result<Bytes>, spare: Result<Option<Bytes>>) -> Result<Bytes> {
+    plain.or_else(|error| spare?.ok_or(error))
+}
+
+/// A `~` in a caller's name is escaped, so this is nobody's.
+fn spare_folder(path: &Path) -> Path {
+    Path::parse(format!("{path}~")).expect("a path may end in a tilde")
 }
 
 fn convert(place: &str, error: object_store::Error) -> Error {

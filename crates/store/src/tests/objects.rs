@@ -2,7 +2,12 @@ use std::{fs::File, time::SystemTime};
 
 use super::{Fixture, noise, on_every_back_end};
 
-on_every_back_end!(objects_come_back_whole_and_in_part, names_stay_text, listings_cover_whole_folders);
+on_every_back_end!(
+    objects_come_back_whole_and_in_part,
+    names_stay_text,
+    listings_cover_whole_folders,
+    a_repeated_put_leans_on_nothing_that_an_earlier_one_left
+);
 
 async fn objects_come_back_whole_and_in_part(fixture: Fixture) {
     let (store, chunks) = (&fixture.store, [3_000_000, 0, 17].map(noise).to_vec());
@@ -71,4 +76,20 @@ async fn listing_clears_only_abandoned_staging_files() {
     File::create(&busy).unwrap();
     assert_eq!(fixture.store.list("jobs").await.unwrap(), ["jobs/old#1"]);
     assert!(!abandoned.exists() && busy.exists());
+}
+
+async fn a_repeated_put_leans_on_nothing_that_an_earlier_one_left(fixture: Fixture) {
+    let (files, bytes) = (fixture.log_files(), noise(1000));
+    for _retry in 0..3 {
+        files.put("a/b~", vec![bytes.clone()]).await.unwrap();
+    }
+    assert_eq!(files.list("a").await.unwrap(), ["a/b~"]);
+    if fixture.store.to_string().starts_with("s3://") {
+        let (path, place) = files.locate("a/b~").unwrap();
+        files.delete_key(&path, &place).await.unwrap();
+    }
+    assert!(files.get("a/b~", Some(10..20)).await.unwrap() == bytes[10..20]);
+    files.delete("a/b~").await.unwrap();
+    assert!(files.list("a").await.unwrap().is_empty());
+    assert!(files.get("a/b~", None).await.unwrap_err().is_not_found());
 }
