@@ -99,12 +99,14 @@ fn a_replay_differs(counts: bool, words: &[&str]) {
     let mut saved = Vec::new();
     // Nothing is replayed if the kill comes just after a checkpoint, so it may take another.
     eventually("the job to fail", || {
-        let _run = scene.start(RUN);
+        // With no checkpoint yet, an unsaved count starts again with the tokens, and the replay is right.
+        let (_run, started, before) = (scene.start(RUN), std::time::Instant::now(), saved.len());
         let has_failed = eventually("more output, or a failure", || {
             let output =
                 scene.command("cat job results").output().ok().filter(|cat| cat.status.success())?.stdout;
             assert!(output.starts_with(&saved));
-            let has_grown = output.len() > std::mem::replace(&mut saved, output).len();
+            saved = output;
+            let has_grown = saved.len() > before && started.elapsed().as_secs() >= 2;
             let has_failed = scene.status("job")["state"] == "failed";
             (has_grown || has_failed).then_some(has_failed)
         });
