@@ -190,7 +190,7 @@ impl Driver {
         }
     }
 
-    fn hold(&mut self, context: &mut Context, cause: String) {
+    pub fn hold(&mut self, context: &mut Context, cause: String) {
         if let Phase::Gathering { tried_at, .. } = &mut self.phase {
             *tried_at = Some(context.io.now);
         }

@@ -13,7 +13,7 @@ mod news;
 mod waves;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kahn_process::Registry;
@@ -54,9 +54,12 @@ impl Leader {
     /// Whether another worker has taken the lead, or should: its build has kinds that a job needs and this
     /// one's lacks.
     pub fn is_deposed(&self) -> bool {
-        let mut fit = self.members.iter().filter(|(_, member)| member.profile.can_lead(self.writer.ledger()));
-        let is_unfit = self.drivers.values().any(|driver| driver.is_held() && driver.loaded.is_none());
-        self.writer.is_deposed() || (is_unfit && fit.any(|(&link, _)| link != Link::Own))
+        let is_fit = |is_own: bool| {
+            let mut members = self.members.iter().filter(|(link, _)| (**link == Link::Own) == is_own);
+            members.any(|(_, member)| member.profile.can_lead(self.writer.ledger()))
+        };
+        self.writer.is_deposed()
+            || (self.drivers.values().any(Driver::is_held) && !is_fit(true) && is_fit(false))
     }
 
     pub fn step_down(mut self, io: &mut Io) {
@@ -173,14 +176,23 @@ impl Leader {
 
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
-        let is_late = |since: Time, patience: Time| io.now >= since + patience;
-        let mut needed = self
+        let is_needed =
+            |fetching: &Fetching| matches!(fetching, Fetching::Network(_) | Fetching::Manifest(_));
+        let late = self
             .requests
             .pending()
-            .filter(|((_, fetching), ..)| !matches!(fetching, Fetching::Collection(_)));
-        let is_able = !self.writer.waiting_since().is_some_and(|since| is_late(since, LOG_PATIENCE))
-            && !needed.any(|(_, since, _)| is_late(since, STORE_PATIENCE));
-        drop(needed);
+            .filter(|((_, fetching), since, _)| is_needed(fetching) && io.now >= since + STORE_PATIENCE);
+        let unread: BTreeSet<String> = late.map(|((job, _), ..)| job.clone()).collect();
+        self.drive(
+            io,
+            |driver| unread.contains(&driver.name),
+            |driver, context| {
+                driver.hold(context, "the store doesn't answer for its network or checkpoint".into());
+            },
+        );
+        // A new leader rolls every job back, and may fare no better with the store.
+        let is_able = self.writer.waiting_since().is_none_or(|since| io.now < since + LOG_PATIENCE)
+            && (unread.is_empty() || self.drivers.values().any(Driver::is_placed));
         for link in self.members.beat(io, is_able) {
             self.lose(io, link, "was silent for 3 s");
         }
