@@ -78,6 +78,16 @@ named: saved output and acknowledged input. A put had been asked of a second ser
 acknowledged and the other cut short. With MinIO alone and healthy, putting a key and then cutting short a second put of it
 lost 37 of 500 objects. With `If-None-Match: *` on both, it lost none of 500.
 
-So every put to a bucket is conditional, and "already exists" counts as success once a `HEAD` shows the object whole. This
-leans on a condition that MinIO is known to skip while it lacks a read quorum. A fresh name for each attempt, with the log
-naming the winner, would lean on nothing; it has not been built, because checkpoint manifests name their own objects.
+The first fix (521fe70) made every put conditional, and took "already exists" for success once a `HEAD` showed the object
+whole. That was wrong too. A put that failed when MinIO was killed left its object on two of four disks, readable but with no
+redundancy; the retry called it durable, and one wiped disk lost it. A failed put's key also stayed locked, and `feed`,
+retrying that name, acknowledged nothing for up to 106 s.
+
+Now only an acknowledgement counts (a2a476b), and a later attempt goes to a spare key that reads find by listing. Naming the
+winner in the log would need no listing, but checkpoint manifests name their own objects. With the seed that had lost output,
+and another, 46 faults lost nothing and the longest pause after a repair was under 3 s; but in one run MinIO then hung on reads
+after its third wiped disk, and two jobs never resumed. That was not explained.
+
+A review found what is left. A caller's retry, and the HTTP client's own single retry, can still reach a key that an earlier
+attempt used, which leans on the condition. Spares are read one after another, and the last one's error wins even if an earlier
+one's was only transient.
