@@ -153,7 +153,7 @@ impl Driver {
                 }
             }
             Finding::Deadlock(cycle) if findings.stuck.insert(least_process(&cycle)) => {
-                if self.deadlocks.insert(least_process(&cycle)) {
+                if !self.deadlocks.contains(&least_process(&cycle)) {
                     events.push(EventKind::Deadlock {
                         cycle: describe.names(&cycle),
                         waits: describe.waits(&cycle),

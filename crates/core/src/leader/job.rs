@@ -221,6 +221,8 @@ impl Driver {
                 manifests.into_iter().for_each(|manifest| self.fetch(context, manifest, Fetching::Manifest));
             }
             (Sequel::Stick(processes), Phase::Placed(placed)) => {
+                // Only now is the report known to count: the log ignores one from a run that was cancelled.
+                self.deadlocks.extend(processes.iter().min());
                 placed.direct(context.io, self.run, &Directive::Stick(processes.clone()));
             }
             (Sequel::Checkpointed(wave, objects), Phase::Placed(placed)) => {
