@@ -133,3 +133,4 @@ that twice all the tokens did not fit; it does not compute the least backlog tha
 A second million, from seed 4,000,000 on 8dafb5f, found one more bug (seeds 4,214,611, 4,341,674 and 4,429,276). A job was
 cancelled and resumed while its leader was cut off from the log. The log then ignored the old run's `deadlock` event, but the
 leader remembered having reported it, and never did again. It now remembers a report only once that has counted.
+That million then passed on c84f730.
