@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import os
 import subprocess
@@ -22,6 +23,12 @@ def kahn(*words: object) -> str:
 
 def percentile(values: Sequence[float], percent: float) -> float:
     return sorted(values)[min(len(values) - 1, int(len(values) * percent / 100))] if values else 0
+
+
+def digest(status: Json) -> str:
+    """Stands for all that a job has saved, by each sink's length and CRC-32."""
+    sinks = sorted((name, sink["saved_bytes"], sink["crc32"]) for name, sink in status["sinks"].items())
+    return hashlib.sha256(json.dumps(sinks).encode()).hexdigest()[:16]
 
 
 def cpu_model() -> str:

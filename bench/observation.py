@@ -8,7 +8,6 @@ one seed must print the same digest, whatever their shape and faults.
 from __future__ import annotations
 
 import argparse
-import hashlib
 import json
 import struct
 import subprocess
@@ -16,7 +15,7 @@ import sys
 import time
 from collections import Counter
 
-from cluster import KAHN, Cluster, Json, cluster, cpu_model, kahn, percentile
+from cluster import KAHN, Cluster, Json, cluster, cpu_model, digest, kahn, percentile
 
 JOB = "observation"
 BLOCK_BYTES = 512 * 1024
@@ -68,14 +67,17 @@ def observe(options: argparse.Namespace, network: Json, *flags: str) -> tuple[fl
         report_sky(workers)
         for recovery in workers.events(JOB, "recovery"):
             print(f"recovery: all running again after {recovery['paused_ms']:.0f} ms")
-        sinks = sorted((name, sink["saved_bytes"], sink["crc32"]) for name, sink in status["sinks"].items())
+        saved = sum(sink["saved_bytes"] for sink in status["sinks"].values())
         print(
             f"{len(network['processes'])} processes, {seconds:.1f} s, "
-            f"{sum(sink[1] for sink in sinks) / 1e9:.2f} GB saved, {len(workers.events(JOB, 'stall'))} stalls, "
+            f"{saved / 1e9:.2f} GB saved, {len(workers.events(JOB, 'stall'))} stalls, "
             f"peak {max(workers.memory_bytes()) / 2**30:.2f} GiB a worker"
         )
-        digest = hashlib.sha256(json.dumps(sinks).encode()).hexdigest()[:16]
-        return options.antennas * options.blocks * BLOCK_BYTES / 1e6 / seconds / cores, digest, growths
+        return (
+            options.antennas * options.blocks * BLOCK_BYTES / 1e6 / seconds / cores,
+            digest(status),
+            growths,
+        )
 
 
 def report_usage(usage: Json, user: float, system: float, core_seconds: float) -> None:
@@ -123,13 +125,13 @@ def main() -> None:
     pace = ["--pace", options.pace] if options.pace else []
     network = json.loads(kahn("observe", "--print", *flags.split(), *pace))
     print(f"{options.workers} workers of {options.threads} threads and {options.memory} on {cpu_model()}")
-    speed, digest, growths = observe(options, network)
+    speed, output, growths = observe(options, network)
     if options.given:
         given, same, _ = observe(options, with_capacities(network, growths), "--no-detection")
-        if same != digest:
-            sys.exit(f"the outputs differ: {digest} and {same}")
+        if same != output:
+            sys.exit(f"the outputs differ: {output} and {same}")
         print(f"{speed / given:.1%} of the speed with capacities given and detection off")
-    print(f"digest {digest}: {speed:.1f} MB/s per core")
+    print(f"digest {output}: {speed:.1f} MB/s per core")
 
 
 if __name__ == "__main__":
