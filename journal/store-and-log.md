@@ -88,6 +88,11 @@ winner in the log would need no listing, but checkpoint manifests name their own
 and another, 46 faults lost nothing and the longest pause after a repair was under 3 s; but in one run MinIO then hung on reads
 after its third wiped disk, and two jobs never resumed. That was not explained.
 
-A review found what is left. A caller's retry, and the HTTP client's own single retry, can still reach a key that an earlier
-attempt used, which leans on the condition. Spares are read one after another, and the last one's error wins even if an earlier
-one's was only transient.
+A review then found three more ways to a used key, none of them seen to lose data: a caller's retry, the HTTP client's own
+single retry, and a spool's mender, which also took "the store shows it" for "the store keeps it". Now the client never
+retries, a process remembers the names that it has tried without an acknowledgement, and a put that another process may have
+made goes straight to a spare. Giving every attempt a random key would need no memory, but a listing for every read.
+
+The same review found that a restarting MinIO's "no such key" for the descriptor would let `kahn init` make a second cluster
+over the first. Waiting 20 s, as reads of known objects do, would make every first `init` and every mistyped store that slow. A
+denial now counts only from a server that has just stored a trial object and shown it, which costs three calls.

@@ -18,8 +18,8 @@ pub enum Role {
     /// Calls stay with the server that answered last. During an election every member drops requests
     /// without a word, so a waiting call keeps asking them in turn.
     ConsensusMember,
-    /// Calls take turns among the servers. If all are slow, the first is asked once more on a new
-    /// connection, since the old one may be backing off after a partition.
+    /// Calls take turns among the servers. If all fail or are slow, the first is asked once more, since its
+    /// pooled connection may have closed, or be backing off after a partition.
     Gateway,
 }
 
@@ -60,14 +60,13 @@ impl<Server> Endpoints<Server> {
         let deadline = Instant::now() + patience.give_up;
         let order = self.order();
         let server = |position: usize| order[position % order.len()];
+        let attempts = order.len() + usize::from(self.role == Role::Gateway);
         let (mut asked, mut overdue) = (0, false);
         let mut running = FuturesUnordered::new();
         loop {
             let ask = match self.role {
-                Role::ConsensusMember => asked < order.len() || overdue,
-                Role::Gateway => {
-                    asked < order.len() + usize::from(overdue) && running.len() < MOST_GATEWAYS_AT_ONCE
-                }
+                Role::ConsensusMember => asked < attempts || overdue,
+                Role::Gateway => asked < attempts && running.len() < MOST_GATEWAYS_AT_ONCE,
             };
             if ask {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
@@ -78,7 +77,7 @@ impl<Server> Endpoints<Server> {
                 biased;
                 Some((position, answer)) = running.next() => match answer {
                     Err(error) if error.is_transient() => {
-                        if running.is_empty() && asked >= order.len() {
+                        if running.is_empty() && asked >= attempts {
                             return Err(error);
                         }
                         tracing::debug!(%error, "trying another server");

@@ -1,9 +1,9 @@
 //! Clients for an S3 bucket, one for each endpoint.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use object_store::{
-    BackoffConfig, ClientOptions, ObjectStore, RetryConfig,
+    ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     client::{HttpClient, HttpConnector},
 };
@@ -37,9 +37,8 @@ pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc
             builder = builder.with_config(key, value);
         }
     }
-    // One quick retry covers a pooled connection that has closed. The rest is up to the other endpoints.
-    let backoff = BackoffConfig { init_backoff: Duration::from_millis(20), ..BackoffConfig::default() };
-    let retry = RetryConfig { backoff, max_retries: 1, retry_timeout: Duration::from_secs(1) };
+    // The client's own retry would put the same key twice.
+    let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     let builder = builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(Shared(client));
 
     let mut builders: Vec<_> =

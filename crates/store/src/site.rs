@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
+use object_store::PutMode;
 
 use crate::{
     Error, InitOptions, Result, Store,
@@ -110,7 +111,7 @@ impl Site {
         let place = format!("{}/{}", self.location, descriptor::NAME);
         let bytes = match self.location.clone() {
             Location::Directory(root) => off_thread(&place, move || read_descriptor(&root)).await,
-            Location::S3 { .. } => self.objects().await?.get(descriptor::NAME, None).await,
+            Location::S3 { .. } => self.objects().await?.get_or_prove_absent(descriptor::NAME).await,
         };
         optional(bytes)?.map(|bytes| Descriptor::decode(&place, &bytes)).transpose()
     }
@@ -122,11 +123,14 @@ impl Site {
                 off_thread(&self.location, move || write_descriptor(&root, &descriptor, mode)).await?;
             }
             Location::S3 { .. } => {
-                let (objects, bytes) = (self.objects().await?, descriptor.encode().into());
-                match mode {
-                    Save::IfAbsent => objects.create(descriptor::NAME, bytes).await?,
-                    Save::Replace => objects.replace(descriptor::NAME, bytes).await?,
-                }
+                let mode = match mode {
+                    Save::IfAbsent => PutMode::Create,
+                    Save::Replace => PutMode::Overwrite,
+                };
+                self.objects()
+                    .await?
+                    .put_in_place(descriptor::NAME, descriptor.encode().into(), mode)
+                    .await?;
             }
         }
         self.load().await?.ok_or_else(|| self.absent())

@@ -50,10 +50,15 @@ impl Store {
 
     /// Stores the chunks, back to back, and returns once they are durable.
     ///
-    /// A name is a path such as `jobs/x/out/3-17`. It must never be used for different bytes, nor be the
-    /// folder of another name.
+    /// A name is a path such as `jobs/x/out/3-17`. It must not be the folder of another name. A put that
+    /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
         self.0.objects.put(name, chunks).await
+    }
+
+    /// Like [`Store::put`], for an object that this process or another may have stored already.
+    pub async fn put_again(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+        self.0.objects.put_again(name, chunks).await
     }
 
     /// Reads a whole object.
@@ -67,11 +72,6 @@ impl Store {
             return Ok(Bytes::new());
         }
         self.0.objects.get_stored(name, range).await
-    }
-
-    /// Whether an object that isn't empty can be read now.
-    pub async fn has(&self, name: &str) -> bool {
-        self.0.objects.get(name, Some(0..1)).await.is_ok()
     }
 
     /// Deletes an object, if it exists.

@@ -1,7 +1,7 @@
 //! A spool's housekeeping: deleting what no job needs, and copying what too few machines have.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -26,6 +26,8 @@ pub struct Mender<'a> {
     pub disk: &'a Arc<Disk>,
     pub machine: &'a str,
     pub started: Instant,
+    /// By folder, the objects that the store has acknowledged. That it shows one is no proof of a durable copy.
+    pub stored: Mutex<BTreeMap<String, BTreeSet<String>>>,
 }
 
 impl Mender<'_> {
@@ -36,6 +38,7 @@ impl Mender<'_> {
         if held.is_empty() {
             return Ok(());
         }
+        self.stored().retain(|folder, _| held.contains(folder));
         let (jobs, mut outcome) = (folders.await?, Ok(()));
         for folder in held {
             let swept = match jobs.iter().any(|job| folder.starts_with(&format!("{job}/"))) {
@@ -66,6 +69,9 @@ impl Mender<'_> {
             Ok(kept)
         });
         let kept = kept.await?;
+        if let Some(stored) = self.stored().get_mut(folder) {
+            stored.retain(|object| kept.binary_search(object).is_ok());
+        }
         let stays: Vec<_> = kept.chunk_by(|one, other| stay(folder, one) == stay(folder, other)).collect();
         for objects in stays {
             self.mend(folder, objects).await?;
@@ -109,11 +115,11 @@ impl Mender<'_> {
         others: &[Holder],
     ) -> Result<()> {
         let Journal { store, spools, .. } = self.journal;
-        let name = format!("{folder}/{object}");
+        let is_stored = self.stored().get(folder).is_some_and(|stored| stored.contains(&object));
         let is_spare = |holder: &Holder, machines: &BTreeSet<_>| {
             !machines.contains(&holder.machine) && !spools.is_shunned(holder)
         };
-        if !others.iter().any(|holder| is_spare(holder, &machines)) && store.has(&name).await {
+        if !others.iter().any(|holder| is_spare(holder, &machines)) && is_stored {
             return Ok(());
         }
         let own = (folder.to_owned(), object.clone());
@@ -137,6 +143,14 @@ impl Mender<'_> {
                 return Ok(());
             }
         }
-        Ok(store.put(&name, vec![bytes]).await?)
+        if !is_stored {
+            store.put_again(&format!("{folder}/{object}"), vec![bytes]).await?;
+            self.stored().entry(folder.into()).or_default().insert(object);
+        }
+        Ok(())
+    }
+
+    fn stored(&self) -> MutexGuard<'_, BTreeMap<String, BTreeSet<String>>> {
+        self.stored.lock().expect("no holder panics")
     }
 }

@@ -129,7 +129,13 @@ impl Spool {
                 |roster: &Roster| Ok((roster.0.get(&holder.id) != Some(&holder)).then(|| holder.clone()));
             persist(|| async { journal.spools.roster().await?.change(join).await }).await?;
             tracing::info!("spool {:x} listens at {address}", holder.id);
-            let mender = Mender { journal, disk: &disk, machine: &holder.machine, started };
+            let mender = Mender {
+                journal,
+                disk: &disk,
+                machine: &holder.machine,
+                started,
+                stored: Default::default(),
+            };
             let mut complaints = Complaints::default();
             loop {
                 let start = Instant::now();

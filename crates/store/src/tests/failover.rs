@@ -146,3 +146,17 @@ async fn every_call_can_be_spawned() {
     });
     assert!(calls.await.unwrap().unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn a_put_that_is_repeated_after_failing_leaves_its_first_key_alone() {
+    let Some(fixture) = Fixture::s3_and_etcd().await else { return };
+    let (files, bytes) = (fixture.log_files(), noise(1000));
+    fixture.s3_relays.iter().for_each(|relay| relay.set(Behaviour::HangUp));
+    assert!(files.put("a", vec![bytes.clone()]).await.unwrap_err().is_transient());
+    fixture.s3_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
+    files.put("a", vec![bytes.clone()]).await.unwrap();
+
+    let (path, place) = files.locate("a").unwrap();
+    assert!(files.get_key(path, place, None).await.unwrap_err().is_not_found());
+    assert!(files.get("a", None).await.unwrap() == bytes);
+}

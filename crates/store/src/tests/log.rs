@@ -191,7 +191,7 @@ async fn damaged_or_missing_large_entries_are_errors(fixture: Fixture) {
     let (log, files) = (filled(&fixture, 1).await, fixture.log_files());
     log.compact(1, noise(LARGE)).await.unwrap();
     let name = files.list("").await.unwrap().remove(0);
-    files.replace(&name, noise(LARGE)).await.unwrap();
+    files.put_in_place(&name, noise(LARGE), object_store::PutMode::Overwrite).await.unwrap();
     assert!(log.read(1).await.unwrap_err().is_corrupt());
     // In a directory the file is the only sign that there was a snapshot.
     if !fixture.etcd_relays.is_empty() {

@@ -1,25 +1,20 @@
 //! Immutable objects in a directory or a bucket.
-//!
-//! In a bucket, only a put that is itself acknowledged is durable: one that failed may leave a key that can
-//! be read but has too few copies, or that stays locked, and overwriting can lose it. So a later attempt
-//! goes to a *spare* key, `NAME~/RANDOM`, where a read looks if the plain key fails it.
+
+mod copies;
+mod descriptor;
 
 use std::{
+    collections::HashSet,
     ops::Range,
     path::PathBuf,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::{
-    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode, PutPayload, local::LocalFileSystem,
-    path::Path,
+    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path,
 };
 use percent_encoding::percent_decode_str;
 use tokio::time::{Instant, sleep, timeout};
@@ -58,6 +53,8 @@ pub struct Objects {
     prefix: Path,
     place: String,
     directory: Option<PathBuf>,
+    /// The objects for which a put has begun here, and none has been acknowledged.
+    unsettled: Arc<Mutex<HashSet<Path>>>,
 }
 
 impl Objects {
@@ -74,7 +71,8 @@ impl Objects {
                 (s3::clients(&place, bucket, settings)?, prefix, None)
             }
         };
-        Ok(Self { servers: Arc::new(Endpoints::new(servers, Role::Gateway)), prefix, place, directory })
+        let servers = Arc::new(Endpoints::new(servers, Role::Gateway));
+        Ok(Self { servers, prefix, place, directory, unsettled: Arc::default() })
     }
 
     pub fn within(&self, folder: &str) -> Self {
@@ -83,6 +81,7 @@ impl Objects {
             prefix: self.prefix.clone().join(folder),
             place: self.place(folder),
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),
+            unsettled: self.unsettled.clone(),
         }
     }
 
@@ -113,72 +112,7 @@ impl Objects {
         self.servers.call(place, Patience { ask_another, ..patience }, attempt).await
     }
 
-    pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        let (path, place) = self.locate(name)?;
-        let payload = PutPayload::from_iter(chunks);
-        let patience = patience(payload.content_length() as u64);
-        if self.directory.is_some() {
-            return self.call(&place, patience, |server| server.put(&path, payload.clone())).await.map(drop);
-        }
-        let is_first = AtomicBool::new(true);
-        let attempt = |server| put_once(server, &path, payload.clone(), is_first.swap(false, Relaxed));
-        self.call(&place, patience, attempt).await
-    }
-
-    /// Overwrites an object, one attempt at a time.
-    pub async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let (path, place) = self.locate(name)?;
-        let once = Patience { ask_another: patience(0).give_up, ..patience(0) };
-        self.call(&place, once, |server| server.put(&path, bytes.clone().into())).await.map(drop)
-    }
-
-    /// Stores the object unless it exists. Some S3 servers break that promise under faults, so it only
-    /// guards against mistakes.
-    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let (path, place) = self.locate(name)?;
-        let (path, bytes) = (&path, &bytes);
-        let attempt = |server| async move {
-            match ObjectStore::put_opts(server, path, bytes.clone().into(), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-                other => other.map(drop),
-            }
-        };
-        self.call(&place, patience(0), attempt).await
-    }
-
-    pub async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
-        let (path, place) = self.locate(name)?;
-        let mut plain = pin!(self.get_key(path.clone(), place.clone(), range.clone()));
-        let mut spare = pin!(async {
-            let mut read = Ok(None);
-            for spare in self.spares(&path, &place).await? {
-                read = self.get_key(spare, place.clone(), range.clone()).await.map(Some);
-                if read.is_ok() {
-                    break;
-                }
-            }
-            read
-        });
-        let plain = match timeout(patience(0).ask_another, &mut plain).await {
-            Ok(plain) => plain,
-            Err(_) => tokio::select! {
-                plain = &mut plain => plain,
-                spare = &mut spare => return if let Ok(Some(bytes)) = spare { Ok(bytes) } else { or_spare(plain.await, spare) },
-            },
-        };
-        if plain.is_ok() { plain } else { or_spare(plain, spare.await) }
-    }
-
-    async fn spares(&self, path: &Path, place: &str) -> Result<Vec<Path>> {
-        if self.directory.is_some() {
-            return Ok(Vec::new());
-        }
-        let folder = spare_folder(path);
-        let listing = |server: &dyn ObjectStore| server.list(Some(&folder)).map_ok(|object| object.location);
-        self.call(place, patience(0), |server| listing(server).try_collect()).await
-    }
-
-    async fn get_key(&self, path: Path, place: String, range: Option<Range<u64>>) -> Result<Bytes> {
+    pub async fn get_key(&self, path: Path, place: String, range: Option<Range<u64>>) -> Result<Bytes> {
         let options = GetOptions::new().with_range(range.clone());
         let reply = self.call(&place, patience(0), |server| server.get_opts(&path, options.clone())).await?;
         if let Some(range) = range.filter(|range| *range != reply.range) {
@@ -221,14 +155,6 @@ impl Objects {
         is_doubtful
     }
 
-    pub async fn delete(&self, name: &str) -> Result<()> {
-        let (path, place) = self.locate(name)?;
-        for spare in self.spares(&path, &place).await? {
-            self.delete_key(&spare, &place).await?;
-        }
-        self.delete_key(&path, &place).await
-    }
-
     pub async fn delete_key(&self, path: &Path, place: &str) -> Result<()> {
         optional(self.call(place, patience(0), |server| server.delete(path)).await).map(drop)
     }
@@ -263,31 +189,6 @@ impl Objects {
         names.dedup();
         Ok(names)
     }
-}
-
-async fn put_once(
-    server: &dyn ObjectStore,
-    path: &Path,
-    payload: PutPayload,
-    is_first: bool,
-) -> object_store::Result<()> {
-    if is_first {
-        match server.put_opts(path, payload.clone(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => {}
-            result => return result.map(drop),
-        }
-    }
-    let spare = spare_folder(path).join(format!("{:016x}", fastrand::u64(..)));
-    server.put_opts(&spare, payload, PutMode::Create.into()).await.map(drop)
-}
-
-fn or_spare(plain: Result<Bytes>, spare: Result<Option<Bytes>>) -> Result<Bytes> {
-    plain.or_else(|error| spare?.ok_or(error))
-}
-
-/// A `~` in a caller's name is escaped, so this is nobody's.
-fn spare_folder(path: &Path) -> Path {
-    Path::parse(format!("{path}~")).expect("a path may end in a tilde")
 }
 
 fn convert(place: &str, error: object_store::Error) -> Error {
