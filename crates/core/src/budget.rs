@@ -39,6 +39,7 @@ pub struct Budget {
     staging_limit: u64,
     staged: AtomicU64,
     staging_awaited: AtomicBool,
+    resident: AtomicU64,
 }
 
 impl Budget {
@@ -52,8 +53,16 @@ impl Budget {
 
     /// A budget with exactly these limits.
     pub fn new(limit: u64, staging_limit: u64) -> Self {
-        let (reserved, granted, staged) = Default::default();
-        Self { limit, reserved, granted, staging_limit, staged, staging_awaited: AtomicBool::new(false) }
+        let (reserved, granted, staged, resident) = Default::default();
+        Self {
+            limit,
+            reserved,
+            granted,
+            staging_limit,
+            staged,
+            resident,
+            staging_awaited: AtomicBool::new(false),
+        }
     }
 
     /// All that processes and queues may have.
@@ -64,6 +73,15 @@ impl Budget {
     /// What they have not been given.
     pub fn room(&self) -> u64 {
         self.limit.saturating_sub(self.reserved.load(SeqCst))
+    }
+
+    /// Records the worker's resident size, which only operators look at.
+    pub fn note_resident(&self, bytes: u64) {
+        self.resident.store(bytes, SeqCst);
+    }
+
+    pub(crate) fn resident(&self) -> u64 {
+        self.resident.load(SeqCst)
     }
 
     pub(crate) fn room_for(&self, claim: Claim) -> u64 {

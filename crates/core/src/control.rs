@@ -21,8 +21,15 @@ pub(crate) const SILENCE: Time = 3 * SECOND;
 pub enum Control {
     /// From a worker: it has no runs, and wants to join.
     Hello(Profile),
-    /// From a worker: it is alive, with this much free memory and these counters.
-    Status(u64, Vec<(RunId, Usage)>),
+    /// From a worker: it is alive.
+    Status {
+        /// Its free memory.
+        room: u64,
+        /// Its resident size.
+        resident: u64,
+        /// Its runs' counters.
+        usages: Vec<(RunId, Usage)>,
+    },
     /// From a worker: news of a run.
     News(RunId, News),
     /// To a worker: the leader is alive.
@@ -153,6 +160,16 @@ pub struct WorkerView {
     pub memory: u64,
     /// How much of that is free.
     pub room: u64,
+    /// Its resident size, a few seconds ago at most.
+    pub resident: u64,
+    /// The weight in its queues.
+    pub queued_bytes: u64,
+    /// Bytes of tokens that its runs have sent to other workers.
+    pub sent_bytes: u64,
+    /// The time that they have spent in firings, on all threads.
+    pub busy_nanoseconds: Time,
+    /// How long the oldest had run when that was counted.
+    pub counted_nanoseconds: Time,
     /// The jobs that have processes on it.
     pub jobs: Vec<String>,
 }

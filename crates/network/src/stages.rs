@@ -6,6 +6,8 @@ use kahn_process::Role;
 
 use crate::{ChannelId, Graph, ProcessId, stage_of};
 
+const MOST_READABLE: usize = 100;
+
 /// Processes of one kind whose names differ only in their numbers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stage {
@@ -29,31 +31,56 @@ pub struct Stages {
 impl Stages {
     /// Folds like processes together.
     pub fn folded(graph: &Graph) -> Self {
-        Self::by(graph, stage_of)
+        Self::of_graph(graph, stage_of)
     }
 
     /// Makes a stage of each process.
     pub fn unfolded(graph: &Graph) -> Self {
-        Self::by(graph, str::to_owned)
+        Self::of_graph(graph, str::to_owned)
     }
 
-    fn by(graph: &Graph, key_of: impl Fn(&str) -> String) -> Self {
+    /// Folds processes, given by name and kind, for a running job's counters: by their names, or by their
+    /// kinds if that leaves too many stages to look at. It has no channels until [`Stages::connect`].
+    pub fn readable<'a>(processes: impl Iterator<Item = (&'a str, &'a str)> + Clone) -> Self {
+        let by_name = Self::by(processes.clone(), |name, _| stage_of(name));
+        if by_name.stages.len() <= MOST_READABLE {
+            by_name
+        } else {
+            Self::by(processes, |_, kind| kind.into())
+        }
+    }
+
+    /// Adds channels, given by writer and reader.
+    pub fn connect(&mut self, channels: impl Iterator<Item = (ProcessId, ProcessId)>) {
+        for (id, (writer, reader)) in (0..).zip(channels) {
+            let ends = (self.stage_of[writer as usize], self.stage_of[reader as usize]);
+            self.channels.entry(ends).or_default().push(id);
+        }
+    }
+
+    fn of_graph(graph: &Graph, key_of: fn(&str) -> String) -> Self {
+        let processes = graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
+        let mut folded = Self::by(processes, |name, _| key_of(name));
+        folded.connect(graph.channels.iter().map(|channel| (channel.writer, channel.reader)));
+        folded
+    }
+
+    fn by<'a>(
+        processes: impl Iterator<Item = (&'a str, &'a str)>,
+        key_of: impl Fn(&str, &str) -> String,
+    ) -> Self {
         let (mut folded, mut indexes) = (Self::default(), BTreeMap::new());
-        for (id, process) in (0..).zip(&graph.processes) {
-            let key = key_of(&process.name);
-            let index = *indexes.entry((key.clone(), &process.kind)).or_insert(folded.stages.len());
+        for (id, (name, kind)) in (0..).zip(processes) {
+            let key = key_of(name, kind);
+            let index = *indexes.entry((key.clone(), kind)).or_insert(folded.stages.len());
             match folded.stages.get_mut(index) {
                 Some(stage) => {
                     stage.name = key;
                     stage.members.push(id);
                 }
-                None => folded.stages.push(Stage { name: process.name.clone(), members: vec![id] }),
+                None => folded.stages.push(Stage { name: name.into(), members: vec![id] }),
             }
             folded.stage_of.push(index);
-        }
-        for (id, channel) in (0..).zip(&graph.channels) {
-            let ends = (folded.stage_of[channel.writer as usize], folded.stage_of[channel.reader as usize]);
-            folded.channels.entry(ends).or_default().push(id);
         }
         folded
     }

@@ -18,4 +18,5 @@ mod worker;
 
 pub use ask::{overview, why};
 pub use kahn_core::control::{Overview, Why, WorkerView};
+pub use kahn_core::shard::Usage;
 pub use worker::{WorkerConfig, run_worker};

@@ -155,7 +155,7 @@ async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: 
     let has_runs = |runs: &Runs| !runs.is_empty();
     loop {
         if tokio::time::timeout(REST_AFTER, runs.wait_for(has_runs)).await.is_err() {
-            memory::rest();
+            memory::rest(&budget);
             _ = runs.wait_for(has_runs).await;
         }
         for look in (0u64..).take_while(|_| has_runs(&runs.borrow())) {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context as _, Result, bail};
-use kahn_network::{Graph, Network, ProcessId};
+use kahn_network::{Graph, Network, ProcessId, Stages};
 use kahn_process::Registry;
 use kahn_process::engine::Ending;
 
@@ -17,7 +17,7 @@ use crate::control::Control;
 use crate::io::{Io, Link, Reply, Request, Requests};
 use crate::ledger::{Event, EventKind, Extent, Job, JobChange, JobState, RunChange, RunId};
 use crate::plan::{Contact, Planner};
-use crate::shard::{Directive, Usage};
+use crate::shard::{Directive, StageId, Usage};
 use crate::time::Time;
 
 /// The rest of the leader, as a job sees it.
@@ -41,6 +41,7 @@ pub(super) enum Fetching {
 pub(super) struct Loaded {
     pub graph: Graph,
     pub classes: Vec<u32>,
+    pub stages: Vec<StageId>,
 }
 
 pub(super) enum Phase {
@@ -140,6 +141,10 @@ impl Driver {
         let mut total = Usage::default();
         placed.usage.values().for_each(|usage| total.add(usage));
         total
+    }
+
+    pub fn usage_on(&self, link: Link) -> Option<&Usage> {
+        if let Phase::Placed(placed) = &self.phase { placed.usage.get(&link) } else { None }
     }
 
     pub fn note_usage(&mut self, context: &mut Context, link: Link, usage: &Usage) {
@@ -258,7 +263,11 @@ impl Driver {
         if self.job(context).submission.kinds.iter().all(has_kind) && self.can_be_led_here(context) {
             let graph =
                 Network::from_json(str::from_utf8(&verified(extent, reply)?)?)?.resolve(context.registry)?;
-            self.loaded = Some(Loaded { classes: Planner::classes(&graph), graph });
+            let processes =
+                graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
+            let stages =
+                Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
+            self.loaded = Some(Loaded { classes: Planner::classes(&graph), stages, graph });
         }
         Ok(())
     }

@@ -120,6 +120,7 @@ impl Driver {
             job,
             graph,
             classes: &loaded.classes,
+            stages: &loaded.stages,
             pieces,
             workers: &workers,
             hosts: &hosts,

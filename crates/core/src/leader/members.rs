@@ -17,6 +17,7 @@ pub(super) struct Member {
     pub profile: Profile,
     heard_at: Time,
     pub room: u64,
+    pub resident: u64,
     /// By job.
     pub reserved: BTreeMap<String, u64>,
     /// The weight in each job's queues.
@@ -73,6 +74,7 @@ impl Members {
             link,
             Member {
                 room: profile.memory,
+                resident: 0,
                 profile,
                 heard_at: io.now,
                 reserved: BTreeMap::new(),
@@ -92,8 +94,8 @@ impl Members {
         self.by_link.get_mut(&link).map(|member| member.heard_at = now).is_some()
     }
 
-    pub fn note_room(&mut self, link: Link, room: u64) {
-        self.by_link.entry(link).and_modify(|member| member.room = room);
+    pub fn note_memory(&mut self, link: Link, room: u64, resident: u64) {
+        self.by_link.entry(link).and_modify(|member| (member.room, member.resident) = (room, resident));
     }
 
     pub fn reserve(&mut self, link: Link, job: &str, bytes: u64) {

@@ -3,6 +3,7 @@
 //! Tokens and probes never pass through it. All that it must not forget is in the log, so any worker can
 //! replace it, at the price of one recovery.
 
+mod answers;
 mod collect;
 mod describe;
 mod findings;
@@ -21,7 +22,7 @@ use kahn_process::Registry;
 use self::job::{Context, Driver, Fetching};
 use self::members::Members;
 use self::writer::Writer;
-use crate::control::{Answer, Control, Overview, Question, WorkerView};
+use crate::control::Control;
 use crate::io::{Action, Io, Link, Reply, Requests, Ticket};
 use crate::ledger::Ledger;
 use crate::plan::Contact;
@@ -95,8 +96,8 @@ impl Leader {
                 self.members.join(io, link, profile);
             }
             Control::Ask(question) => self.answer(io, link, question),
-            Control::Status(room, usages) if is_member => {
-                self.members.note_room(link, room);
+            Control::Status { room, resident, usages } if is_member => {
+                self.members.note_memory(link, room, resident);
                 for (run, usage) in usages {
                     self.drive(
                         io,
@@ -204,35 +205,5 @@ impl Leader {
         let is_resting = self.drivers.is_empty()
             && io.now >= self.members.released_at.max(self.members.changed_at) + REST_AFTER;
         if is_resting { io.now + RESTING_TICK } else { due.min(io.now + TICK) }
-    }
-
-    fn answer(&mut self, io: &mut Io, link: Link, question: Question) {
-        let answer = match question {
-            Question::Overview => Ok(Answer::Overview(self.overview())),
-            Question::Why { job, process } => {
-                let driver = self.drivers.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
-                match driver.and_then(|driver| driver.ask_why(io, link, &process)) {
-                    Ok(()) => return,
-                    Err(error) => Err(error),
-                }
-            }
-        };
-        io.send(link, Control::Answer(answer));
-    }
-
-    fn overview(&self) -> Overview {
-        let worker = |(&link, member): (&Link, &members::Member)| WorkerView {
-            address: member.profile.contact.address.to_string(),
-            is_leader: link == Link::Own,
-            threads: member.profile.threads,
-            memory: member.profile.memory,
-            room: member.room,
-            jobs: member.reserved.keys().cloned().collect(),
-        };
-        let running = self.drivers.values().filter(|driver| driver.is_placed());
-        Overview {
-            workers: self.members.iter().map(worker).collect(),
-            jobs: running.map(|driver| (driver.name.clone(), driver.usage())).collect(),
-        }
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::PieceEntry;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
+use crate::shard::StageId;
 
 /// An end or a process of some shard, by its index there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +80,8 @@ pub struct ProcessPlan {
     pub id: ProcessId,
     /// Its kind.
     pub kind: String,
+    /// The stage under which it is counted.
+    pub stage: StageId,
     /// Its parameters, as JSON.
     pub params: String,
     /// The most that its serialized state may take.
@@ -140,4 +143,6 @@ pub struct EndPlan {
     pub class: u32,
     /// How many channels of its class are written on this worker.
     pub alike: u32,
+    /// The stages of its writer and its reader.
+    pub stages: (StageId, StageId),
 }

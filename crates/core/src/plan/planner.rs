@@ -12,6 +12,7 @@ use super::sizing::agree_on_windows;
 use super::{Beyond, Contact, EndPlan, Footprint, Place, ProcessPlan, ShardPlan, WorkerPlan};
 use crate::checkpoint::PieceEntry;
 use crate::ledger::Job;
+use crate::shard::StageId;
 
 /// The runtime's own memory for a process, for a queue, and for a pair of connections.
 const PROCESS_BYTES: u64 = 1536;
@@ -37,6 +38,8 @@ pub(crate) struct Planner<'a> {
     pub job: &'a Job,
     pub graph: &'a Graph,
     pub classes: &'a [u32],
+    /// By process.
+    pub stages: &'a [StageId],
     pub pieces: &'a [PieceEntry],
     pub workers: &'a [Contact],
     pub hosts: &'a [Host],
@@ -165,6 +168,7 @@ impl Planner<'_> {
             shard.processes.push(ProcessPlan {
                 id,
                 kind: process.kind.clone(),
+                stage: self.stages[id as usize],
                 params: serde_json::to_string(&process.params).expect("parameters are JSON"),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 inputs,
@@ -213,6 +217,7 @@ impl Planner<'_> {
                     on_cycle: channel.on_cycle,
                     class,
                     alike: alike.get(&(seat.worker, class)).copied().unwrap_or(1),
+                    stages: (self.stages[channel.writer as usize], self.stages[channel.reader as usize]),
                 });
             };
             if writer.seat == reader.seat {
@@ -247,6 +252,7 @@ impl Planner<'_> {
             on_cycle: false,
             class: u32::MAX,
             alike: 1,
+            stages: (self.stages[id as usize], self.stages[id as usize]),
         })
     }
 

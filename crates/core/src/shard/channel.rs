@@ -28,6 +28,7 @@ pub(super) struct End {
     pub on_cycle: bool,
     pub class: u32,
     pub alike: u32,
+    pub stages: (super::StageId, super::StageId),
     /// When its reader last took a token.
     pub moved_at: Time,
     /// Its reader will never read again.
@@ -91,6 +92,7 @@ impl End {
             on_cycle: plan.on_cycle,
             class: plan.class,
             alike: plan.alike,
+            stages: plan.stages,
             moved_at: 0,
             closed: false,
             cut: EndCut::default(),

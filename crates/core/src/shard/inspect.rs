@@ -1,10 +1,9 @@
-//! Read-only views of a shard, for metrics and for the simulator's checker.
+//! Read-only views of a shard, for the simulator's checker.
 
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Ending, Queue};
 
-use super::channel::Far;
-use super::{Shard, Usage, Wait};
+use super::{Shard, Wait};
 use crate::plan::Footprint;
 
 /// What a process is doing.
@@ -77,30 +76,5 @@ impl Shard {
             reserved: if end.share.is_retired { 0 } else { end.footprint.least() }
                 + end.footprint.grant(end.share.granted),
         })
-    }
-
-    /// Its counters.
-    pub fn usage(&self) -> Usage {
-        let mut kinds = self.kinds.clone();
-        for (end, queue) in self.ends.iter().zip(&self.queues) {
-            let Some(writer) = end.writer else { continue };
-            let usage = &mut kinds[self.slots[writer].kind].1;
-            let far_share = if let Far::Reader(outbound) = &end.far { outbound.credit.share } else { 0 };
-            usage.written_bytes += queue.consumed_weight() + queue.weight();
-            usage.queued_bytes += queue.weight();
-            usage.capacity_bytes += (end.share.limit + far_share).max(end.footprint.sizes.heaviest());
-        }
-        for slot in self.slots.iter().filter(|slot| slot.ports.inputs.is_empty()) {
-            if let Some(due) = slot.process.as_ref().and_then(|process| process.due()) {
-                let lag = &mut kinds[slot.kind].1.lag_nanoseconds;
-                *lag = (self.job_age().saturating_sub(due).as_nanos() as u64).max(*lag);
-            }
-        }
-        Usage {
-            kinds: kinds.into_iter().collect(),
-            detector_nanoseconds: self.detector.nanoseconds,
-            detector_bytes: self.detector.bytes,
-            token_bytes: self.token_bytes,
-        }
     }
 }

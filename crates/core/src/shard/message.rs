@@ -1,12 +1,11 @@
 //! What a shard hears and says.
 
-use std::collections::BTreeMap;
-
 use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
 use serde::{Deserialize, Serialize};
 
+use super::Usage;
 use super::detector::{DetectorMessage, Finding};
 use crate::budget::Staged;
 use crate::checkpoint::{Piece, TokenSpan};
@@ -225,56 +224,6 @@ pub enum Notice {
     Spoiled(u64),
     /// The detector found something.
     Finding(Finding),
-}
-
-/// Counters since the start of a run.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Usage {
-    /// By kind.
-    pub kinds: BTreeMap<String, KindUsage>,
-    /// Time spent looking for deadlocks.
-    pub detector_nanoseconds: Time,
-    /// Bytes of the detector's messages to other workers.
-    pub detector_bytes: u64,
-    /// Bytes of tokens sent to other workers.
-    pub token_bytes: u64,
-}
-
-/// Counters for the processes of one kind.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct KindUsage {
-    /// Firings.
-    pub firings: u64,
-    /// Time spent in them, by the clock.
-    pub nanoseconds: Time,
-    /// Weight written.
-    pub written_bytes: u64,
-    /// Weight now in the queues that they write.
-    pub queued_bytes: u64,
-    /// The capacity of those queues.
-    pub capacity_bytes: u64,
-    /// How far the latest of them, if paced, is behind its clock.
-    pub lag_nanoseconds: Time,
-}
-
-impl Usage {
-    /// Adds another shard's or worker's counters.
-    pub fn add(&mut self, other: &Usage) {
-        for (kind, usage) in &other.kinds {
-            let sum = self.kinds.entry(kind.clone()).or_default();
-            sum.firings += usage.firings;
-            sum.nanoseconds += usage.nanoseconds;
-            sum.written_bytes += usage.written_bytes;
-            sum.queued_bytes += usage.queued_bytes;
-            sum.capacity_bytes += usage.capacity_bytes;
-            sum.lag_nanoseconds = sum.lag_nanoseconds.max(usage.lag_nanoseconds);
-        }
-        self.detector_nanoseconds += other.detector_nanoseconds;
-        self.detector_bytes += other.detector_bytes;
-        self.token_bytes += other.token_bytes;
-    }
 }
 
 /// What a shard has to say, for its driver to deliver in order.

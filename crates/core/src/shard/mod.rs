@@ -13,6 +13,7 @@ mod outside;
 mod schedule;
 mod share;
 mod start;
+mod usage;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -25,6 +26,7 @@ pub use self::inspect::{ProcessView, QueueView, WaitView};
 pub use self::message::*;
 pub use self::schedule::{Firing, Turn};
 pub use self::start::ShardSeed;
+pub use self::usage::{KindUsage, QueueUsage, StageId, StageUsage, Usage};
 use crate::budget::Account;
 use crate::time::{NEVER, SECOND, Time};
 
@@ -60,8 +62,8 @@ struct Slot {
     overfull: Vec<usize>,
     /// Outputs whose readers still read.
     open_outputs: usize,
-    /// Index into [`Shard::kinds`].
-    kind: usize,
+    /// Index into [`Shard::tallies`].
+    tally: usize,
     pace: schedule::Pace,
     cut: cut::CutProgress,
     watch: detector::Watch,
@@ -87,7 +89,7 @@ pub struct Shard {
     /// Apart from `ends`, so that a firing can borrow them all.
     queues: Vec<Queue>,
     ends: Vec<channel::End>,
-    kinds: Vec<(String, KindUsage)>,
+    tallies: Vec<usage::Tally>,
     account: Account,
     now: Time,
     /// The job's age and this worker's clock at the start. `None` until then, and after a failure.

@@ -277,9 +277,9 @@ impl Shard {
 
     fn note_firings(&mut self, index: usize, firings: u32, began: Time) {
         let (slot, took) = (&mut self.slots[index], self.now - began);
-        let usage = &mut self.kinds[slot.kind].1;
-        usage.firings += u64::from(firings);
-        usage.nanoseconds += took;
+        let tally = &mut self.tallies[slot.tally];
+        tally.firings += u64::from(firings);
+        tally.nanoseconds += took;
         if let Some(each) = took.checked_div(firings.into()) {
             // Quick to rise, so that a process with occasional long firings stays out of the shard.
             slot.pace.firing_time = each.max(slot.pace.firing_time / 4 * 3);

@@ -10,6 +10,7 @@ use kahn_process::{Registry, Token};
 use super::channel::{End, Far};
 use super::cut::CutProgress;
 use super::detector::Detector;
+use super::usage::Tally;
 use super::{Alarm, Report, Shard, Slot, Wait};
 use crate::budget::Account;
 use crate::checkpoint::{Cut, Piece};
@@ -45,7 +46,7 @@ impl Shard {
             slots: Vec::with_capacity(plan.processes.len()),
             queues: plan.ends.iter().map(|end| Queue::new(end.footprint.sizes)).collect(),
             ends: plan.ends.iter().map(End::new).collect(),
-            kinds: vec![],
+            tallies: vec![],
             account,
             now: 0,
             started: None,
@@ -90,9 +91,14 @@ impl Shard {
             OutputPort::new(end as usize, footprint.write_tokens, footprint.sizes.largest as usize)
         });
         let ports = Ports::new(inputs, outputs.collect());
-        let kind = self.kinds.iter().position(|(name, _)| *name == plan.kind).unwrap_or_else(|| {
-            self.kinds.push((plan.kind.clone(), Default::default()));
-            self.kinds.len() - 1
+        let tally = self.tallies.iter().position(|tally| tally.stage == plan.stage).unwrap_or_else(|| {
+            self.tallies.push(Tally {
+                stage: plan.stage,
+                kind: plan.kind.clone(),
+                firings: 0,
+                nanoseconds: 0,
+            });
+            self.tallies.len() - 1
         });
         let is_sink = plan.outputs.iter().any(|&end| matches!(self.ends[end as usize].far, Far::Store(_)));
         self.slots.push(Slot {
@@ -104,7 +110,7 @@ impl Shard {
             wait_number: 0,
             overfull: vec![],
             open_outputs: plan.outputs.len(),
-            kind,
+            tally,
             pace: Default::default(),
             cut: CutProgress::new(plan.state_bytes),
             watch: super::detector::Watch::new(is_sink),

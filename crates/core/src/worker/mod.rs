@@ -88,7 +88,8 @@ impl Worker {
             run.usage.values().for_each(|usage| total.add(usage));
             (id, total)
         };
-        Control::Status(self.budget.room(), self.runs.iter().map(total).collect())
+        let usages = self.runs.iter().map(total).collect();
+        Control::Status { room: self.budget.room(), resident: self.budget.resident(), usages }
     }
 
     pub fn obey(&mut self, io: &mut Io, message: Control) {

@@ -1,12 +1,27 @@
 //! `workers` and `why`: what only the leader knows.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use clap::Args;
-use kahn_client::{NO_WORKER, bad_input};
+use kahn_client::ledger::JobState;
+use kahn_client::{Client, NO_WORKER, Status, bad_input};
 use kahn_network::{ByteSize, did_you_mean};
+use kahn_runtime::Usage;
+use tokio::time::timeout;
 
 use super::{JobArgument, StoreArgument};
 use crate::terminal::{print, print_json, table};
+
+/// A status is wanted most when something is broken, so it doesn't wait long for the leader.
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A running job's counters, if the leader gives them promptly.
+pub async fn usage_now(client: &Client, status: &Status<'_>) -> Option<Usage> {
+    let leader = client.leader().filter(|_| status.state == JobState::Running)?;
+    let overview = timeout(STATUS_PATIENCE, kahn_runtime::overview(client.store(), leader)).await;
+    overview.ok()?.ok()?.jobs.remove(status.name)
+}
 
 #[derive(Args)]
 pub struct Workers {
@@ -26,10 +41,19 @@ impl Workers {
         }
         let rows = overview.workers.into_iter().map(|worker| {
             let role = if worker.is_leader { "leader" } else { "" };
-            let [memory, free] = [worker.memory, worker.room].map(|bytes| ByteSize(bytes).to_string());
-            [worker.address, role.into(), worker.threads.to_string(), memory, free, worker.jobs.join(", ")]
+            let [memory, free, resident] =
+                [worker.memory, worker.room, worker.resident].map(|bytes| ByteSize(bytes).to_string());
+            [
+                worker.address,
+                role.into(),
+                worker.threads.to_string(),
+                memory,
+                free,
+                resident,
+                worker.jobs.join(", "),
+            ]
         });
-        print(table(["WORKER", "ROLE", "THREADS", "BUDGET", "FREE", "JOBS"], rows))
+        print(table(["WORKER", "ROLE", "THREADS", "BUDGET", "FREE", "RESIDENT", "JOBS"], rows))
     }
 }
 

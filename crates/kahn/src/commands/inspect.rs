@@ -5,8 +5,10 @@ use clap::Args;
 use kahn_client::Cursor;
 use kahn_client::ledger::Event;
 use kahn_network::ByteSize;
+use kahn_watch::Lag;
 use serde::Serialize;
 
+use super::ask::usage_now;
 use super::spool::JournalStatus;
 use super::{JobArgument, StoreArgument};
 use crate::terminal::{Output, local_time, print, print_json, sink_table, state_name, table};
@@ -26,15 +28,19 @@ struct FullStatus<'a> {
     status: kahn_client::Status<'a>,
     #[serde(flatten)]
     journal: JournalStatus,
+    #[serde(flatten)]
+    lag: Lag,
 }
 
 impl Status {
     pub async fn run(self) -> Result<()> {
         let client = self.job.store.open().await?;
         let status = client.status(&self.job.name)?;
-        let journal = JournalStatus::of(&client, client.job(&self.job.name)?).await;
+        let job = client.job(&self.job.name)?;
+        let (journal, usage) = tokio::join!(JournalStatus::of(&client, job), usage_now(&client, &status));
+        let lag = Lag::of(job, usage.as_ref(), journal.durable_bytes());
         if self.json {
-            return print_json(&FullStatus { status, journal });
+            return print_json(&FullStatus { status, journal, lag });
         }
         let facts = [
             ("state", Some(state_name(status.state))),
@@ -42,6 +48,8 @@ impl Status {
             ("workers", status.origin.map(|_| status.workers.len().to_string())),
             ("started", status.origin.map(local_time)),
             ("stopped", status.stopped_at.map(local_time)),
+            ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
+            ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
         ];
         let facts: String =
             facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:9}{}\n", fact?))).collect();

@@ -70,6 +70,11 @@ pub struct JournalStatus {
 }
 
 impl JournalStatus {
+    /// The bytes that all of the live sources have been fed, if there are any.
+    pub fn durable_bytes(&self) -> Option<u64> {
+        self.live_sources.values().map(|progress| progress.durable).reduce(u64::saturating_add)
+    }
+
     /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.
     pub async fn of(client: &Client, job: &Job) -> Self {
         let (journal, sources) = (Journal::new(client.store().clone()), &job.submission.live_sources);

@@ -3,6 +3,7 @@
 use serde_json::Value;
 
 use crate::scene;
+use crate::scene::{Running, eventually};
 
 /// Its second token is due in a quarter of an hour.
 const QUIET: &str = r#"
@@ -26,4 +27,35 @@ fn workers_and_waits_are_shown_as_they_are_now() {
     assert!(waits[0]["process"] == "out" && waits[1]["channel"] == "slow.0->relay.0", "{waits}");
     assert!(scene.expect(0, "why quiet out").text().contains("waits to read token 1"));
     scene.expect(2, "why quiet rely").complains_of(&["`relay`"]);
+}
+
+/// `hasty` can never keep up with its clock.
+const BEHIND: &str = r#"
+name = "behind"
+channels = [{ from = "hasty", to = "few" }, { from = "few", to = "rare" }, { from = "fed", to = "copy" }]
+
+[processes]
+hasty = { kind = "count", rate = 1e12 }
+few = { kind = "filter", modulus = 1000000, high = 1 }
+rare = { kind = "sink" }
+fed = { kind = "live" }
+copy = { kind = "sink" }
+"#;
+
+#[test]
+fn a_status_says_how_far_the_sources_are_behind() {
+    let scene = scene(BEHIND);
+    scene.expect(0, "submit network.toml");
+    std::fs::write(scene.path("input"), [7; 800]).unwrap();
+    let input = std::fs::File::open(scene.path("input")).unwrap();
+    Running::start(scene.command("feed behind fed --keep-open").stdin(input)).expect(0);
+    let status = scene.status("behind");
+    assert!(status["unread_bytes"] == 800 && status["lag_seconds"].is_null(), "{status}");
+
+    let _worker = scene.start("worker --threads 1 --memory 128MiB");
+    eventually("the lag to pass a second, and the input to be read", || {
+        let status = scene.status("behind");
+        (status["lag_seconds"].as_f64()? > 1.0 && status["unread_bytes"] == 0).then_some(())
+    });
+    assert!(scene.expect(0, "status behind").text().contains("behind the clock"));
 }

@@ -61,7 +61,8 @@ impl Gauge {
             let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
             Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
         };
-        let code = maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn() as usize)))?;
+        let code =
+            maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn(&Budget) as usize)))?;
         let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
         Some(Self {
             memory,
@@ -175,17 +176,17 @@ pub(crate) fn follow(budget: &Budget) {
             collect(true);
         }
         gauge.has_runs = true;
-        gauge.look(0);
+        budget.note_resident(gauge.look(0).unwrap_or(0));
     });
 }
 
 /// Gives back all that an idle worker can. Each thread does its part in [`tidy`].
-pub(crate) fn rest() {
+pub(crate) fn rest(budget: &Budget) {
     RESTS.fetch_add(1, Relaxed);
     with_gauge(|gauge| {
         gauge.has_runs = false;
         gauge.drop_code();
-        gauge.look(0);
+        budget.note_resident(gauge.look(0).unwrap_or(0));
     });
 }
 

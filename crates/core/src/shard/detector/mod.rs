@@ -66,7 +66,7 @@ impl Shard {
             return;
         }
         let began = self.now;
-        let firing_time = self.kinds.iter().map(|(_, usage)| usage.nanoseconds).sum();
+        let firing_time = self.tallies.iter().map(|tally| tally.nanoseconds).sum();
         self.detector.allowance.refill(self.now, self.token_bytes, firing_time);
         self.detector.predictions.retain(|(_, lapses)| *lapses > self.now);
         loop {
