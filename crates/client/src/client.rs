@@ -15,6 +15,7 @@ const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(100);
 
 /// A store, and the state of its cluster when the log was last read.
+#[derive(Clone)]
 pub struct Client {
     pub(crate) store: Store,
     pub(crate) patience: Patience,

@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::lane::{Content, Piece, beyond, persist};
+use crate::lane::{Content, Piece, beyond};
 use crate::{Journal, Progress};
 
 const BATCH_BYTES: usize = 8 << 20;
@@ -38,8 +38,8 @@ impl Feed {
         mut acknowledge: impl FnMut(Progress),
     ) -> Result<()> {
         let names = [source.to_owned()];
-        let seat = persist(|| journal.seat(folder, &names)).await?[0];
-        let writer = persist(|| journal.writer(folder, seat.lane)).await?;
+        let seat = journal.troubles.persist(|| journal.seat(folder, &names)).await?[0];
+        let writer = journal.troubles.persist(|| journal.writer(folder, seat.lane)).await?;
         let progress = || writer.lane.progress(seat.source);
         let mut acknowledged = progress();
         if self.offset > acknowledged.durable {

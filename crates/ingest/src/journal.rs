@@ -8,12 +8,13 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 
 use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Lane, Progress, Writer};
 use crate::replica::Replica;
 use crate::spool::{Objects, SpoolStatus, Spools};
+use crate::troubles::Troubles;
 
 /// Keeps records, and what a reader holds of them, small.
 const SOURCES_PER_LANE: usize = 64;
@@ -29,6 +30,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 pub struct Journal {
     pub(crate) store: Store,
     pub(crate) spools: Arc<Spools>,
+    pub(crate) troubles: Troubles,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
 }
@@ -39,9 +41,15 @@ impl Journal {
         Self {
             spools: Arc::new(Spools::new(store.clone())),
             store,
+            troubles: Troubles::default(),
             catalogs: Arc::new(Opened(Mutex::default())),
             lanes: Arc::new(Opened(Mutex::default())),
         }
+    }
+
+    /// Changes, to the reason, whenever a write through this handle has been failing for a second.
+    pub fn troubles(&self) -> watch::Receiver<String> {
+        self.troubles.subscribe()
     }
 
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
@@ -128,7 +136,7 @@ impl Journal {
     }
 
     pub(crate) async fn lane_named(&self, name: String) -> Result<Arc<Lane>> {
-        self.lanes.get(&name, Lane::open(&self.store, &self.spools, name.clone())).await
+        self.lanes.get(&name, Lane::open(self, name.clone())).await
     }
 
     /// Each lane, with the names of its sources.

@@ -27,10 +27,8 @@ mod journal;
 mod lane;
 mod replica;
 mod spool;
+mod troubles;
 mod wire;
-
-use std::fmt::Display;
-use std::time::{Duration, Instant};
 
 pub use antennas::{Antenna, Antennas};
 pub use capture::Capture;
@@ -38,6 +36,7 @@ pub use feed::Feed;
 pub use journal::Journal;
 pub use lane::Progress;
 pub use spool::{Objects, Spool, SpoolStatus};
+use troubles::Complaints;
 
 /// A request that the journal can never meet. Trying again is of no use.
 #[derive(Debug, thiserror::Error)]
@@ -47,27 +46,4 @@ pub struct Refused(String);
 /// A number that no other process draws.
 fn unique() -> u64 {
     getrandom::u64().expect("the system has a source of randomness")
-}
-
-/// Warns of something that keeps happening, once in a while.
-#[derive(Default)]
-struct Complaints {
-    last: Option<Instant>,
-    unsaid: u64,
-}
-
-impl Complaints {
-    const EVERY: Duration = Duration::from_secs(10);
-
-    fn make(&mut self, complaint: impl Display) {
-        if self.last.is_some_and(|last| last.elapsed() < Self::EVERY) {
-            self.unsaid += 1;
-            return;
-        }
-        match self.unsaid {
-            0 => tracing::warn!("{complaint}"),
-            more => tracing::warn!("{complaint} (and {more} more since the last warning)"),
-        }
-        *self = Self { last: Some(Instant::now()), unsaid: 0 };
-    }
 }

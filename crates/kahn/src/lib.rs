@@ -12,6 +12,7 @@
 
 mod commands;
 mod exit;
+mod journal_events;
 mod local_workers;
 mod progress;
 mod terminal;

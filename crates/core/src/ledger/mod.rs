@@ -208,6 +208,7 @@ impl Job {
                 (self.state, self.cause, self.stopped_at) =
                     (JobState::Cancelled, Some("it was cancelled".into()), Some(time));
             }
+            JobChange::Report(event) => self.recent.events.push(event.clone()),
             JobChange::Begin(run) if is_live => {
                 self.run = *run;
                 if self.state == JobState::Running {

@@ -43,6 +43,8 @@ pub enum JobChange {
     Resubmit(JobOptions),
     /// A user stops it.
     Cancel,
+    /// Something happened outside its runs.
+    Report(Event),
     /// A new run begins, and the last can commit no more.
     Begin(RunId),
     /// Something that counts only if this run is the latest.

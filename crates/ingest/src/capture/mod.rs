@@ -21,7 +21,6 @@ use self::packet::{HIGHEST_SAMPLE_RATE, bytes_per_second};
 use self::peer::Peer;
 use self::recorder::{Recorder, Stream};
 use crate::catalog::{Catalog, Entry, Origin};
-use crate::lane::persist;
 use crate::{Journal, Refused};
 
 const LOOK_FOR_ORIGIN_EVERY: Duration = Duration::from_millis(50);
@@ -96,16 +95,16 @@ impl Capture {
 
     async fn record(&self, journal: &Journal, folder: &str, inbox: &Inbox) -> Result<()> {
         let names: Vec<_> = self.stations.values().cloned().collect();
-        let seats = persist(|| journal.seat(folder, &names)).await?;
+        let seats = journal.troubles.persist(|| journal.seat(folder, &names)).await?;
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
         for (&station, seat) in self.stations.keys().zip(seats) {
             lanes.entry(seat.lane).or_default().push(Stream::new(station, seat.source));
         }
-        let origin = persist(|| self.agree_on_origin(journal, folder, inbox)).await?;
+        let origin = journal.troubles.persist(|| self.agree_on_origin(journal, folder, inbox)).await?;
         let end = self.samples.map_or(u64::MAX, |samples| origin.saturating_add(samples.saturating_mul(2)));
         let record = |(lane, mut streams): (usize, Vec<Stream>)| async move {
             streams.sort_by_key(|stream| stream.source);
-            let writer = persist(|| journal.writer(folder, lane)).await?;
+            let writer = journal.troubles.persist(|| journal.writer(folder, lane)).await?;
             Recorder { inbox: inbox.clone(), writer, streams, origin, end, lateness: self.lateness }
                 .run()
                 .await

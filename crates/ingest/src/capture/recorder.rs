@@ -10,7 +10,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use super::held::Run;
 use super::inbox::Inbox;
-use crate::lane::{Content, Piece, Writer, persist};
+use crate::lane::{Content, Piece, Writer};
 
 const COMMIT_EVERY: Duration = Duration::from_millis(50);
 const BATCH_BYTES: u64 = 32 << 20;
@@ -49,7 +49,7 @@ impl Recorder {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            persist(|| self.writer.lane.contents.refresh()).await?;
+            self.writer.lane.troubles.persist(|| self.writer.lane.contents.refresh()).await?;
             self.release();
             if self.streams.is_empty() {
                 return Ok(());

@@ -14,15 +14,18 @@ use kahn_store::Store;
 
 use self::contents::{Batch, Contents};
 pub use self::contents::{ObjectId, Progress, beyond};
-pub use self::writing::{Content, Piece, Writer, persist};
+pub use self::writing::{Content, Piece, Writer};
+use crate::Journal;
 use crate::replica::Replica;
 use crate::spool::Spools;
+use crate::troubles::Troubles;
 
 const DELETES_AT_ONCE: usize = 16;
 
 pub struct Lane {
     store: Store,
     spools: Arc<Spools>,
+    pub troubles: Troubles,
     /// The name of its log, and the folder of its objects.
     name: String,
     pub contents: Arc<Replica<Contents>>,
@@ -33,11 +36,13 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub async fn open(store: &Store, spools: &Arc<Spools>, name: String) -> Result<Arc<Self>> {
+    pub async fn open(journal: &Journal, name: String) -> Result<Arc<Self>> {
+        let Journal { store, spools, troubles, .. } = journal;
         let contents = Replica::open(store.named_log(&name).await?).await?;
         Ok(Arc::new(Self {
             store: store.clone(),
             spools: spools.clone(),
+            troubles: troubles.clone(),
             name,
             contents,
             page: Mutex::default(),

@@ -1,18 +1,15 @@
 //! Adding to a lane: bytes are first made durable, and then committed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 
 use super::Lane;
 use super::contents::{Batch, CHECKED_BYTES, Change, Contents, Page, Part, Stored};
-use crate::Complaints;
 use crate::replica::encode;
 
 const BATCHES_PER_PAGE: usize = 128;
-const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Something for a source's stream at an offset.
 pub struct Piece {
@@ -82,13 +79,13 @@ impl Writer {
             }
             Ok(holders)
         };
-        batch.holders = persist(put).await?;
+        batch.holders = lane.troubles.persist(put).await?;
         Ok(())
     }
 
     /// Makes whatever the journal lacks of these pieces a part of it, for good.
     pub async fn commit(&self, mut staged: Staged) -> Result<()> {
-        while !persist(|| self.try_commit(&staged)).await? {
+        while !self.lane.troubles.persist(|| self.try_commit(&staged)).await? {
             staged.batch.object = self.lane.new_object();
             self.upload(&mut staged).await?;
         }
@@ -126,21 +123,5 @@ impl Writer {
             Ok(is_unchanged.then(|| Change::Fold { page: page.clone(), batches: batches.len() }))
         };
         lane.contents.change(decide).await
-    }
-}
-
-/// Repeats a call for as long as its failure may pass, and says why it waits.
-pub async fn persist<T, Call: Future<Output = Result<T>>>(mut call: impl FnMut() -> Call) -> Result<T> {
-    let mut complaints = Complaints::default();
-    loop {
-        match call().await {
-            Err(error) if error.downcast_ref().is_some_and(kahn_store::Error::is_transient) => {
-                complaints.make(format_args!(
-                    "nothing is acknowledged until the journal can be written: {error:#}"
-                ));
-                tokio::time::sleep(RETRY_AFTER).await;
-            }
-            outcome => return outcome,
-        }
     }
 }

@@ -26,7 +26,6 @@ pub use self::client::Spools;
 use self::disk::Disk;
 use self::mending::Mender;
 use self::roster::{Holder, Roster, is_checkpoints};
-use crate::lane::persist;
 use crate::{Complaints, Journal, wire};
 
 const COPIES: usize = 3;
@@ -127,7 +126,7 @@ impl Spool {
         let keep_house = async {
             let join =
                 |roster: &Roster| Ok((roster.0.get(&holder.id) != Some(&holder)).then(|| holder.clone()));
-            persist(|| async { journal.spools.roster().await?.change(join).await }).await?;
+            journal.troubles.persist(|| async { journal.spools.roster().await?.change(join).await }).await?;
             tracing::info!("spool {:x} listens at {address}", holder.id);
             let mender = Mender {
                 journal,

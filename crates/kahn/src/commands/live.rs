@@ -15,6 +15,7 @@ use kahn_network::{ByteSize, did_you_mean};
 use kahn_recordings::{Reader, SAMPLE_RATE, Selection};
 
 use super::JobArgument;
+use crate::journal_events::with_stall_events;
 use crate::terminal::{Output, note};
 
 const LOOK_AT_JOB_EVERY: Duration = Duration::from_secs(1);
@@ -54,7 +55,7 @@ impl Feed {
         let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open };
         let journal = Journal::new(client.store().clone());
         let fed = feed.run(&journal, &job.submission.folder, &self.source, tokio::io::stdin(), acknowledge);
-        fed.await.map_err(blame)
+        with_stall_events(&client, (&self.job.name, &self.source), &journal, fed).await.map_err(blame)
     }
 }
 
@@ -129,8 +130,11 @@ impl Capture {
         let job = client.job(name)?;
         capture.stations.values().try_for_each(|source| check_source(job, source))?;
         let (journal, folder) = (Journal::new(client.store().clone()), job.submission.folder.clone());
+        let (reporter, first) =
+            (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
+        let captured = with_stall_events(&reporter, (name, &first), &journal, capture.run(&journal, &folder));
         tokio::select! {
-            captured = capture.run(&journal, &folder) => captured.map_err(blame),
+            captured = captured => captured.map_err(blame),
             finished = until_final(&mut client, name) => finished,
         }
     }

@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Resource, getrlimit, prlimit};
 
 use crate::scene::{Running, Scene, eventually};
 use crate::{RUN, paced_scene, scene};
@@ -55,6 +57,27 @@ fn a_feed_needs_no_worker_and_resumes_after_a_crash() {
     scene.expect(0, RUN);
     assert!(scene.expect(0, "cat night out").out == bytes);
     assert_eq!(progress(&scene, "trimmed"), 50_500);
+}
+
+#[test]
+fn a_feed_that_cannot_write_says_so_in_an_event_and_then_goes_on() {
+    let (scene, bytes) = (submitted(), vec![9; 200_000]);
+    fs::write(scene.path("input"), &bytes).unwrap();
+    // The log's records fit under this limit on a file's size, and the samples don't.
+    let limited = "trap '' XFSZ; ulimit -S -f 40; exec \"$0\" feed night antenna_0 < input";
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", limited, env!("CARGO_BIN_EXE_kahn")])
+        .current_dir(scene.path(""))
+        .env_remove("KAHN_STORE");
+    let feeder = Running::start(&mut shell);
+    assert_eq!(scene.await_stall("night", "nothing is acknowledged")["chain"][0], "antenna_0");
+    assert_eq!(progress(&scene, "durable"), 0);
+
+    prlimit(Some(feeder.id()), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();
+    feeder.expect(0);
+    scene.expect(0, RUN);
+    assert!(scene.expect(0, "cat night out").out == bytes);
 }
 
 #[test]
