@@ -134,10 +134,11 @@ class Soak:
         quarters = [self.samples[count * q // 4 : count * (q + 1) // 4] or [last] for q in range(4)]
         first_seen = {sample["saved"]: sample["time"] for sample in reversed(self.samples)}
         still = max(sample["time"] - first_seen[sample["saved"]] for sample in self.samples)
+        minutes = (last["time"] - self.samples[0]["time"]) / 60
         lines = [
-            f"{(last['time'] - self.samples[0]['time']) / 60:.1f} minutes, {last['state']}, "
-            f"{last['saved']:.0f} MB saved, at most {still:.0f} s without saving; faults: {dict(self.faults)}",
-            f"{'median of each quarter, MB':30}{'':36}{'peak':>9}",
+            f"{minutes:.1f} minutes, {last['state']}, {last['saved']:.0f} MB saved",
+            f"at most {still:.0f} s without saving; faults: {dict(self.faults)}",
+            f"{'median of each quarter, MB':66}{'peak':>9}",
         ]
         all_flat = True
         for name in [*SLACK, "output_index"]:

@@ -1,0 +1,74 @@
+"""Keeps a program running, as systemd would, and measures it and its machine from outside.
+
+The report folder gets NAME.log, NAME.pid, NAME.cpu (the processor's model) and NAME.csv, whose counters only rise.
+"""
+
+from __future__ import annotations
+
+import argparse
+import os
+import subprocess
+import time
+from pathlib import Path
+
+from cluster import cpu_model
+
+COLUMNS = "time,starts,cpu,resident_mib,peak_mib,machine_cpu,stolen_cpu"
+TICKS = os.sysconf("SC_CLK_TCK")
+
+
+def process_usage(pid: int) -> tuple[float, int, int]:
+    """CPU seconds, and the present and peak resident size in MiB."""
+    stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    status = dict(
+        line.split()[:2] for line in Path(f"/proc/{pid}/status").read_text().splitlines() if "kB" in line
+    )
+    resident, peak = (int(status.get(field, 0)) >> 10 for field in ("VmRSS:", "VmHWM:"))
+    return (int(stat[11]) + int(stat[12])) / TICKS, resident, peak
+
+
+def machine_usage() -> tuple[float, float]:
+    """The CPU seconds of everything on the machine, and those that its host withheld."""
+    user, nice, system, _, _, interrupts, soft_interrupts, stolen = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
+    return (user + nice + system + interrupts + soft_interrupts) / TICKS, stolen / TICKS
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report", type=Path)
+    parser.add_argument("name", help="the program's role, such as worker")
+    parser.add_argument("--period", type=float, default=4, help="seconds between samples")
+    parser.add_argument(
+        "--restart-after", type=float, default=1, help="seconds; a program that exits 0 is done"
+    )
+    parser.add_argument("command", nargs="+")
+    options = parser.parse_args()
+    stem = options.report / options.name
+    stem.with_suffix(".cpu").write_text(cpu_model())
+    earlier_cpu = 0.0
+    with (
+        stem.with_suffix(".log").open("w") as log,
+        stem.with_suffix(".csv").open("w", buffering=1) as samples,
+    ):
+        print(COLUMNS, file=samples)
+        for starts in range(1, 1000):
+            program = subprocess.Popen(options.command, stdout=log, stderr=log)
+            stem.with_suffix(".pid").write_text(f"{program.pid}\n")
+            cpu = 0.0
+            while program.poll() is None:
+                cpu, resident, peak = process_usage(program.pid)
+                busy, stolen = machine_usage()
+                row = f"{time.time():.1f},{starts},{earlier_cpu + cpu:.2f},{resident},{peak},{busy:.2f},{stolen:.1f}"
+                print(row, file=samples)
+                time.sleep(options.period)
+            print(f"{time.time():.1f}: exited with {program.returncode}", file=log, flush=True)
+            if program.returncode == 0:
+                return
+            earlier_cpu += cpu
+            time.sleep(options.restart_after)
+
+
+if __name__ == "__main__":
+    main()

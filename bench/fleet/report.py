@@ -1,0 +1,82 @@
+"""Sets a run of `fleet.measure` beside what `fleet.keep` saw on each machine meanwhile."""
+
+from __future__ import annotations
+
+import argparse
+import csv
+import itertools
+import json
+import statistics
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from cluster import Json
+from fleet.measure import summarize
+
+# The sources have caught up once their lag is below this many seconds.
+CAUGHT_UP = 1.0
+
+
+def usage(file: Path, start: float, end: float) -> Json | None:
+    """A program's mean load between two times, in cores, and its peak memory so far."""
+    with file.open() as lines:
+        rows = [{key: float(value) for key, value in row.items()} for row in csv.DictReader(lines)]
+    rows = [row for row in rows if start <= row["time"] <= end]
+    if len(rows) < 2:
+        return None
+    rise = {key: rows[-1][key] - rows[0][key] for key in rows[0]}
+    loads = {key: rise[key] / rise["time"] for key in ("cpu", "machine_cpu", "stolen_cpu")}
+    return (
+        loads
+        | {key: max(row[key] for row in rows) for key in ("peak_mib", "resident_mib")}
+        | {
+            "machine": file.parent.name,
+            "model": file.with_suffix(".cpu").read_text(),
+            "has_led": "this worker leads" in file.with_suffix(".log").read_text(),
+        }
+    )
+
+
+def report_role(role: str, programs: list[Json]) -> None:
+    def spread(key: str) -> str:
+        values = [program[key] for program in programs]
+        return f"median {statistics.median(values):.2f}, max {max(values):.2f}, sum {sum(values):.1f}"
+
+    print(f"{len(programs)} x {role}: cores {spread('cpu')}; whole machine {spread('machine_cpu')}")
+    resident, peak = (max(program[key] for program in programs) for key in ("resident_mib", "peak_mib"))
+    print(f"  stolen {spread('stolen_cpu')}; resident at most {resident:.0f} MiB, ever {peak:.0f}")
+    if role == "worker":
+        print(f"  {dict(Counter(program['model'] for program in programs))}")
+    for leader in [program for program in programs if program["has_led"]][:5]:
+        print(f"  {leader['machine']} has led: {leader['cpu']:.2f} cores, {leader['peak_mib']:.0f} MiB")
+
+
+def report_lagging(run: Json) -> None:
+    """Lists the spells in which the sources were behind."""
+    known = (sample for sample in run["samples"] if sample["lag"] is not None)
+    for is_behind, samples in itertools.groupby(known, lambda sample: sample["lag"] >= CAUGHT_UP):
+        spell = [(sample["time"] - run["status"]["origin"], sample["lag"]) for sample in samples]
+        if is_behind:
+            print(
+                f"behind from {spell[0][0]:.0f} to {spell[-1][0]:.0f} s, by up to {max(s[1] for s in spell):.1f} s"
+            )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run", type=Path, help="NAME.json")
+    parser.add_argument("machines", type=Path, help="a folder that holds each machine's report folder")
+    options = parser.parse_args()
+    run = json.loads(options.run.read_text())
+    summarize(run)
+    report_lagging(run)
+    roles = defaultdict(list)
+    for file in sorted(options.machines.glob("*/*.csv")):
+        if program := usage(file, run["status"]["origin"], run["status"]["stopped_at"]):
+            roles[file.stem.partition("-")[0]].append(program)
+    for role, programs in roles.items():
+        report_role(role, programs)
+
+
+if __name__ == "__main__":
+    main()
