@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_core::ledger::{Change, Extent, Job, JobChange, JobOptions, Submission};
-use kahn_network::{ChannelSpec, Graph, Network, ProcessId, ProcessSpec};
-use kahn_process::{Registry, Role};
+use kahn_core::ledger::{Change, Job, JobChange, JobOptions, Submission};
+use kahn_network::{ChannelSpec, Graph, Network, ProcessSpec};
+use kahn_process::Registry;
 
 use crate::{Client, bad_input};
 
@@ -24,7 +24,8 @@ impl Client {
         options: JobOptions,
     ) -> Result<&Job> {
         let (name, json) = (&network.name, Bytes::from(network.to_json()));
-        let submission = submission_of(graph, registry, &json);
+        let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
+        let submission = Submission::new(folder, network, &json, graph, registry);
         self.refresh().await?;
         if !self.ledger().jobs.contains_key(name) {
             self.patience.retry(|| self.store.put(&submission.network.object, vec![json.clone()])).await?;
@@ -37,7 +38,9 @@ impl Client {
         }
 
         let job = self.job(name)?;
-        let (old, new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
+        let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
+        // It changes no output, and the job keeps its own.
+        new.lockstep = old.lockstep;
         let conflict = if old != new {
             Some(format!("a different network: {}", difference(&old, &new)))
         } else {
@@ -90,7 +93,7 @@ impl Client {
     }
 
     /// Changes the job that now has this name, and never a later one that takes the name over.
-    async fn change_job(
+    pub(crate) async fn change_job(
         &mut self,
         name: &str,
         decide: impl Fn(&Job) -> Result<Option<Change>>,
@@ -106,25 +109,6 @@ impl Client {
         let objects = self.patience.retry(|| self.store.list(folder)).await?;
         let delete = |object: String| async move { self.patience.retry(|| self.store.delete(&object)).await };
         Ok(stream::iter(objects).map(delete).buffer_unordered(CONCURRENT_DELETES).try_collect().await?)
-    }
-}
-
-fn submission_of(graph: &Graph, registry: &Registry, json: &[u8]) -> Submission {
-    let folder = format!("jobs/{}-{:016x}", graph.name, fastrand::u64(..));
-    let having = |is_wanted: fn(Role) -> bool| {
-        let processes = (0 as ProcessId..).zip(&graph.processes);
-        processes
-            .filter(|(_, process)| is_wanted(process.role))
-            .map(|(id, process)| (id, process.name.clone()))
-            .collect()
-    };
-    let kinds = graph.processes.iter().filter_map(|process| registry.get(&process.kind));
-    Submission {
-        network: Extent::whole(format!("{folder}/network"), json),
-        folder,
-        kinds: kinds.map(|kind| (kind.name.to_owned(), kind.version)).collect(),
-        sinks: having(|role| role == Role::Sink),
-        live_sources: having(|role| matches!(role, Role::Live { .. })),
     }
 }
 

@@ -21,6 +21,7 @@ mod jobs;
 mod output;
 mod patience;
 mod status;
+mod stopping;
 #[cfg(test)]
 mod tests;
 
@@ -29,7 +30,7 @@ pub use export::SinkFiles;
 pub use history::Cursor;
 pub use kahn_core::ledger;
 pub use output::Selection;
-pub use status::{NO_WORKER, SinkStatus, Status};
+pub use status::{NO_WORKER, SinkStatus, Status, StopStatus};
 
 /// An error that is the request's fault, such as a name that no job has. Nothing was changed.
 #[derive(Debug, thiserror::Error)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use kahn_core::ledger::JobState;
+use kahn_core::ledger::{JobState, StopPosition};
 use kahn_core::plan::Contact;
 use kahn_core::shard::Usage;
 use kahn_process::engine::Ending;
@@ -34,10 +34,21 @@ pub struct Status<'a> {
     pub origin: Option<f64>,
     /// When it stopped, in Unix seconds.
     pub stopped_at: Option<f64>,
+    /// Set once it has been asked to stop.
+    pub stop: Option<StopStatus<'a>>,
     /// By name.
     pub sinks: BTreeMap<&'a str, SinkStatus>,
     /// Its last run's counters, once it has stopped.
     pub usage: Option<&'a Usage>,
+}
+
+/// A request that a job's sources end.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct StopStatus<'a> {
+    /// When it was made, in Unix seconds.
+    pub asked_at: f64,
+    /// Where each source ends, once that is settled.
+    pub positions: Option<&'a BTreeMap<String, StopPosition>>,
 }
 
 /// What one sink has saved.
@@ -88,6 +99,10 @@ impl Client {
             workers: job.workers.iter().map(|worker| worker.address).collect(),
             origin: job.origin,
             stopped_at: job.stopped_at,
+            stop: job
+                .stopping
+                .as_ref()
+                .map(|stop| StopStatus { asked_at: stop.asked_at, positions: stop.positions.as_ref() }),
             sinks: sinks.collect(),
             usage: job.usage.as_ref(),
         })

@@ -11,7 +11,7 @@ use kahn_store::Store;
 use tokio::sync::{OnceCell, watch};
 
 use crate::catalog::{Catalog, Entry, Seat};
-use crate::lane::{Lane, Progress, Writer};
+use crate::lane::{Content, Lane, Piece, Progress, Writer};
 use crate::replica::Replica;
 use crate::spool::{Objects, SpoolStatus, Spools};
 use crate::troubles::Troubles;
@@ -80,6 +80,37 @@ impl Journal {
             progress.extend(names.into_iter().map(|(source, name)| (name, lane.progress(source))));
         }
         Ok(progress)
+    }
+
+    /// Ends these sources' streams. One that is shorter than the length given for it ends with a gap.
+    pub async fn end(&self, folder: &str, lengths: &BTreeMap<String, u64>) -> Result<()> {
+        let names: Vec<_> = lengths.keys().cloned().collect();
+        let mut lanes = BTreeMap::<usize, BTreeMap<usize, u64>>::new();
+        for (seat, &length) in
+            self.troubles.persist(|| self.seat(folder, &names)).await?.iter().zip(lengths.values())
+        {
+            lanes.entry(seat.lane).or_default().insert(seat.source, length);
+        }
+        for (lane, lengths) in lanes {
+            let writer = self.troubles.persist(|| self.writer(folder, lane)).await?;
+            // The journal skips what it has, so a gap from the start fills only what is missing.
+            let open = lengths.into_iter().filter(|&(source, _)| !writer.lane.progress(source).ended);
+            let pieces = open.flat_map(|(source, length)| {
+                [(0, Content::Gap(length)), (length, Content::End)].map(|(offset, content)| Piece {
+                    source,
+                    offset,
+                    content,
+                })
+            });
+            writer.commit(writer.stage(pieces.collect()).await?).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once a source's stream has ended, with its length.
+    pub async fn wait_for_end(&self, folder: &str, source: &str) -> Result<u64> {
+        let seat = self.catalog(folder).await?.wait_for(|catalog| catalog.seats.get(source).copied()).await?;
+        self.lane(folder, seat.lane).await?.wait_for_end(seat.source).await
     }
 
     /// Frees the space of bytes below the offset from which each source is `needed`. Only a committed

@@ -23,6 +23,9 @@ pub struct Network {
     /// The starting capacity of every channel that states none. Without one, the runtime chooses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<ByteSize>,
+    /// Whether the sources' tokens count the same time, so that `kahn stop` ends all after the same number.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lockstep: bool,
     /// The numbers that templates go through. Reading a file writes its templates out, and empties this.
     #[serde(default, skip_serializing_if = "Ranges::is_empty")]
     #[schemars(description = "The numbers that a name in braces stands for, as in `antenna{a}`.")]
@@ -97,6 +100,7 @@ impl Network {
         let write = || {
             let mut text = format!("name = {}\n", inline(&self.name)?);
             text.extend(self.capacity.map(|capacity| format!("capacity = {}\n", capacity.0)));
+            text.extend(self.lockstep.then_some("lockstep = true\n"));
             text += "\nchannels = [\n";
             for channel in &self.channels {
                 text += &format!("  {},\n", inline(channel)?);

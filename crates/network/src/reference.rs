@@ -71,9 +71,27 @@ pub fn stream(
     registry: &Registry,
     feeds: &BTreeMap<String, Vec<u8>>,
     most_firings: Option<u64>,
+    save: impl FnMut(ProcessId, &[u8]) -> Result<()>,
+) -> Result<Meaning> {
+    stream_until(graph, registry, feeds, &BTreeMap::new(), most_firings, save)
+}
+
+/// As [`stream`], for a job that was stopped: the sources named in `stops` end at those positions.
+pub fn stream_until(
+    graph: &Graph,
+    registry: &Registry,
+    feeds: &BTreeMap<String, Vec<u8>>,
+    stops: &BTreeMap<String, u64>,
+    most_firings: Option<u64>,
     mut save: impl FnMut(ProcessId, &[u8]) -> Result<()>,
 ) -> Result<Meaning> {
     let mut executor = Executor::new(graph, registry, feeds, most_firings.unwrap_or(u64::MAX))?;
+    for (name, &position) in stops {
+        let source = graph.find(name).filter(|&id| graph.process(id).inputs.is_empty());
+        let source =
+            source.with_context(|| format!("there is a stop for `{name}`, which is not a source"))?;
+        executor.nodes[source as usize].stop = Some(position);
+    }
     let mut running: Vec<_> = graph.sinks().collect();
     while executor.firings_left > 0 && !running.is_empty() {
         executor.round += 1;
@@ -100,6 +118,8 @@ struct Node<'a> {
     feed: Option<Chunks<'a, u8>>,
     /// Outputs whose readers have not stopped.
     readers: usize,
+    /// For a source: the position at which it ends.
+    stop: Option<u64>,
     is_wanted: bool,
     /// For a source: the last round in which it ran, and its bursts in that round.
     bursts: (u64, u32),
@@ -169,6 +189,7 @@ impl<'a> Executor<'a> {
                 readers: ports.outputs.len(),
                 ports,
                 feed,
+                stop: None,
                 is_wanted: false,
                 bursts: (0, 0),
                 ending: None,
@@ -223,9 +244,14 @@ impl<'a> Executor<'a> {
 
     /// Runs a process for a while. Returns the input on whose channel it then waits, if any.
     fn burst(&mut self, id: ProcessId) -> Result<Option<usize>> {
-        let Node { process, ports, feed, .. } = &mut self.nodes[id as usize];
+        let Node { process, ports, feed, stop, .. } = &mut self.nodes[id as usize];
         let process = process.as_mut().expect("a stopped process is not run");
-        let quantum = Quantum { firings: self.firings_left.min(QUANTUM.firings.into()) as u32, ..QUANTUM };
+        let allowed = stop.map_or(u64::MAX, |position| ports.firings_to_reach(position, &self.queues));
+        if allowed == 0 {
+            return self.stop(id, Ending::Ended).map(|()| None);
+        }
+        let quantum =
+            Quantum { firings: self.firings_left.min(allowed).min(QUANTUM.firings.into()) as u32, ..QUANTUM };
         let burst = guarded(|| process.run(&mut self.queues, ports, quantum))?;
         self.firings_left -= u64::from(burst.firings);
         match (burst.blocked, feed) {

@@ -53,6 +53,8 @@ pub enum Fault {
     ClockJump,
     /// A user cancels the job, and submits it again.
     Cancel,
+    /// A user ends the job's sources.
+    Stop,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,7 +92,10 @@ impl Trap {
             occasion,
             skips: spread(random, 1, most) - 1,
             delay: spread(random, 10 * MICROSECOND, 100 * MILLISECOND),
-            fault: pick(random, &[&deaths[..], &network, &[LogCutOff, StoreCutOff, FlakyStore]].concat()),
+            fault: pick(
+                random,
+                &[&deaths[..], &network, &[LogCutOff, StoreCutOff, FlakyStore, Stop, Stop]].concat(),
+            ),
             length: spread(random, 100 * MILLISECOND, 12 * SECOND),
         }
     }
@@ -107,6 +112,7 @@ impl Fault {
             Self::SlowMessages => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore => "faults: log or store",
             Self::ClockJump => "faults: clock jump",
+            Self::Stop => "faults: asked to stop",
             Self::Cancel => "faults: cancelled and resumed",
         }
     }

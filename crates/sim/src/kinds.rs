@@ -25,7 +25,7 @@ thread_local! {
 }
 
 /// Counts firings, and the virtual time that they take.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Meter {
     /// By job and process.
     pub paces: Vec<Vec<Pace>>,

@@ -30,11 +30,37 @@ pub struct Workload {
     pub network: Network,
     pub graph: Graph,
     pub feeds: BTreeMap<String, Feed>,
+    pub right: Right,
+    pub paces: Vec<Pace>,
+    pub options: JobOptions,
+}
+
+/// What the reference executor makes of a job.
+#[derive(Clone)]
+pub struct Right {
     pub meaning: Meaning,
     /// By process: what it saves, if it is a sink.
     pub outputs: Vec<Vec<u8>>,
-    pub paces: Vec<Pace>,
-    pub options: JobOptions,
+}
+
+impl Right {
+    /// `None` if that takes more than `most_firings`.
+    fn of(
+        graph: &Graph,
+        feeds: &BTreeMap<String, Feed>,
+        stops: &BTreeMap<String, u64>,
+        most_firings: u64,
+    ) -> Option<Self> {
+        let fed = feeds.iter().map(|(name, feed)| (name.clone(), feed.bytes.clone())).collect();
+        let mut outputs = vec![vec![]; graph.processes.len()];
+        let meaning =
+            reference::stream_until(graph, &REGISTRY, &fed, stops, Some(most_firings), |sink, bytes| {
+                outputs[sink as usize].extend_from_slice(bytes);
+                Ok(())
+            });
+        let meaning = meaning.expect("the reference runs");
+        meaning.sinks.values().all(|sink| sink.ending.is_some()).then_some(Self { meaning, outputs })
+    }
 }
 
 pub struct Scenario {
@@ -80,25 +106,25 @@ impl Scenario {
 impl Workload {
     fn attempt(random: &mut Rng, job: usize, machines: u32, sizes: &'static [u64]) -> Option<Self> {
         let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
-        let (network, feeds) = networks::draw(random, job, workers, sizes);
+        let (mut network, feeds) = networks::draw(random, job, workers, sizes);
+        network.lockstep = random.bool();
         let graph =
             network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
 
         METER.set(Meter { paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1], spent: 0 });
-        let fed = feeds.iter().map(|(name, feed)| (name.clone(), feed.bytes.clone())).collect();
-        let mut outputs = vec![vec![]; graph.processes.len()];
-        let meaning = reference::stream(&graph, &REGISTRY, &fed, Some(MOST_FIRINGS), |sink, bytes| {
-            outputs[sink as usize].extend_from_slice(bytes);
-            Ok(())
-        });
-        let meaning = meaning.expect("the reference runs");
-        if meaning.sinks.values().any(|sink| sink.ending.is_none()) {
-            return None;
-        }
+        let right = Right::of(&graph, &feeds, &BTreeMap::new(), MOST_FIRINGS)?;
         let paces = METER.take().paces[job].iter().map(|counted| draw_pace(random, counted.fired)).collect();
         let options =
             JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
-        Some(Self { network, graph, feeds, meaning, outputs, paces, options })
+        Some(Self { network, graph, feeds, right, paces, options })
+    }
+
+    /// What it saves if its sources end at these positions. That can leave a loop running for ever.
+    pub fn right_if_stopped(&self, stops: &BTreeMap<String, u64>) -> Option<Right> {
+        let meter = METER.with_borrow(Meter::clone);
+        let right = Right::of(&self.graph, &self.feeds, stops, 2 * MOST_FIRINGS);
+        METER.set(meter);
+        right
     }
 
     /// How long its slowest paced source takes to give all that is needed of it.
@@ -128,7 +154,7 @@ fn draw_pace(random: &mut Rng, needed: u64) -> Pace {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Workload { network, graph, paces, meaning, options, .. } in &self.workloads {
+        for Workload { network, graph, paces, right, options, .. } in &self.workloads {
             writeln!(f, "{}", network.to_toml().map_err(|_| fmt::Error)?)?;
             for (process, pace) in graph.processes.iter().zip(paces) {
                 writeln!(f, "{}: {pace:?}", process.name)?;
@@ -136,7 +162,7 @@ impl fmt::Display for Scenario {
             for id in 0..graph.channels.len() as u32 {
                 writeln!(f, "channel {id}: {}", graph.channel_name(id))?;
             }
-            writeln!(f, "{meaning:?}\n{options:?}")?;
+            writeln!(f, "{:?}\n{options:?}", right.meaning)?;
         }
         write!(f, "{:?}\n{:?}", self.machines, self.traps)
     }

@@ -21,6 +21,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "checkpoints with tokens",
         "checkpoints spoiled",
         "restores",
+        "stops that cut output short",
         "stalls reported",
         "log compactions",
     ] {

@@ -11,6 +11,7 @@ mod job;
 mod launch;
 mod members;
 mod news;
+mod stopping;
 mod waves;
 mod writer;
 

@@ -8,6 +8,7 @@ use kahn_network::ProcessId;
 use super::collect::Collection;
 use super::findings::Findings;
 use super::job::{Context, Driver, Pause, Phase};
+use super::stopping::Surveys;
 use super::waves::Waves;
 use super::writer::Sequel;
 use crate::control::{Control, News};
@@ -36,6 +37,7 @@ pub(super) struct Placed {
     overdue_at: Time,
     replay_report_at: Time,
     pub waves: Waves,
+    pub surveys: Surveys,
     pub findings: Findings,
     pub usage: BTreeMap<Link, Usage>,
     /// Two workers that have lost each other, and when to act on it.
@@ -56,6 +58,7 @@ impl Placed {
             overdue_at: now + START_PATIENCE,
             replay_report_at: now,
             waves: Waves::new(links.len(), places.len()),
+            surveys: Surveys::default(),
             findings: Findings::new(places.len()),
             unready: links.keys().copied().collect(),
             workers,
@@ -95,14 +98,13 @@ impl Driver {
                 placed.waves.note_output();
                 output.into_iter().for_each(|output| self.commit(context, RunChange::Save(output)));
                 ended.into_iter().for_each(|(sink, at, ending)| {
-                    self.commit(context, RunChange::EndSink { sink, at, ending })
+                    self.commit_after_survey(RunChange::EndSink { sink, at, ending }, None)
                 });
             }
             News::Part(part) => {
                 if let Some((checkpoint, objects)) = placed.waves.take_part(self.run, part) {
-                    let wave = checkpoint.wave;
-                    self.commit(context, RunChange::Checkpoint(checkpoint));
-                    context.writer.then(self.run, Sequel::Checkpointed(wave, objects));
+                    let sequel = Sequel::Checkpointed(checkpoint.wave, objects);
+                    self.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(sequel));
                 }
             }
             News::Notice(Notice::Spoiled(wave)) => {
@@ -136,6 +138,7 @@ impl Driver {
             News::Notice(Notice::Replaying(..)) => {}
             News::Notice(Notice::Over(processes)) => placed.findings.note_over(now, &processes),
             News::Notice(Notice::Finding(finding)) => self.take_finding(context, finding),
+            News::Notice(Notice::Surveyed(survey)) => self.take_survey(context, survey),
             News::PeerLost(peer) => {
                 placed.broken_link.get_or_insert(([worker, placed.workers[peer as usize]], now + LINK_GRACE));
             }
@@ -165,9 +168,10 @@ impl Driver {
 
     fn go(&mut self, context: &mut Context) {
         let (now, unix) = (context.io.now, context.io.unix);
-        let job = self.job(context);
+        let job = &context.writer.ledger().jobs[&self.name];
         let (origin, before) = (job.origin.unwrap_or(unix), job.workers.clone());
-        let Phase::Placed(placed) = &mut self.phase else { return };
+        let (Phase::Placed(placed), Some(loaded)) = (&mut self.phase, &self.loaded) else { return };
+        placed.tell_stop_positions(context.io, self.run, job, &loaded.graph);
         placed.direct(context.io, self.run, &Directive::Go(((unix - origin).max(0.0) * 1e9) as Time));
         placed.waves.start(now);
         let workers = placed.workers.clone();
@@ -212,6 +216,7 @@ impl Driver {
         if let Some(directive) = placed.waves.due(context.io.now) {
             placed.direct(context.io, self.run, &directive);
         }
+        self.advance_surveys(context);
         self.review_findings(context);
     }
 }

@@ -77,6 +77,12 @@ pub struct Job {
     pub sinks: BTreeMap<ProcessId, Sink>,
     /// Its last checkpoint.
     pub checkpoint: Option<Checkpoint>,
+    /// Its checkpoint and its ended sinks depend on no source beyond these positions.
+    #[serde(default)]
+    pub reached: BTreeMap<ProcessId, u64>,
+    /// Set once a user has asked for its sources to end.
+    #[serde(default)]
+    pub stopping: Option<Stopping>,
     /// Its saved output and events since the last chapter was closed.
     pub recent: Chapter,
     /// Its last run's counters, once it has stopped.
@@ -190,9 +196,16 @@ impl Job {
             origin: None,
             stopped_at: None,
             checkpoint: None,
+            reached: BTreeMap::new(),
+            stopping: None,
             recent: Chapter::default(),
             usage: None,
         }
+    }
+
+    /// Where its sources end, once that is settled.
+    pub fn stop_positions(&self) -> Option<&BTreeMap<String, StopPosition>> {
+        self.stopping.as_ref()?.positions.as_ref()
     }
 
     fn apply(&mut self, change: &JobChange, time: f64) {
@@ -209,6 +222,9 @@ impl Job {
                     (JobState::Cancelled, Some("it was cancelled".into()), Some(time));
             }
             JobChange::Report(event) => self.recent.events.push(event.clone()),
+            JobChange::AskToStop { fed } if !self.state.is_final() => {
+                self.stopping.get_or_insert(Stopping { asked_at: time, fed: fed.clone(), positions: None });
+            }
             JobChange::Begin(run) if is_live => {
                 self.run = *run;
                 if self.state == JobState::Running {
@@ -253,12 +269,23 @@ impl Job {
                 }
             }
             RunChange::Checkpoint(checkpoint) => self.checkpoint = Some(checkpoint.clone()),
+            RunChange::Reached(reached) => {
+                for &(source, position) in reached {
+                    let furthest = self.reached.entry(source).or_default();
+                    *furthest = position.max(*furthest);
+                }
+            }
+            RunChange::EndSourcesAt(positions) => {
+                if let Some(stopping) = &mut self.stopping {
+                    stopping.positions.get_or_insert_with(|| positions.clone());
+                }
+            }
             RunChange::Event(event) => self.recent.events.push(event.clone()),
             RunChange::Stop { state, cause, usage } => {
                 (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
                 self.usage = Some(usage.clone());
                 if state.is_final() {
-                    self.checkpoint = None;
+                    (self.checkpoint, self.reached) = (None, BTreeMap::new());
                 }
             }
         }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use kahn_network::ProcessId;
+use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::engine::Ending;
+use kahn_process::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, RunId, WorkerId};
@@ -45,6 +46,11 @@ pub enum JobChange {
     Cancel,
     /// Something happened outside its runs.
     Report(Event),
+    /// A user asks for its sources to end, so that it finishes.
+    AskToStop {
+        /// As in [`Stopping`].
+        fed: BTreeMap<ProcessId, u64>,
+    },
     /// A new run begins, and the last can commit no more.
     Begin(RunId),
     /// Something that counts only if this run is the latest.
@@ -89,6 +95,10 @@ pub enum RunChange {
     },
     /// A checkpoint is complete.
     Checkpoint(Checkpoint),
+    /// Nothing that is about to be committed depends on these sources beyond these positions.
+    Reached(Vec<(ProcessId, u64)>),
+    /// The sources with these names end here.
+    EndSourcesAt(BTreeMap<String, StopPosition>),
     /// Something happened.
     Event(Event),
     /// The job stops.
@@ -115,6 +125,49 @@ pub struct Submission {
     pub sinks: Vec<(ProcessId, String)>,
     /// Its live sources and their names.
     pub live_sources: Vec<(ProcessId, String)>,
+    /// As in its network.
+    #[serde(default)]
+    pub lockstep: bool,
+}
+
+impl Submission {
+    /// Describes a network whose canonical form, `json`, is or will be the object `FOLDER/network`.
+    pub fn new(folder: String, network: &Network, json: &[u8], graph: &Graph, registry: &Registry) -> Self {
+        let having = |is_wanted: fn(Role) -> bool| {
+            let wanted = (0..).zip(&graph.processes).filter(|(_, process)| is_wanted(process.role));
+            wanted.map(|(id, process)| (id, process.name.clone())).collect()
+        };
+        let kinds = graph.processes.iter().filter_map(|process| registry.get(&process.kind));
+        Self {
+            network: Extent::whole(format!("{folder}/network"), json),
+            folder,
+            kinds: kinds.map(|kind| (kind.name.to_owned(), kind.version)).collect(),
+            sinks: having(|role| role == Role::Sink),
+            live_sources: having(|role| matches!(role, Role::Live { .. })),
+            lockstep: network.lockstep,
+        }
+    }
+}
+
+/// A user's request that a job's sources end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stopping {
+    /// When, in Unix seconds.
+    pub asked_at: f64,
+    /// The bytes that each live source had acknowledged by then. It ends no sooner.
+    pub fed: BTreeMap<ProcessId, u64>,
+    /// Where the sources end, by name, once the leader has chosen that. It never changes.
+    pub positions: Option<BTreeMap<String, StopPosition>>,
+}
+
+/// Where a source ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopPosition {
+    /// It fires no more once it has written this many tokens, or read them if it is live.
+    pub tokens: u64,
+    /// For a live source: the offset in its stream.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<u64>,
 }
 
 /// How a job is to run.

@@ -1,5 +1,7 @@
 //! What a shard hears and says.
 
+use std::collections::BTreeMap;
+
 use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
@@ -109,6 +111,13 @@ pub enum Directive {
     Abandon(u64),
     /// These processes are in a true deadlock, or can reach no sink that is still running.
     Stick(Vec<ProcessId>),
+    /// Report how far the sources have come.
+    Survey {
+        /// Whether they then wait there, to be told where they end.
+        holds: bool,
+    },
+    /// These sources end at these positions, and the others go on.
+    EndSourcesAt(BTreeMap<ProcessId, u64>),
     /// Channels of a class have proved to need this capacity.
     Predict(Prediction),
     /// Follow the waits from this process, and report them under this number.
@@ -224,6 +233,17 @@ pub enum Notice {
     Spoiled(u64),
     /// The detector found something.
     Finding(Finding),
+    /// The answer to [`Directive::Survey`].
+    Surveyed(Survey),
+}
+
+/// How far some sources have come.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// A position that each has not passed.
+    pub reached: Vec<(ProcessId, u64)>,
+    /// Whether a sink has yet to write again bytes that it saved in an earlier run.
+    pub is_replaying: bool,
 }
 
 /// What a shard has to say, for its driver to deliver in order.

@@ -12,6 +12,7 @@ mod message;
 mod outside;
 mod schedule;
 mod share;
+mod sources;
 mod start;
 mod usage;
 
@@ -40,7 +41,7 @@ enum Wait {
     Read(usize),
     /// For this end to stop being overfull.
     Write(usize),
-    /// For its clock.
+    /// For its clock, or to learn where it ends.
     Timer,
     /// For its part of a checkpoint to be taken.
     Saving,
@@ -65,6 +66,7 @@ struct Slot {
     /// Index into [`Shard::tallies`].
     tally: usize,
     pace: schedule::Pace,
+    limit: sources::Limit,
     cut: cut::CutProgress,
     watch: detector::Watch,
 }
@@ -131,6 +133,8 @@ impl Shard {
             Order::Directive(Directive::Checkpoint { wave, committed }) => self.order_wave(wave, committed),
             Order::Directive(Directive::Abandon(wave)) => self.abandon_wave(wave),
             Order::Directive(Directive::Stick(processes)) => self.stick(&processes),
+            Order::Directive(Directive::Survey { holds }) => self.survey(holds),
+            Order::Directive(Directive::EndSourcesAt(positions)) => self.end_sources_at(&positions),
             Order::Directive(Directive::Predict(prediction)) => self.predict(prediction),
             Order::Directive(Directive::Why(process, number)) => self.explain(process, number),
         }

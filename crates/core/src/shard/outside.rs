@@ -29,6 +29,11 @@ impl SinkEnd {
         Self { written: SinkPosition::default(), saved, saved_ending, ending_reported, is_waiting: false }
     }
 
+    /// The saved bytes that this run has yet to write again.
+    pub fn unreplayed(&self) -> u64 {
+        if self.ending_reported { 0 } else { self.saved.bytes.saturating_sub(self.written.bytes) }
+    }
+
     /// Moves past a batch. Returns where its new bytes start, or `None` if it differs from what is saved.
     fn advance(&mut self, batch: &Batch) -> Option<SinkPosition> {
         let mut from = self.written;
@@ -101,8 +106,8 @@ impl Shard {
             return;
         }
         let replaying = self.ends.iter().find_map(|end| match &end.far {
-            Far::Store(sink) if !sink.ending_reported && sink.written.bytes < sink.saved.bytes => {
-                Some(Notice::Replaying(self.slots[end.writer?].id, sink.saved.bytes - sink.written.bytes))
+            Far::Store(sink) if sink.unreplayed() > 0 => {
+                Some(Notice::Replaying(self.slots[end.writer?].id, sink.unreplayed()))
             }
             _ => None,
         });

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use kahn_network::ProcessId;
 use kahn_process::engine::{Blocked, Ending, Ports, Process, Quantum, Queue, guarded};
 
+use super::sources::Limit;
 use super::{Alarm, Shard, Wait};
 use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
 
@@ -167,6 +168,11 @@ impl Shard {
         Duration::from_nanos(self.started.map_or(0, |(age, at)| age + (self.now - at)))
     }
 
+    /// A source that knows its end goes there at full speed.
+    fn age_for_pacing(&self, index: usize) -> Duration {
+        if matches!(self.slots[index].limit, Limit::End(_)) { Duration::MAX } else { self.job_age() }
+    }
+
     fn choose(&mut self) -> Option<usize> {
         let agenda = &mut self.agenda;
         if agenda.streak_quanta >= STREAK_QUANTA || self.now >= agenda.streak_began + STREAK {
@@ -196,7 +202,7 @@ impl Shard {
     }
 
     fn may_fire(&mut self, slot: usize) -> bool {
-        if self.block_if_overfull(slot) {
+        if self.block_if_overfull(slot) || self.halt_at_limit(slot) {
             return false;
         }
         let is_held = self.is_held_by_checkpoint(slot);
@@ -236,9 +242,9 @@ impl Shard {
     }
 
     fn run_burst(&mut self, index: usize, clock: &impl Clock) {
-        let (began, elapsed) = (self.now, self.job_age());
+        let (began, elapsed, allowed) = (self.now, self.age_for_pacing(index), self.firings_allowed(index));
         let slot = &mut self.slots[index];
-        let most = if slot.cut.is_logging() || self.is_auditing { 1 } else { QUANTUM_FIRINGS };
+        let most = if slot.cut.is_logging() || self.is_auditing { 1 } else { QUANTUM_FIRINGS.min(allowed) };
         let quantum = Quantum {
             firings: (QUANTUM / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
             bytes: if slot.ports.inputs.is_empty() { SOURCE_BURST_BYTES } else { STAGE_BURST_BYTES },
@@ -257,7 +263,7 @@ impl Shard {
     }
 
     fn begin_firing(&mut self, index: usize) -> Option<Firing> {
-        let elapsed = self.job_age();
+        let elapsed = self.age_for_pacing(index);
         let slot = &mut self.slots[index];
         let process = slot.process.as_mut().expect("a ready process is in its slot");
         match guarded(|| Ok(process.read(&mut self.queues, &mut slot.ports, elapsed))) {

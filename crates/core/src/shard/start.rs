@@ -112,6 +112,7 @@ impl Shard {
             open_outputs: plan.outputs.len(),
             tally,
             pace: Default::default(),
+            limit: Default::default(),
             cut: CutProgress::new(plan.state_bytes),
             watch: super::detector::Watch::new(is_sink),
         });

@@ -227,7 +227,9 @@ impl Shard {
                 queues.queued_bytes += own.queued_bytes;
                 queues.capacity_bytes += own.capacity_bytes;
             } else if matches!(end.far, Far::Journal(_)) {
-                *stage.fed_bytes.get_or_insert(0) += queue.head() * token_bytes;
+                let position =
+                    end.reader.map_or(0, |source| self.slots[source].ports.source_position(&self.queues));
+                *stage.fed_bytes.get_or_insert(0) += position * token_bytes;
             }
         }
         kinds

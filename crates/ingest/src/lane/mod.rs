@@ -55,6 +55,11 @@ impl Lane {
         self.contents.view().state.progress(source)
     }
 
+    pub async fn wait_for_end(&self, source: usize) -> Result<u64> {
+        let length = |contents: &Contents| Some(contents.progress(source)).filter(|progress| progress.ended);
+        Ok(self.contents.wait_for(length).await?.durable)
+    }
+
     /// Drops what lies below the offset from which each source is `needed`, and deletes the objects that
     /// are then of no use, those of writers that crashed or lost a race included.
     pub async fn trim(&self, needed: impl Fn(usize) -> u64) -> Result<()> {

@@ -47,6 +47,7 @@ impl Status {
             ("cause", status.cause.map(String::from)),
             ("workers", status.origin.map(|_| status.workers.len().to_string())),
             ("started", status.origin.map(local_time)),
+            ("stopping", status.stop.map(|stop| local_time(stop.asked_at))),
             ("stopped", status.stopped_at.map(local_time)),
             ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),

@@ -40,9 +40,11 @@ pub struct Feed {
 
 impl Feed {
     pub async fn run(self) -> Result<()> {
-        let client = self.job.store.open().await?;
-        let job = client.job(&self.job.name)?;
-        check_source(job, &self.source)?;
+        let mut client = self.job.store.open().await?;
+        let (name, source) = (&self.job.name, &self.source);
+        let job = client.job(name)?;
+        check_source(job, source)?;
+        let folder = job.submission.folder.clone();
         // A pipe's usual 64 KiB costs a hand-over between threads for each.
         rustix::pipe::fcntl_setpipe_size(std::io::stdin(), 1 << 20).ok();
         let (mut output, mut printed) = (Output::open()?, None);
@@ -54,9 +56,36 @@ impl Feed {
         };
         let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open };
         let journal = Journal::new(client.store().clone());
-        let fed = feed.run(&journal, &job.submission.folder, &self.source, tokio::io::stdin(), acknowledge);
-        with_stall_events(&client, (&self.job.name, &self.source), &journal, fed).await.map_err(blame)
+        let (reporter, fed) =
+            (client.clone(), feed.run(&journal, &folder, source, tokio::io::stdin(), acknowledge));
+        let told = async {
+            journal.wait_for_end(&folder, source).await.ok()?;
+            news_of_stop(&mut client, &journal, name, source).await
+        };
+        // A stop must also reach a feeder whose input is quiet.
+        let fed = tokio::select! {
+            biased;
+            fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
+            Some(news) = told => bail!(news),
+        };
+        if fed.as_ref().is_err_and(|error| error.is::<Refused>())
+            && let Some(news) = news_of_stop(&mut client, &journal, name, source).await
+        {
+            bail!(news);
+        }
+        fed.map_err(blame)
     }
+}
+
+/// What to tell a feeder, if a stop has ended its stream.
+async fn news_of_stop(client: &mut Client, journal: &Journal, name: &str, source: &str) -> Option<String> {
+    client.refresh().await.ok()?;
+    let job = client.job(name).ok().filter(|job| job.stopping.is_some())?;
+    let progress = journal.progress(&job.submission.folder).await.ok()?;
+    let length = progress.get(source).filter(|progress| progress.ended)?.durable;
+    let position = job.stop_positions().and_then(|positions| positions.get(source)?.bytes);
+    let used = position.map_or(length, |position| position.min(length));
+    Some(format!("job `{name}` was stopped: `{source}` ends after {used} bytes, and takes no more"))
 }
 
 /// The antennas that a capture takes, or that are imitated.
@@ -134,9 +163,18 @@ impl Capture {
             (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
         let captured = with_stall_events(&reporter, (name, &first), &journal, capture.run(&journal, &folder));
         tokio::select! {
-            captured = captured => captured.map_err(blame),
-            finished = until_final(&mut client, name) => finished,
+            captured = captured => captured.map_err(blame)?,
+            finished = until_final(&mut client, name) => finished?,
         }
+        client.refresh().await?;
+        match client.job(name)? {
+            job if job.stopping.is_some() => {
+                note(format!("job `{name}` was stopped, and needs no more samples"))
+            }
+            job if job.state.is_final() => note(format!("job `{name}` needs no more samples")),
+            _ => {}
+        }
+        Ok(())
     }
 }
 
@@ -145,7 +183,6 @@ async fn until_final(client: &mut Client, name: &str) -> Result<()> {
     while !client.poll(name).await?.state.is_final() {
         tokio::time::sleep(LOOK_AT_JOB_EVERY).await;
     }
-    note(format!("job `{name}` needs no more samples"));
     Ok(())
 }
 

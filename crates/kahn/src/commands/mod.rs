@@ -10,6 +10,7 @@ mod reference;
 mod run;
 mod setup;
 mod spool;
+mod stop;
 
 use std::path::PathBuf;
 
@@ -51,7 +52,9 @@ pub enum Command {
     Submit(run::Submit),
     /// Wait until a job has stopped, and exit as `run` does
     Wait(JobArgument),
-    /// Stop a job; running or submitting it again resumes it
+    /// End a job's sources, so that it saves what it has and finishes
+    Stop(stop::Stop),
+    /// Halt a job where it is; running or submitting it again resumes it
     Cancel(JobArgument),
     /// Delete a stopped job and all that it has saved
     Rm(JobArgument),
@@ -102,6 +105,7 @@ impl Command {
             Self::Worker(worker) => worker.run(registry),
             Self::Submit(submit) => block_on(submit.run(&registry)),
             Self::Wait(job) => return block_on(job.wait()),
+            Self::Stop(stop) => return block_on(stop.run()),
             Self::Cancel(job) => block_on(async { job.store.open().await?.cancel(&job.name).await }),
             Self::Rm(job) => block_on(async { job.store.open().await?.remove(&job.name).await }),
             Self::Feed(feed) => block_on(feed.run()),

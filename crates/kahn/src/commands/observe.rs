@@ -53,7 +53,7 @@ impl Observe {
         } else if let Some(directory) = &self.record {
             self.observation.record(directory, self.format)?;
         } else if let Some(directory) = &self.reference {
-            return export_meaning(&graph, registry, &BTreeMap::new(), directory);
+            return export_meaning(&graph, registry, &BTreeMap::new(), &BTreeMap::new(), directory);
         } else {
             let outcome = self.cluster.run(&network, &graph, registry).await?;
             if outcome.exit == Exit::Success {

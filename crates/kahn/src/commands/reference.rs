@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use kahn_client::{SinkFiles, bad_input};
 use kahn_network::{Graph, reference};
@@ -23,6 +23,9 @@ pub struct Reference {
     /// The bytes of a live source; give one for each
     #[arg(long = "feed", value_name = "SOURCE=FILE")]
     feeds: Vec<String>,
+    /// End a source after N tokens, as `kahn stop` did; without a name, every source
+    #[arg(long = "stop", value_name = "[SOURCE=]N")]
+    stops: Vec<String>,
 }
 
 impl Reference {
@@ -34,10 +37,20 @@ impl Reference {
                 .ok_or_else(|| bad_input(format!("write --feed {feed} as SOURCE=FILE")))?;
             Ok((source.into(), std::fs::read(file).map_err(|error| bad_input(format!("{file}: {error}")))?))
         };
+        let mut stops = BTreeMap::new();
+        for stop in &self.stops {
+            let (name, tokens) = stop.split_once('=').unwrap_or(("", stop));
+            let tokens = tokens.parse().map_err(|_| bad_input(format!("write --stop {stop} as SOURCE=N")))?;
+            let sources = graph.processes.iter().filter(|process| process.inputs.is_empty());
+            let meant: Vec<_> = sources.filter(|source| name.is_empty() || source.name == name).collect();
+            ensure!(!meant.is_empty(), bad_input(format!("--stop {stop}: the network has no such source")));
+            stops.extend(meant.into_iter().map(|source| (source.name.clone(), tokens)));
+        }
         export_meaning(
             &graph,
             registry,
             &self.feeds.iter().map(read).collect::<Result<_>>()?,
+            &stops,
             &self.directory,
         )
     }
@@ -47,6 +60,7 @@ pub fn export_meaning(
     graph: &Graph,
     registry: &Registry,
     feeds: &BTreeMap<String, Vec<u8>>,
+    stops: &BTreeMap<String, u64>,
     directory: &Path,
 ) -> Result<Exit> {
     let mut live = graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }));
@@ -57,7 +71,9 @@ pub fn export_meaning(
     }
     let mut files =
         SinkFiles::create(directory, graph.sinks().map(|id| (id, graph.process(id).name.as_str())))?;
-    let meaning = reference::stream(graph, registry, feeds, None, |sink, bytes| files.append(sink, bytes))?;
+    let meaning = reference::stream_until(graph, registry, feeds, stops, None, |sink, bytes| {
+        files.append(sink, bytes)
+    })?;
     files.finish()?;
     for cycle in &meaning.cycles {
         note(format!("deadlock: each of these waits on the next: {}", cycle.join(", ")));

@@ -9,6 +9,7 @@ mod recovery;
 mod scene;
 mod servers;
 mod stalls;
+mod stopping;
 mod watching;
 
 use scene::Scene;

@@ -90,7 +90,12 @@ impl Network {
             return Ok(Network { ranges: Ranges::new(), ..self });
         }
         let (processes, channels) = self.checked_repeats()?;
-        let mut expanded = Network { name: self.name.clone(), capacity: self.capacity, ..Network::default() };
+        let mut expanded = Network {
+            name: self.name.clone(),
+            capacity: self.capacity,
+            lockstep: self.lockstep,
+            ..Network::default()
+        };
         for (index, (template, repeats)) in self.processes.iter().zip(processes).enumerate() {
             for values in repeats.bindings() {
                 let copy = fill_process(template, &values)

@@ -62,6 +62,31 @@ impl Ports {
         self.firings
     }
 
+    /// How far a source has come: the tokens in all of its outputs so far, or those that it has taken from
+    /// the journal if it is live. That is the same at the same firing in every run.
+    pub fn source_position(&self, queues: &[Queue]) -> u64 {
+        let Some(fed) = self.inputs.first().map(|port| &queues[port.queue]) else {
+            return self.outputs.iter().map(|port| queues[port.queue].pushed()).sum();
+        };
+        // A closed queue has forgotten what was taken from it, and once restored also what it was given.
+        [fed.head(), fed.pushed()].into_iter().find(|&count| count < u64::MAX).unwrap_or(0)
+    }
+
+    /// The most that [`Ports::source_position`] can be after the fire phase that is under way.
+    pub fn source_position_after_firing(&self, queues: &[Queue]) -> u64 {
+        self.source_position(queues) + if self.inputs.is_empty() { self.longest_step() } else { 0 }
+    }
+
+    /// The fewest firings that could bring a source to a position. It is 0 from there on.
+    pub fn firings_to_reach(&self, position: u64, queues: &[Queue]) -> u64 {
+        position.saturating_sub(self.source_position(queues)).div_ceil(self.longest_step().max(1))
+    }
+
+    fn longest_step(&self) -> u64 {
+        let written = || self.outputs.iter().map(|port| u64::from(port.most_tokens)).sum();
+        self.inputs.first().map_or_else(written, |fed| fed.most_tokens)
+    }
+
     /// An input from which tokens have been consumed since it was last returned.
     pub fn pop_consumed(&mut self) -> Option<usize> {
         self.consumed.pop().inspect(|&port| self.inputs[port].listed = false)

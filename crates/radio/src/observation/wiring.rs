@@ -46,6 +46,7 @@ struct Station {
 pub fn network(name: &str, plan: &Plan) -> Network {
     let (antennas, integration) = (plan.inputs.len(), plan.instrument.integration);
     let mut network = Network::new(name);
+    network.lockstep = true;
     let mut wiring = Wiring {
         plan,
         gain_table: network.add("gain_table", GainTable { antennas, integration }),

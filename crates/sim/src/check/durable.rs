@@ -64,10 +64,8 @@ impl Checker<'_> {
             RunChange::Save(output) => self.check_output(output, objects),
             RunChange::EndSink { sink, at, ending } => {
                 let name = &self.workload.graph.process(*sink).name;
-                let right = (
-                    self.workload.outputs[*sink as usize].len() as u64,
-                    self.workload.meaning.sinks[name].ending,
-                );
+                let right =
+                    (self.right.outputs[*sink as usize].len() as u64, self.right.meaning.sinks[name].ending);
                 assert_eq!((at.bytes, Some(*ending)), right, "{name} ends wrongly");
             }
             // Once every sink has ended nothing is restored, and the objects may be gone already.
@@ -89,14 +87,35 @@ impl Checker<'_> {
             RunChange::Running { .. } => {
                 self.tally.add("restores", self.job().checkpoint.is_some().into());
             }
-            RunChange::Hold(_) => {}
+            RunChange::EndSourcesAt(positions) => {
+                assert!(self.job().stop_positions().is_none(), "the stop's positions are chosen twice");
+                let stops =
+                    positions.iter().map(|(name, position)| (name.clone(), position.tokens)).collect();
+                let Some(right) = self.workload.right_if_stopped(&stops) else {
+                    return self.is_endless = true;
+                };
+                for (&id, sink) in &self.job().sinks {
+                    let (saved, all) = (sink.position.bytes as usize, &right.outputs[id as usize]);
+                    let has_ended_alike =
+                        saved == all.len() && sink.ending == right.meaning.sinks[&sink.name].ending;
+                    assert!(
+                        all.starts_with(&self.right.outputs[id as usize][..saved])
+                            && (sink.ending.is_none() || has_ended_alike),
+                        "{} has saved what comes after the stop",
+                        sink.name
+                    );
+                }
+                self.tally.add("stops that cut output short", (right.outputs != self.right.outputs).into());
+                self.right = right;
+            }
+            RunChange::Hold(_) | RunChange::Reached(_) => {}
         }
     }
 
     fn check_output(&self, output: &SavedObject, objects: &Objects) {
         let object = objects.get(&output.object).expect("saved output is in the store");
         for (segment, range) in output.ranges() {
-            let right = self.workload.outputs[segment.sink as usize]
+            let right = self.right.outputs[segment.sink as usize]
                 .get(segment.from.bytes as usize..segment.to.bytes as usize);
             let saved = &object[range.start as usize..range.end as usize];
             assert!(
@@ -163,7 +182,7 @@ impl Checker<'_> {
 
     /// Reads the whole job back as a client would, once it has stopped for good.
     pub fn conclude(mut self, objects: &Objects) -> Tally {
-        let (job, meaning) = (self.job(), &self.workload.meaning);
+        let (job, meaning) = (self.job(), &self.right.meaning);
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
         assert_eq!(job.state, right, "the job stops in the wrong state");
         for cycle in &meaning.cycles {
@@ -174,7 +193,7 @@ impl Checker<'_> {
             Some(ledger::decode(read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
         };
         let chapters: Vec<Chapter> = std::iter::successors(Some(job.recent.clone()), earlier).collect();
-        let mut lengths = vec![0; self.workload.outputs.len()];
+        let mut lengths = vec![0; self.right.outputs.len()];
         for output in chapters.iter().rev().flat_map(|chapter| &chapter.outputs) {
             self.check_output(output, objects);
             for segment in &output.segments {
@@ -183,7 +202,7 @@ impl Checker<'_> {
             }
         }
         assert!(
-            lengths.into_iter().eq(self.workload.outputs.iter().map(|bytes| bytes.len() as u64)),
+            lengths.into_iter().eq(self.right.outputs.iter().map(|bytes| bytes.len() as u64)),
             "output is lost"
         );
         self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);

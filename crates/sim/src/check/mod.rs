@@ -22,12 +22,16 @@ use kahn_core::time::Time;
 
 use self::picture::Picture;
 use crate::Tally;
-use crate::scenario::{Scenario, Workload};
+use crate::scenario::{Right, Scenario, Workload};
 
 /// Watches one job.
 pub struct Checker<'a> {
     scenario: &'a Scenario,
     workload: &'a Workload,
+    /// What the job must save, which a stop changes.
+    right: Right,
+    /// A stop has left the job with no end, so there is no more to learn from it.
+    pub is_endless: bool,
     trace: bool,
     tally: Tally,
     /// The job's runs, by the log.
@@ -54,6 +58,8 @@ impl<'a> Checker<'a> {
         Self {
             scenario,
             workload,
+            right: workload.right.clone(),
+            is_endless: false,
             begun: vec![],
             trace,
             tally,

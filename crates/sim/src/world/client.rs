@@ -1,31 +1,21 @@
 //! The user, who submits the job, and submits it again with more memory if it runs out.
 
 use bytes::Bytes;
-use kahn_core::ledger::{self, Change, Extent, JobChange, JobState, Record, Submission};
+use kahn_core::ledger::{self, Change, JobChange, JobState, Record, Submission};
 use kahn_core::time::{MILLISECOND, SECOND};
-use kahn_process::Role;
 
 use super::{Event, World};
 use crate::check::Checker;
 use crate::kinds::REGISTRY;
+use crate::networks::Feed;
 use crate::scenario::{AMPLE_MEMORY, Workload};
 
 impl World<'_> {
     pub(super) fn submit(&mut self, workload: &Workload) {
-        let folder = workload.folder();
-        let (object, json) = (format!("{folder}/network"), Bytes::from(workload.network.to_json()));
-        let having = |is_meant: fn(Role) -> bool| {
-            let meant = (0..).zip(&workload.graph.processes).filter(|(_, process)| is_meant(process.role));
-            meant.map(|(id, process)| (id, process.name.clone())).collect()
-        };
-        let submission = Submission {
-            folder,
-            network: Extent::whole(object.clone(), &json),
-            kinds: REGISTRY.iter().take(1).map(|kind| (kind.name.to_owned(), kind.version)).collect(),
-            sinks: having(|role| role == Role::Sink),
-            live_sources: having(|role| matches!(role, Role::Live { .. })),
-        };
-        self.storage.objects.insert(object, json);
+        let Workload { network, graph, .. } = workload;
+        let json = Bytes::from(network.to_json());
+        let submission = Submission::new(workload.folder(), network, &json, graph, &REGISTRY);
+        self.storage.objects.insert(submission.network.object.clone(), json);
         self.append_as_client(Change::Submit(workload.network.name.clone(), submission, workload.options));
     }
 
@@ -71,6 +61,14 @@ impl World<'_> {
             self.checkers[job].is_starved_of_memory = false;
             self.resubmit(job);
         }
+    }
+
+    pub(super) fn ask_to_stop(&mut self, job: usize) {
+        let Workload { graph, feeds, .. } = &self.scenario.workloads[job];
+        let durable = |(name, feed): (&String, &Feed)| {
+            Some((graph.find(name)?, feed.arrivals.iter().rfind(|(time, _)| *time <= self.now)?.1))
+        };
+        self.change_job(job, JobChange::AskToStop { fed: feeds.iter().filter_map(durable).collect() });
     }
 
     pub(super) fn resubmit(&mut self, job: usize) {

@@ -84,7 +84,11 @@ impl World<'_> {
         let (mishaps, random) = (&mut self.mishaps, &mut self.random);
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
-        mishaps.disturb(if matches!(fault, Fault::Reset | Fault::ClockJump) { self.now } else { until });
+        mishaps.disturb(if matches!(fault, Fault::Reset | Fault::ClockJump | Fault::Stop) {
+            self.now
+        } else {
+            until
+        });
         match fault {
             Fault::Crash => self.restart(machine, until),
             Fault::PowerCut => {
@@ -109,6 +113,16 @@ impl World<'_> {
                 let job = other % self.checkers.len();
                 self.change_job(job, JobChange::Cancel);
                 self.schedule(if coin { until } else { self.now }, Event::Resubmit { job });
+            }
+            Fault::Stop => {
+                // Half of the stops come just before another fault, and a quarter just after a crash.
+                let trap = Trap::draw(random);
+                if coin {
+                    self.schedule(self.now + trap.delay, Event::Strike { trap, machine });
+                } else if sides % 2 == 0 {
+                    self.strike(Trap { fault: Fault::Crash, ..trap }, machine);
+                }
+                self.ask_to_stop(other % self.checkers.len());
             }
             Fault::Isolate => {
                 mishaps.cut(until, |from, to| from == machine || to == machine);

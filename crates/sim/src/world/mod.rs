@@ -147,6 +147,10 @@ impl<'a> World<'a> {
             self.note_in_digest(now);
             let is_tick = matches!(event, Event::Tick);
             self.step(event);
+            if self.checkers.iter().any(|checker| checker.is_endless) {
+                self.tally.add("stops that leave a loop running", 1);
+                return Summary { digest: self.digest, tally: self.tally };
+            }
             if is_tick && self.is_done() {
                 let mut tally = self
                     .checkers

@@ -1,0 +1,74 @@
+//! Stopping a job early, so that it finishes with what it has.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use kahn_core::ledger::{Change, JobChange};
+use kahn_ingest::Journal;
+
+use crate::Client;
+
+/// Longer than captures take to make gaps of their own when all of their antennas fall silent.
+const FEEDER_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Client {
+    /// Asks the job to stop, unless it has been asked or has nothing more to save. All that its live
+    /// sources have acknowledged by now comes before the stop. [`Client::end_live_streams`] is next.
+    pub async fn ask_to_stop(&mut self, name: &str) -> Result<()> {
+        let submission = &self.job(name)?.submission;
+        let mut fed = BTreeMap::new();
+        if !submission.live_sources.is_empty() {
+            let progress = Journal::new(self.store.clone()).progress(&submission.folder).await?;
+            let durable = |(id, name): &(_, String)| Some((*id, progress.get(name)?.durable));
+            fed.extend(submission.live_sources.iter().filter_map(durable));
+        }
+        self.change_job(name, |job| {
+            let is_news = job.stopping.is_none() && !job.state.is_final();
+            Ok(is_news.then(|| Change::Job(name.into(), JobChange::AskToStop { fed: fed.clone() })))
+        })
+        .await
+    }
+
+    /// Ends the live streams of a job that has been asked to stop. One with a position ends once it is there;
+    /// if no feeder brings it there, the rest is a gap. Returns the length of each such gap.
+    ///
+    /// Positions are chosen by the leader. Without one, streams that need them stay open.
+    pub async fn end_live_streams(&mut self, name: &str) -> Result<BTreeMap<String, u64>> {
+        let (journal, submission) = (Journal::new(self.store.clone()), self.job(name)?.submission.clone());
+        let mut open: BTreeMap<_, _> =
+            submission.live_sources.into_iter().map(|(_, name)| (name, 0)).collect();
+        let mut gaps = BTreeMap::new();
+        while submission.lockstep && !open.is_empty() {
+            let job = self.job(name)?;
+            if let Some(positions) = job.stop_positions() {
+                open.iter_mut().for_each(|(source, end)| *end = positions[source].bytes.unwrap_or(0));
+                break;
+            } else if job.state.has_stopped() || self.leader().is_none() {
+                return Ok(gaps);
+            }
+            self.poll(name).await?;
+        }
+        let (mut missing, mut moved_at) = (u64::MAX, Instant::now());
+        while !open.is_empty() {
+            let progress = journal.progress(&submission.folder).await?;
+            let lack = |source: &String, end: u64| match progress.get(source) {
+                Some(progress) if progress.ended => 0,
+                progress => end.saturating_sub(progress.map_or(0, |progress| progress.durable)),
+            };
+            let now_missing =
+                open.iter().map(|(source, &end)| lack(source, end)).fold(0, u64::saturating_add);
+            if now_missing < missing {
+                (missing, moved_at) = (now_missing, Instant::now());
+            }
+            let gives_up = moved_at.elapsed() >= FEEDER_PATIENCE;
+            let due: BTreeMap<_, _> =
+                open.extract_if(.., |source, end| gives_up || lack(source, *end) == 0).collect();
+            journal.end(&submission.folder, &due).await?;
+            gaps.extend(due.iter().map(|(source, &end)| (source.clone(), lack(source, end))));
+            self.poll(name).await?;
+        }
+        gaps.retain(|_, bytes| *bytes > 0);
+        Ok(gaps)
+    }
+}
