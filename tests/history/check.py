@@ -10,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from historian import hosts, memory, promises
-from historian.cluster import Cluster, await_true
+from historian.cluster import Cluster, Layout, await_true
+from historian.evidence import print_verdict
 from historian.faults import Injector
 from historian.history import History
 from historian.record import Writer
 from historian.recorder import Recorder
+from historian.trials import TRIALS
 
 
 def recorder_for(options: argparse.Namespace, store: str) -> Recorder:
@@ -32,10 +34,8 @@ def recorder_for(options: argparse.Namespace, store: str) -> Recorder:
 def local(options: argparse.Namespace) -> int:
     """Run a cluster in network namespaces, inject faults, record and judge. Needs root and nftables."""
     hosts.isolate()
-    # Settings for proxies, or for a real store, must not reach the programs.
-    for name in set(os.environ) - {"PATH", "KAHN_LOG"}:
-        del os.environ[name]
-    cluster = Cluster(options.kahn, options.folder, options.workers, options.minio, options.disks)
+    layout = Layout(options.workers, options.minio, options.disks, options.spools, options.clocks)
+    cluster = Cluster(options.kahn, options.folder, layout)
     recorder = recorder_for(options, cluster.store)
     with ThreadPoolExecutor() as pool:
         recording = pool.submit(recorder.run)
@@ -44,13 +44,20 @@ def local(options: argparse.Namespace) -> int:
     for worker in cluster.workers:
         worker.kill()
     recorder.read_everything()
-    for server in cluster.etcd + cluster.minio:
+    for server in cluster.etcd + cluster.minio + cluster.spools:
         server.kill()
     for disk in cluster.disks.values():
         disk.cut_power()
     if (code := judge(options)) == 0:
         shutil.rmtree(cluster.data)
     return code
+
+
+def trial(options: argparse.Namespace) -> int:
+    """Put one promise through a fixed order of faults, in network namespaces. Needs root and nftables."""
+    hosts.isolate()
+    findings = TRIALS[options.name](options.kahn, hosts.Hosts(options.folder / "logs"), options.folder)
+    return 0 if print_verdict(options.name, findings) else 1
 
 
 def record(options: argparse.Namespace) -> int:
@@ -65,7 +72,7 @@ def worker(options: argparse.Namespace) -> int:
     """Run one worker of such a cluster, and record its peak memory."""
     line = [options.kahn, "worker", "--store", options.store, "--listen", options.listen]
     process = subprocess.Popen([*line, "--memory", str(options.memory)])
-    memory.watch(process, options.memory, Writer(options.folder / "memory.jsonl"))
+    memory.watch(process, options.listen, options.memory, Writer(options.folder / "memory.jsonl"))
     return process.wait()
 
 
@@ -77,7 +84,7 @@ def judge(options: argparse.Namespace) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for action in local, record, worker, judge:
+    for action in local, trial, record, worker, judge:
         command = commands.add_parser(action.__name__, help=action.__doc__, description=action.__doc__)
         command.set_defaults(action=action)
         add = command.add_argument
@@ -96,7 +103,11 @@ def main() -> int:
                 "--minio", type=int, default=0, choices=[0, 1, 4], help="servers, beside etcd; 0: a directory"
             )
             add("--disks", action="store_true", help="put those on loop devices, and cut their power too")
+            add("--spools", action="store_true", help="give each worker's host a spool on a loop device")
+            add("--clocks", action="store_true", help="make workers' clocks jump, with libfaketime")
             add("--faults", nargs="+", default=[], help="only these kinds, from historian/faults.py")
+        if action is trial:
+            add("name", choices=TRIALS)
         if action is worker:
             add("--listen", required=True)
             add("--memory", type=int, required=True, help="in bytes")

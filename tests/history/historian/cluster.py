@@ -6,14 +6,17 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
 from . import memory
+from .clock import Clock
 from .disk import Disk
 from .hosts import Hosts
 from .record import Writer
 
 WORKER_MEMORY = 256 * 2**20
+WORKER_PORT, SPOOL_PORT = 7400, 7600
 
 
 class Server:
@@ -32,18 +35,13 @@ class Server:
 class Worker(Server):
     def __init__(self, hosts: Hosts, host: str, kahn: str, store: str, record: Writer) -> None:
         self.record = record
-        line = [kahn, "worker", "--store", store, "--listen", f"{host}:7400", "--threads", "2"]
+        line = [kahn, "worker", "--store", store, "--listen", f"{host}:{WORKER_PORT}", "--threads", "2"]
         super().__init__(hosts, host, [*line, "--memory", str(WORKER_MEMORY)])
 
     def start(self) -> None:
         super().start()
-        threading.Thread(target=self.watch, args=(self.process,), daemon=True).start()
-
-    def watch(self, process: subprocess.Popen[bytes]) -> None:
-        start = time.time()
-        memory.watch(process, WORKER_MEMORY, self.record)
-        if (code := process.wait()) != -9:
-            self.record.note("exit", command="worker", job=None, start=start, code=code, errors=self.host)
+        arguments = self.process, self.host, WORKER_MEMORY, self.record
+        threading.Thread(target=memory.watch, args=arguments, daemon=True).start()
 
 
 def await_true(condition: Callable[[], bool], what: str) -> None:
@@ -58,26 +56,44 @@ def await_success(*line: str) -> None:
     await_true(lambda: subprocess.run(line, check=False).returncode == 0, " ".join(line[:2]))
 
 
-class Cluster:
-    """With no MinIO servers, the store is a directory."""
+@dataclass
+class Layout:
+    workers: int
+    # With no MinIO servers, the store is a directory.
+    minio: int
+    disks: bool
+    spools: bool
+    clocks: bool
 
-    def __init__(self, kahn: str, folder: Path, workers: int, minio_servers: int, disks: bool) -> None:
+
+class Cluster:
+    def __init__(self, kahn: str, folder: Path, layout: Layout) -> None:
         self.hosts = Hosts(folder / "logs")
         self.record = Writer(folder / "cluster.jsonl")
         self.data = folder / "data"
         self.etcd: list[Server] = []
         self.minio: list[Server] = []
         self.disks: dict[str, Disk] = {}
-        self.store = "s3://kahn/history" if minio_servers else str(self.data)
-        if minio_servers:
-            hosts = [self.hosts.add(number) for number in (101, 102, 103, *range(111, 111 + minio_servers))]
-            if disks:
+        self.clocks: dict[str, Clock] = {}
+        self.spools: list[Server] = []
+        self.store = "s3://kahn/history" if layout.minio else str(self.data / "store")
+        if layout.minio:
+            hosts = [self.hosts.add(number) for number in (101, 102, 103, *range(111, 111 + layout.minio))]
+            if layout.disks:
                 self.disks = {host: Disk(self.data / host) for host in hosts}
             self.start_etcd(hosts[:3])
             self.start_minio(hosts[3:])
             members = ",".join(f"http://{server.host}:2379" for server in self.etcd)
             await_success(kahn, "init", "--store", self.store, "--etcd", members)
-        hosts = [self.hosts.add(1 + index) for index in range(workers)]
+        hosts = [self.hosts.add(1 + index) for index in range(layout.workers)]
+        for host in hosts:
+            if layout.clocks:
+                self.clocks[host] = Clock(self.hosts.logs / f"{host}.clock")
+                self.hosts.environments[host] = self.clocks[host].environment
+            if layout.spools:
+                self.disks[host] = Disk(self.data / host)
+                line = [kahn, "spool", str(self.data / host / "spool"), "--store", self.store]
+                self.spools.append(Server(self.hosts, host, [*line, "--listen", f"{host}:{SPOOL_PORT}"]))
         self.workers = [Worker(self.hosts, host, kahn, self.store, self.record) for host in hosts]
 
     def start_etcd(self, hosts: list[str]) -> None:

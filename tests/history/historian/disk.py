@@ -23,6 +23,18 @@ class Disk:
         run("sh", "-c", 'mkfs.ext4 -q -i 8192 "$0" 6G >/dev/null', str(self.image))
         self.mount()
 
+    def restore(self) -> None:
+        """Goes back to what it held when this was last called, or else to nothing."""
+        old, older = self.image.with_suffix(".old"), self.image.with_suffix(".older")
+        if old.exists():
+            old.rename(older)
+        self.image.rename(old)
+        if older.exists():
+            older.rename(self.image)
+            self.mount()
+        else:
+            self.format()
+
     def mount(self) -> None:
         run("mount", "-o", "loop,dirsync", str(self.image), str(self.folder))
 

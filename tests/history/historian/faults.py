@@ -5,12 +5,15 @@ import time
 from collections.abc import Callable, Sequence
 from random import Random
 
-from .cluster import Cluster, Server
+from . import garbage
+from .cluster import SPOOL_PORT, WORKER_PORT, Cluster, Server
+from .disk import Disk
 from .hosts import CLIENT
 from .limits import RESUME_SECONDS
 from .recorder import STOPPED, Recorder
 
 LENGTHS = (0.3, 1.5, 3, 3, 5, 7, 12)
+CLOCK_JUMPS = (5, 60, 3600)
 # Faults through which the rest of the cluster can hold every job, and so must carry on.
 SURVIVABLE = {"kill", "kill_leader", "restart", "pause", "pause_leader", "isolate", "isolate_leader"}
 SURVIVABLE |= {"kill_etcd", "pause_etcd", "destroy", "power_cut_etcd"}
@@ -46,16 +49,19 @@ class Injector:
             server.start()
         return hosts_of(servers)
 
-    def power_cut(self, servers: Sequence[Server], seconds: float, wipe: bool = False) -> list[str]:
+    def power_cut(
+        self, servers: Sequence[Server], seconds: float, revive: Callable[[Disk], None] = Disk.mount
+    ) -> list[str]:
         """The hosts fall silent, closing no connection, and come back with only what they had synced."""
         hosts = hosts_of(servers)
+        servers = [*servers, *(spool for spool in self.cluster.spools if spool.host in hosts)]
         self.hosts.drop(hosts, self.everyone)
         self.recorder.kill_feeders()
         for server in servers:
             server.kill()
         for disk in [self.cluster.disks[host] for host in hosts if host in self.cluster.disks]:
             disk.cut_power()
-            (disk.format if wipe else disk.mount)()
+            revive(disk)
         time.sleep(seconds)
         self.hosts.heal()
         for server in servers:
@@ -100,6 +106,21 @@ class Injector:
             time.sleep(period / 2)
         return hosts_of(side)
 
+    def jump_clocks(self, servers: Sequence[Server], seconds: float, sign: int) -> list[str]:
+        shift = sign * self.dice.choice(CLOCK_JUMPS)
+        for offset, lasting in (shift, seconds + 1), (0, 1):
+            for server in servers:
+                self.cluster.clocks[server.host].shift(offset)
+            time.sleep(lasting)
+        return hosts_of(servers)
+
+    def send_garbage(self, seconds: float) -> list[str]:
+        """It counts as touching no host, so every job must go on."""
+        ports = [(worker.host, WORKER_PORT) for worker in self.workers]
+        ports += [(spool.host, SPOOL_PORT) for spool in self.cluster.spools]
+        garbage.send(ports, seconds, Random(self.dice.random()))
+        return []
+
     def faults(self) -> dict[str, Fault]:
         etcd, minio, choice = self.cluster.etcd, self.cluster.minio, self.dice.choice
         faults: dict[str, Fault] = {
@@ -118,7 +139,22 @@ class Injector:
             "one_pair": self.one_pair,
             "one_way": self.one_way,
             "flap": self.flap,
+            "garbage": self.send_garbage,
         }
+        if self.cluster.clocks:
+            faults |= {
+                "clock_ahead": lambda seconds: self.jump_clocks(self.some(2), seconds, 1),
+                "clock_back": lambda seconds: self.jump_clocks(self.some(2), seconds, -1),
+                "leader_clock_ahead": lambda seconds: self.jump_clocks(self.leader(), seconds, 1),
+                "leader_clock_back": lambda seconds: self.jump_clocks(self.leader(), seconds, -1),
+            }
+        if self.cluster.spools:
+            # Always the same two, so that no object can lose a third copy before it has been copied again.
+            faults |= {
+                "destroy_two_spools": lambda seconds: self.power_cut(self.workers[:2], seconds, Disk.format),
+                "old_spool_disks": lambda seconds: self.power_cut(self.workers[:2], seconds, Disk.restore),
+                "power_cut_workers": lambda seconds: self.power_cut(self.workers, seconds),
+            }
         if self.store:
             faults |= {
                 "kill_etcd": lambda seconds: self.kill([choice(etcd)], seconds),
@@ -130,7 +166,7 @@ class Injector:
                     self.leader(), seconds, hosts_of(self.store)
                 ),
             }
-        if self.cluster.disks:
+        if self.store and self.store[0].host in self.cluster.disks:
             faults |= {
                 "power_cut_etcd": lambda seconds: self.power_cut([choice(etcd)], seconds),
                 "power_cut_minio": lambda seconds: self.power_cut([choice(minio)], seconds),
@@ -138,7 +174,7 @@ class Injector:
             }
             if len(minio) > 1:
                 # Always the same one: MinIO can't survive a second loss before it has healed the first.
-                faults["destroy_minio"] = lambda seconds: self.power_cut(minio[-1:], seconds, wipe=True)
+                faults["destroy_minio"] = lambda seconds: self.power_cut(minio[-1:], seconds, Disk.format)
         return faults
 
     def await_progress(self, until: float) -> None:

@@ -17,6 +17,9 @@ def isolate() -> None:
     """
     if os.getpid() != 1:
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv])
+    # Settings for proxies, or for a real store, must not reach the programs.
+    for name in set(os.environ) - {"PATH", "KAHN_LOG"}:
+        del os.environ[name]
 
 
 def run(*line: str, stdin: str | None = None) -> None:
@@ -30,6 +33,7 @@ class Hosts:
         self.logs = logs
         logs.mkdir(parents=True)
         self.holders: dict[str, int] = {}
+        self.environments: dict[str, dict[str, str]] = {}
         self.filtering: set[str] = set()
         script = f"link add hub type bridge\naddress add {CLIENT}/24 dev hub\nlink set hub up\nlink set lo up"
         run("ip", "-batch", "-", stdin=script)
@@ -51,10 +55,10 @@ class Hosts:
         return ["nsenter", "--net", "--target", str(self.holders[host])]
 
     def start(self, host: str, line: list[str]) -> subprocess.Popen[bytes]:
+        settings = [f"{name}={value}" for name, value in self.environments.get(host, {}).items()]
         with (self.logs / f"{Path(line[0]).name}-{host}.log").open("ab") as log:
-            return subprocess.Popen(
-                self.inside(host) + line, stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            line = [*self.inside(host), "env", *settings, *line]
+            return subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def drop(self, senders: Iterable[str], receivers: Iterable[str]) -> None:
         """Packets vanish on arrival, so that their sender gets no error."""

@@ -1,22 +1,29 @@
-"""Records a worker's peak resident memory, which the kernel keeps between samples."""
+"""Records a worker's peak resident memory, which the kernel keeps between samples, and how it ends."""
 
 import re
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from .record import Writer
 
 
-def watch(worker: subprocess.Popen[bytes], limit: int, record: Writer) -> None:
+def peak_of(process: subprocess.Popen[bytes]) -> int:
+    """In bytes, or 0 if it has exited."""
+    with suppress(OSError):
+        if found := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{process.pid}/status").read_text()):
+            return int(found[1]) * 1024
+    return 0
+
+
+def watch(worker: subprocess.Popen[bytes], host: str, limit: int, record: Writer) -> None:
     """Returns once the worker has exited."""
-    highest = 0
+    start, highest = time.time(), 0
     while worker.poll() is None:
-        try:
-            found = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{worker.pid}/status").read_text())
-        except OSError:
-            return
-        if found and (peak := int(found[1]) * 1024) > highest:
+        if (peak := peak_of(worker)) > highest:
             highest = peak
             record.note("memory", peak=peak, limit=limit)
         time.sleep(0.2)
+    if (code := worker.wait()) != -9:
+        record.note("exit", command="worker", job=None, start=start, code=code, errors=host)

@@ -4,26 +4,12 @@ import bisect
 import itertools
 import zlib
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
 
 from . import limits
+from .evidence import Evidence, Findings, at_most, print_verdict
 from .history import History, overlap, span_of
 from .model import port_of
 from .workload import Job
-
-
-class Evidence(NamedTuple):
-    holds: bool
-    what: str
-    # Where the promise is a bound: what was measured against it.
-    measured: float | None = None
-
-
-Findings = Iterator[Evidence]
-
-
-def at_most(measured: float, limit: float, what: str) -> Evidence:
-    return Evidence(measured <= limit, f"{what}: {measured:.2f}, limit {limit:g}", measured)
 
 
 def identical_output(history: History) -> Findings:
@@ -241,15 +227,5 @@ def report(history: History) -> bool:
     kinds = sorted(fault["kind"] for fault in history.faults)
     counts = ", ".join(f"{len(list(same))} {kind}" for kind, same in itertools.groupby(kinds))
     print(f"{len(history.jobs)} jobs, {len(kinds)} faults: {counts}")
-    all_held = True
-    for promise in PROMISES:
-        evidence = list(promise(history))
-        broken = [each.what for each in evidence if not each.holds]
-        measured = [each.measured for each in evidence if each.measured is not None]
-        verdict = "BROKEN" if broken else "held" if evidence else "untested"
-        worst = f", worst {max(measured):.2f}" if measured else ""
-        print(f"{verdict:9}{promise.__name__}: {len(broken)} of {len(evidence)} against{worst}")
-        for what in broken[:8]:
-            print(f"           {what}")
-        all_held &= not broken
-    return all_held
+    verdicts = [print_verdict(promise.__name__, promise(history)) for promise in PROMISES]
+    return all(verdicts)

@@ -1,0 +1,17 @@
+"""Promises that need one exact order of events, which random faults would seldom give."""
+
+from .capture import capture_survives_a_machine
+from .damage import damage_is_never_data
+from .ingest import full_disk_damages_nothing, ingest_outlasts_the_job
+from .spools import spools_survive_any_two
+
+TRIALS = {
+    trial.__name__: trial
+    for trial in (
+        spools_survive_any_two,
+        capture_survives_a_machine,
+        ingest_outlasts_the_job,
+        full_disk_damages_nothing,
+        damage_is_never_data,
+    )
+}
