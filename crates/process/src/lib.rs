@@ -37,8 +37,9 @@
 //! }
 //! ```
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
+mod buffer;
 mod declaration;
 pub mod engine;
 mod firing;
@@ -48,12 +49,13 @@ mod registry;
 mod token;
 
 pub use anyhow::{Error, Result};
+pub use buffer::{Buffer, Filling};
 pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCounts, Role, Size};
 pub use firing::{Halt, Read, Reads, Writes};
 pub use kind::Kind;
 pub use port::{FED, In, Out, SAVED};
 pub use registry::{KindEntry, Params, Registry};
-pub use token::{Buffer, Element, Token};
+pub use token::{Element, Token};
 
 /// Everything that a kind's source file usually needs.
 pub mod prelude {

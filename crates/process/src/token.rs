@@ -5,8 +5,10 @@ use std::marker::PhantomData;
 use std::ops::Deref;
 
 use bytemuck::{Pod, Zeroable};
+use bytes::BufMut;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use triomphe::Arc;
+
+use crate::{Buffer, Filling};
 
 /// What a token is an array of. Its alignment must be 8 or less.
 pub trait Element: Pod + Send + Sync {
@@ -18,71 +20,6 @@ macro_rules! elements {
     ($($element:ident)*) => { $(impl Element for $element { const TYPE: &'static str = stringify!($element); })* };
 }
 elements!(u8 u16 u32 u64 i8 i16 i32 i64 f32 f64);
-
-const LINE_BYTES: usize = 64;
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct Line([u8; LINE_BYTES]);
-
-#[derive(Clone)]
-struct Lines {
-    lines: Vec<Line>,
-    len: usize,
-}
-
-/// Reference-counted bytes, aligned to 64. The count lives apart from the bytes, so that a buffer whose
-/// size is a power of two fills its allocation exactly.
-#[derive(Clone)]
-pub struct Buffer(Arc<Lines>);
-
-impl Buffer {
-    /// A buffer of `len` zero bytes.
-    pub fn zeroed(len: usize) -> Self {
-        Self(Arc::new(Lines { lines: bytemuck::zeroed_vec(len.div_ceil(LINE_BYTES)), len }))
-    }
-
-    /// A copy of `bytes`.
-    pub fn from_bytes(bytes: &[u8]) -> Self {
-        let (whole, rest) = bytes.as_chunks::<LINE_BYTES>();
-        let mut lines = Vec::with_capacity(bytes.len().div_ceil(LINE_BYTES));
-        lines.extend(whole.iter().map(|line| Line(*line)));
-        if !rest.is_empty() {
-            let mut last = Line::zeroed();
-            last.0[..rest.len()].copy_from_slice(rest);
-            lines.push(last);
-        }
-        Self(Arc::new(Lines { lines, len: bytes.len() }))
-    }
-
-    /// The bytes, copied first if the buffer is shared.
-    #[inline(always)]
-    pub fn make_mut(&mut self) -> &mut [u8] {
-        let Lines { lines, len } = Arc::make_mut(&mut self.0);
-        &mut bytemuck::cast_slice_mut(lines)[..*len]
-    }
-}
-
-impl Deref for Buffer {
-    type Target = [u8];
-
-    #[inline(always)]
-    fn deref(&self) -> &[u8] {
-        &bytemuck::cast_slice(&self.0.lines)[..self.0.len]
-    }
-}
-
-impl AsRef<[u8]> for Buffer {
-    fn as_ref(&self) -> &[u8] {
-        self
-    }
-}
-
-impl fmt::Debug for Buffer {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Buffer({} bytes)", self.len())
-    }
-}
 
 const INLINE_BYTES: usize = 64;
 
@@ -131,6 +68,17 @@ impl<T: Element> Token<T> {
         let mut words = Words::zeroed();
         bytemuck::bytes_of_mut(&mut words)[..bytes.len()].copy_from_slice(bytes);
         Self::new(Bytes::Inline { words, len: bytes.len() })
+    }
+
+    /// A copy of `pieces`, back to back.
+    pub fn from_pieces<'a>(pieces: impl Iterator<Item = &'a [T]> + Clone) -> Self {
+        let len: usize = pieces.clone().map(size_of_val).sum();
+        if len <= INLINE_BYTES {
+            return Self::from_slice(&pieces.flatten().copied().collect::<Vec<_>>());
+        }
+        let mut filling = Filling::new(len);
+        pieces.for_each(|piece| filling.put_slice(bytemuck::cast_slice(piece)));
+        Self::new(Bytes::Shared(filling.finish()))
     }
 
     /// All of the token's bytes.
@@ -220,6 +168,14 @@ mod tests {
             let mut clone = original.clone();
             clone.make_mut()[0] = 8;
             assert_eq!((original[0], clone[0], clone.len()), (7, 8, len));
+        }
+    }
+
+    #[test]
+    fn pieces_of_any_length_are_joined() {
+        let whole: Vec<u16> = (0..500).collect();
+        for (len, piece) in [(0, 1), (32, 5), (33, 5), (500, 7), (128, 32)] {
+            assert_eq!(*Token::from_pieces(whole[..len].chunks(piece)), whole[..len]);
         }
     }
 

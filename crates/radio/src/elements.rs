@@ -127,9 +127,5 @@ pub(crate) fn single<T: Element>(element: T) -> Token<T> {
 
 /// Row `row` of each of `tables`, back to back, where a row has `width` elements.
 pub(crate) fn gathered<T: Element>(tables: &[Token<T>], row: usize, width: usize) -> Token<T> {
-    let mut rows = Token::zeroed(tables.len() * width);
-    for (out, table) in rows.make_mut().chunks_exact_mut(width).zip(tables) {
-        out.copy_from_slice(&table[row * width..][..width]);
-    }
-    rows
+    Token::from_pieces(tables.iter().map(|table| &table[row * width..][..width]))
 }
