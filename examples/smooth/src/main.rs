@@ -1,6 +1,6 @@
 //! A stage of one's own, its test, and a binary that has it.
 //!
-//! `cargo run --example smooth -- run examples/smooth.toml`
+//! `cargo run -- run network.toml`
 
 use kahn::prelude::*;
 

@@ -1,7 +1,7 @@
 //! A source and a sink of one's own: picks lines out of a log file, and writes each once to another file,
 //! whatever crashes.
 //!
-//! `cargo run --example logs -- run examples/logs.toml`
+//! `cargo run -- run network.toml`
 //!
 //! On a cluster, both paths must lead to the same files on every worker.
 
