@@ -85,7 +85,9 @@ impl Client {
         let folder = self.job(name)?.submission.folder.clone();
         self.change_job(name, |job| match job.state.has_stopped() {
             true => Ok(Some(Change::Remove(name.into()))),
-            false => Err(bad_input(format!("job `{name}` has not stopped; run `kahn cancel {name}` first"))),
+            false => Err(bad_input(format!(
+                "job `{name}` has not stopped; run `kahn stop {name}` or `kahn cancel {name}` first"
+            ))),
         })
         .await?;
         self.patience.retry(|| self.store.remove_named_logs(&folder)).await?;
@@ -106,6 +108,7 @@ impl Client {
     }
 
     async fn delete_folder(&self, folder: &str) -> Result<()> {
+        self.patience.retry(|| self.store.remove_directory(folder)).await?;
         let objects = self.patience.retry(|| self.store.list(folder)).await?;
         let delete = |object: String| async move { self.patience.retry(|| self.store.delete(&object)).await };
         Ok(stream::iter(objects).map(delete).buffer_unordered(CONCURRENT_DELETES).try_collect().await?)

@@ -11,7 +11,7 @@ use clap::Args;
 use kahn_client::ledger::Job;
 use kahn_client::{Client, bad_input};
 use kahn_ingest::{Antenna, Antennas, Journal, Progress, Refused};
-use kahn_network::{ByteSize, did_you_mean};
+use kahn_network::{ByteSize, Network, did_you_mean};
 use kahn_recordings::{Reader, SAMPLE_RATE, Selection};
 
 use super::JobArgument;
@@ -123,8 +123,9 @@ pub struct Capture {
     /// The live source of each station, with {} for its number
     #[arg(long, value_name = "NAME", default_value = "antenna_{}")]
     source: String,
-    /// The time of the first sample [default: the second in which antennas are first heard]
-    #[arg(long, value_name = "UNIX_SECOND")]
+    /// The time of the first sample, as a Unix second or like 2027-01-05T14:00:00Z [default: the second in
+    /// which antennas are first heard]
+    #[arg(long, value_name = "TIME", value_parser = parse_start)]
     start: Option<u64>,
     /// End the streams after this long [default: go on until the job has finished]
     #[arg(long, value_name = "S", value_parser = parse_seconds)]
@@ -158,6 +159,7 @@ impl Capture {
         };
         let job = client.job(name)?;
         capture.stations.values().try_for_each(|source| check_source(job, source))?;
+        warn_of_another_start(&client.network(job).await?, self.start);
         let (journal, folder) = (Journal::new(client.store().clone()), job.submission.folder.clone());
         let (reporter, first) =
             (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
@@ -175,6 +177,17 @@ impl Capture {
             _ => {}
         }
         Ok(())
+    }
+}
+
+/// An observation takes its first sample to be from its array's `start`, and turns its phases from there.
+fn warn_of_another_start(network: &Network, start: Option<u64>) {
+    let instrument = network.processes.iter().find(|process| process.kind == "instrument");
+    let expected = instrument.and_then(|instrument| instrument.params.get("site")?["start"].as_f64());
+    if let Some(expected) = expected.filter(|&expected| start.map(|start| start as f64) != Some(expected)) {
+        note(format!(
+            "the job's array starts at Unix second {expected}; without that --start, its phases are wrong"
+        ));
     }
 }
 
@@ -259,6 +272,14 @@ fn parse_seconds(text: &str) -> Result<Duration> {
         seconds @ 0.0..=YEAR => Ok(Duration::from_secs_f64(seconds)),
         _ => bail!("it must be from 0 to a year"),
     }
+}
+
+fn parse_start(text: &str) -> Result<u64> {
+    text.parse().or_else(|_| {
+        let time: jiff::Timestamp = text.parse()?;
+        anyhow::ensure!(time.subsec_nanosecond() == 0, "it must be a whole second");
+        Ok(time.as_second().try_into()?)
+    })
 }
 
 fn parse_stations(text: &str) -> Result<BTreeSet<u16>> {

@@ -14,7 +14,7 @@ use kahn_radio::{Observation, RecordingFormat};
 use super::reference::export_meaning;
 use super::run::LocalCluster;
 use crate::exit::Exit;
-use crate::terminal::{print, print_json};
+use crate::terminal::{note, print, print_json};
 
 const MOST_PULSES_SHOWN: usize = 20;
 const INSTEAD: &str = "Instead of running";
@@ -46,6 +46,10 @@ impl Observe {
     pub async fn run(self, registry: &Registry) -> Result<Exit> {
         let network = self.observation.network().map_err(bad_input)?;
         let graph = network.resolve(registry).map_err(bad_input)?;
+        let has = |kind: &str| graph.processes.iter().any(|process| process.kind == kind);
+        if self.observation.seconds.is_none() && has("generator") && has("live") {
+            note("the array's generators end the observation after 60.4 s; give --seconds for a longer one");
+        }
         if self.print {
             print(network.to_json())?;
         } else if self.truth {

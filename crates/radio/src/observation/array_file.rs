@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use jiff::Timestamp;
 use kahn_process::Params;
 use kahn_process::prelude::*;
 
@@ -23,7 +24,7 @@ pub struct ArrayFile {
     #[serde(default)]
     height: f64,
     /// A TOML date and time, or a string that holds one.
-    start: toml::Value,
+    start: Option<toml::Value>,
     wideband: Option<bool>,
     antennas: Vec<Antenna>,
     #[serde(default)]
@@ -54,8 +55,8 @@ struct Beam {
 }
 
 impl ArrayFile {
-    /// Reads and checks a file.
-    pub fn load(path: &Path, integration: u64) -> Result<(Instrument, Vec<Input>)> {
+    /// Reads and checks a file. A `start` takes the place of its own.
+    pub fn load(path: &Path, integration: u64, start: Option<Timestamp>) -> Result<(Instrument, Vec<Input>)> {
         let file: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
         ensure!(
             file.version.is_none_or(|version| version == VERSION),
@@ -77,7 +78,7 @@ impl ArrayFile {
         let wideband = file.wideband.unwrap_or(!has_generator);
         ensure!(!(wideband && has_generator), "generators give no wideband phases; remove `wideband = true`");
 
-        let site = file.site()?;
+        let site = file.site(start)?;
         let instrument = Instrument {
             layout: Layout::Listed(file.antennas.iter().map(|antenna| antenna.position).collect()),
             field: Field::Listed(file.catalogue(site, wideband)?),
@@ -87,16 +88,19 @@ impl ArrayFile {
         Ok((instrument, inputs))
     }
 
-    fn site(&self) -> Result<Site> {
+    fn site(&self, start: Option<Timestamp>) -> Result<Site> {
         let &Self { latitude, longitude, height, .. } = self;
         ensure!(latitude.abs() <= 90.0, "`latitude` is in degrees, from -90 to 90");
         ensure!(longitude.abs() <= 360.0, "`longitude` is in degrees, from -360 to 360");
         ensure!(height.abs() <= FARTHEST, "`height` is in metres, up to 100 km");
-        let text = match &self.start {
-            toml::Value::Datetime(start) => start.to_string(),
-            start => start.as_str().unwrap_or_default().to_owned(),
+        let stated = || {
+            let text = match self.start.as_ref().context("it has no `start`; add one, or give --start")? {
+                toml::Value::Datetime(start) => start.to_string(),
+                start => start.as_str().unwrap_or_default().to_owned(),
+            };
+            text.parse().context("`start` must be like 2027-01-05T14:00:00Z")
         };
-        let start: jiff::Timestamp = text.parse().context("`start` must be like 2027-01-05T14:00:00Z")?;
+        let start = start.map_or_else(stated, Ok)?;
         Ok(Site { latitude, longitude, height, start: start.as_duration().as_secs_f64() })
     }
 

@@ -64,6 +64,9 @@ pub struct Observation {
     /// A TOML file with the site, start time, antennas, sky model and beams of an array of your own
     #[arg(long, value_name = "FILE", conflicts_with_all = ["antennas", "beams"])]
     pub array: Option<PathBuf>,
+    /// The time of the first sample, such as 2027-01-05T14:00:00Z, in place of the array file's
+    #[arg(long, value_name = "TIME", requires = "array")]
+    pub start: Option<jiff::Timestamp>,
 }
 
 impl Default for Observation {
@@ -78,6 +81,7 @@ impl Default for Observation {
             beams: None,
             input: None,
             array: None,
+            start: None,
         }
     }
 }
@@ -161,9 +165,8 @@ impl Observation {
         });
         let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
         let (instrument, inputs) = match &self.array {
-            Some(path) => {
-                ArrayFile::load(path, self.integration).with_context(|| format!("{}", path.display()))?
-            }
+            Some(path) => ArrayFile::load(path, self.integration, self.start)
+                .with_context(|| format!("{}", path.display()))?,
             None => self.seeded(recordings.as_ref().map(Vec::len))?,
         };
         let antennas = inputs.len();

@@ -159,14 +159,24 @@ impl Objects {
         optional(self.call(place, patience(0), |server| server.delete(path)).await).map(drop)
     }
 
+    fn directory_of(&self, path: &Path) -> Option<std::path::PathBuf> {
+        let below = path.prefix_match(&self.prefix).into_iter().flatten();
+        Some(below.fold(self.directory.clone()?, |directory, part| directory.join(part.as_ref())))
+    }
+
+    pub async fn remove_directory(&self, folder: &str) -> Result<()> {
+        let (path, place) = self.locate(folder)?;
+        let Some(directory) = self.directory_of(&path) else { return Ok(()) };
+        let remove = move || optional(crate::error::At::at(std::fs::remove_dir_all(&directory), &directory));
+        files::off_thread(place, remove).await.map(drop)
+    }
+
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
         let (path, place) = match folder.trim_end_matches('/') {
             "" => (self.prefix.clone(), self.place.clone()),
             folder => self.locate(folder)?,
         };
-        if let Some(directory) = &self.directory {
-            let below = path.prefix_match(&self.prefix).into_iter().flatten();
-            let directory = below.fold(directory.clone(), |directory, part| directory.join(part.as_ref()));
+        if let Some(directory) = self.directory_of(&path) {
             // object_store stages a put as "name#1". A '#' in a caller's name is escaped.
             let sweep = move || {
                 files::sweep(&directory, |name| name.contains('#'));
