@@ -64,6 +64,19 @@ pub struct Profile {
     pub memory: u64,
     /// Its build's kinds, with their versions.
     pub kinds: BTreeMap<String, u32>,
+    /// How fast its threads are.
+    pub timings: Timings,
+}
+
+/// The seconds that a worker took over samples of work, as it started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Timings {
+    /// Equal for workers that run the same code on the same model of processor.
+    pub model: String,
+    /// For plain code.
+    pub plain: f64,
+    /// For each kind that has a yardstick.
+    pub kinds: BTreeMap<String, f64>,
 }
 
 impl Profile {

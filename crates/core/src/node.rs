@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kahn_process::Registry;
 
 use crate::budget::Budget;
-use crate::control::{BEAT, Control, News, Profile};
+use crate::control::{BEAT, Control, News, Profile, Timings};
 use crate::election::{Election, Outcome};
 use crate::io::{Action, Input, Io, Link};
 use crate::leader::Leader;
@@ -24,6 +24,8 @@ pub struct NodeConfig {
     pub budget: Arc<Budget>,
     /// The kinds that it can run.
     pub registry: Arc<Registry>,
+    /// How fast its threads are.
+    pub timings: Timings,
 }
 
 /// Everything of a worker but its shards. Give it each [`Input`] with [`Node::handle`], and after some of
@@ -41,9 +43,12 @@ pub struct Node {
 
 impl Node {
     /// A node that knows nothing yet.
-    pub fn new(NodeConfig { contact, threads, budget, registry }: NodeConfig, moment: Moment) -> Self {
+    pub fn new(
+        NodeConfig { contact, threads, budget, registry, timings }: NodeConfig,
+        moment: Moment,
+    ) -> Self {
         let kinds = registry.iter().map(|kind| (kind.name.to_owned(), kind.version)).collect();
-        let profile = Profile { contact, threads, memory: budget.limit(), kinds };
+        let profile = Profile { contact, threads, memory: budget.limit(), kinds, timings };
         Self {
             io: Io::new(moment),
             election: Election::new(profile.clone(), moment.now),

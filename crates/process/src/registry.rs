@@ -25,10 +25,23 @@ pub struct KindEntry {
     pub schema: fn(&mut SchemaGenerator) -> Schema,
 }
 
+/// A sample of some kinds' work, for kinds whose speed depends much on the processor. Each worker times it
+/// as it starts, and is given work in proportion.
+#[derive(Clone, Copy)]
+pub struct Yardstick {
+    /// The kinds that it stands for.
+    pub kinds: &'static [&'static str],
+    /// Which code it runs on this worker, if there is a choice.
+    pub variant: &'static str,
+    /// Sets up the sample, which should take a millisecond at most each time that it is called.
+    pub prepare: fn() -> Box<dyn FnMut()>,
+}
+
 /// The kinds that a build knows.
 #[derive(Clone, Default)]
 pub struct Registry {
     kinds: BTreeMap<&'static str, KindEntry>,
+    yardsticks: Vec<Yardstick>,
 }
 
 impl Registry {
@@ -50,6 +63,17 @@ impl Registry {
         };
         assert!(self.kinds.insert(K::NAME, entry).is_none(), "two kinds are called `{}`", K::NAME);
         self
+    }
+
+    /// Adds a yardstick. Kinds that have none are taken to run as plain code does.
+    pub fn add_yardstick(&mut self, yardstick: Yardstick) -> &mut Self {
+        self.yardsticks.push(yardstick);
+        self
+    }
+
+    /// Every yardstick.
+    pub fn yardsticks(&self) -> &[Yardstick] {
+        &self.yardsticks
     }
 
     /// The kind with this name.

@@ -24,6 +24,7 @@ mod search;
 pub mod sky;
 mod spares;
 pub mod units;
+mod yardstick;
 
 use kahn_dsp::{Ci8, Isa};
 use kahn_process::prelude::*;
@@ -51,6 +52,7 @@ pub fn register(registry: &mut Registry) {
         .add::<search::strongest::Strongest>()
         .add::<search::sifter::Sifter>()
         .add::<observation::Instrument>();
+    yardstick::register(registry);
 }
 
 fn selected_isa() -> Result<Isa> {

@@ -13,6 +13,7 @@ mod links;
 mod memory;
 mod peers;
 mod requests;
+mod timings;
 mod wire;
 mod worker;
 

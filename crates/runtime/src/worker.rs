@@ -25,7 +25,7 @@ use crate::lane::{Lanes, Mail};
 use crate::peers::{self, Peers};
 use crate::requests::Storage;
 use crate::wire::{self, Greeting};
-use crate::{links, memory};
+use crate::{links, memory, timings};
 
 /// How often lanes in long firings are looked at while there are runs.
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
@@ -86,8 +86,9 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallib
 
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
     tokio::spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
+    let timings = timings::take(&registry);
     let mut node =
-        Node::new(NodeConfig { contact, threads: config.threads, budget, registry }, clock.moment());
+        Node::new(NodeConfig { contact, threads: config.threads, budget, registry, timings }, clock.moment());
     let (links, requests) = Default::default();
     let mut driver = Driver {
         storage: Storage::new(store),

@@ -8,6 +8,7 @@ use kahn_network::placement::Host;
 use super::job::{Context, Driver, Fetching, Phase};
 use super::members::Member;
 use super::news::Placed;
+use super::speeds;
 use crate::control::Control;
 use crate::io::Link;
 use crate::ledger::{EventKind, JobState, RunChange};
@@ -104,15 +105,15 @@ impl Driver {
         let graph_bytes =
             graph.processes.len() as u64 * GRAPH_BYTES.0 + graph.channels.len() as u64 * GRAPH_BYTES.1;
         let leaders_own = |link: Link| if link == Link::Own { graph_bytes } else { 0 };
-        let host = |&(link, member): &(Link, &Member)| Host {
+        let host = |(&(link, member), speed): (&(Link, &Member), f64)| Host {
             threads: member.profile.threads,
             memory: member
                 .profile
                 .memory
                 .saturating_sub(member.reserved.values().sum::<u64>() + leaders_own(link)),
-            speed: 1.0,
+            speed,
         };
-        let hosts: Vec<Host> = chosen.iter().map(host).collect();
+        let hosts: Vec<Host> = chosen.iter().zip(speeds::expected(graph, &chosen)).map(host).collect();
         let workers: Vec<Contact> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let is_shared = chosen.iter().any(|(_, member)| !member.reserved.is_empty());
         let links: Vec<Link> = chosen.iter().map(|&(link, _)| link).collect();

@@ -11,6 +11,7 @@ mod job;
 mod launch;
 mod members;
 mod news;
+mod speeds;
 mod stopping;
 mod waves;
 mod writer;

@@ -33,7 +33,7 @@ pub(super) struct Bead {
 }
 
 /// Tasks that talk mostly to each other.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Cluster {
     pub(super) line: Vec<Bead>,
     pub(super) work: f64,

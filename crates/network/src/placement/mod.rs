@@ -4,6 +4,7 @@
 //! each worker's are then spread over its threads in the same way. Last, whatever overfills a worker's
 //! memory is moved. The result depends only on the arguments.
 
+mod bins;
 mod cluster;
 mod fit;
 mod spread;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::fit::DoesNotFit;
 use self::spread::{Link, Task, spread};
-use crate::{Graph, GraphChannel};
+use crate::{ChannelId, Graph, GraphChannel};
 
 /// What a worker offers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,8 +44,19 @@ struct Crossing {
     seconds_per_byte: f64,
 }
 
-const BETWEEN_WORKERS: Crossing = Crossing { seconds_per_token: 60e-9, seconds_per_byte: 0.4e-9 };
+impl Crossing {
+    /// For both ends together.
+    fn work(self, channel: &GraphChannel) -> f64 {
+        let tokens = channel.traffic / channel.sizes.heaviest() as f64;
+        tokens * self.seconds_per_token + channel.traffic * self.seconds_per_byte
+    }
+}
+
+const BETWEEN_WORKERS: Crossing = Crossing { seconds_per_token: 60e-9, seconds_per_byte: 0.8e-9 };
 const BETWEEN_THREADS: Crossing = Crossing { seconds_per_token: 40e-9, seconds_per_byte: 0.1e-9 };
+
+/// A process with this many inputs, or outputs, is taken to have their other ends on all workers alike.
+const WIDE: usize = 40;
 
 /// Filling all of the memory counts as this part of the total cost, so that it settles ties.
 const MEMORY_WEIGHT: f64 = 0.02;
@@ -71,18 +83,39 @@ pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Seat>,
     fit::fit(graph, memory, hosts, &groups, wishes)
 }
 
+/// The work of the busiest thread, with what its crossings cost, over its speed. A job that is held up by
+/// nothing else runs in proportion to the inverse.
+pub fn bottleneck(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
+    let mut loads: Vec<_> = hosts.iter().map(|host| vec![0.0; host.threads as usize]).collect();
+    let mut add = |seat: Seat, work: f64| loads[seat.worker as usize][seat.thread as usize] += work;
+    graph.processes.iter().zip(seats).for_each(|(process, &seat)| add(seat, process.cost));
+    for channel in &graph.channels {
+        let ends = [channel.writer, channel.reader].map(|process| seats[process as usize]);
+        if ends[0] != ends[1] {
+            let crossing = if ends[0].worker == ends[1].worker { BETWEEN_THREADS } else { BETWEEN_WORKERS };
+            ends.into_iter().for_each(|seat| add(seat, crossing.work(channel) / 2.0));
+        }
+    }
+    let times = loads.iter().zip(hosts).flat_map(|(loads, host)| loads.iter().map(|load| load / host.speed));
+    times.fold(0.0, f64::max)
+}
+
 fn tasks_of<'a>(graph: &'a Graph, memory: &[u64], hosts: &[Host]) -> Vec<Task<'a>> {
     let total_cost: f64 = graph.processes.iter().map(|process| process.cost).sum();
     let total_memory: f64 = hosts.iter().map(|host| host.memory as f64).sum();
     let cost_of_byte = MEMORY_WEIGHT * total_cost / total_memory.max(1.0);
     // Processes that declare no cost at all are still spread, by number.
     let least_cost = 1e-6 * total_cost.max(1e-9) / graph.processes.len() as f64;
+    let part_apart = 1.0 - 1.0 / hosts.len() as f64;
+    let sockets = |ports: &[ChannelId]| {
+        let wide = ports.iter().filter(|_| ports.len() >= WIDE);
+        wide.map(|&id| BETWEEN_WORKERS.work(graph.channel(id))).sum::<f64>() * part_apart / 2.0
+    };
     let processes = graph.processes.iter().zip(memory).zip(upstream_first(graph));
-    let tasks = processes.map(|((process, &bytes), rank)| Task {
-        work: process.cost.max(least_cost) + bytes as f64 * cost_of_byte,
-        kind: &process.kind,
-        rank,
-        pinned: None,
+    let tasks = processes.map(|((process, &bytes), rank)| {
+        let sockets = sockets(&process.inputs) + sockets(&process.outputs);
+        let work = process.cost.max(least_cost) + sockets + bytes as f64 * cost_of_byte;
+        Task { work, sockets, kind: &process.kind, rank, pinned: None }
     });
     tasks.collect()
 }
@@ -128,7 +161,7 @@ fn choose_threads(graph: &Graph, tasks: &[Task], workers: &[usize], hosts: &[Hos
     let mut local_index = Vec::with_capacity(tasks.len());
     for (task, &worker) in tasks.iter().zip(workers) {
         local_index.push(local_tasks[worker].len());
-        local_tasks[worker].push(Task { pinned: None, ..*task });
+        local_tasks[worker].push(Task { pinned: None, sockets: 0.0, ..*task });
     }
     let mut local_links = vec![Vec::new(); hosts.len()];
     for channel in &graph.channels {
@@ -149,10 +182,9 @@ fn choose_threads(graph: &Graph, tasks: &[Task], workers: &[usize], hosts: &[Hos
 }
 
 fn link(channel: &GraphChannel, crossing: Crossing, task_of: impl Fn(usize) -> usize) -> Link {
-    let tokens = channel.traffic / channel.sizes.heaviest() as f64;
     Link {
         from: task_of(channel.writer as usize),
         to: task_of(channel.reader as usize),
-        work: tokens * crossing.seconds_per_token + channel.traffic * crossing.seconds_per_byte,
+        work: crossing.work(channel),
     }
 }

@@ -79,7 +79,9 @@ fn an_observation_is_shared_equally_whatever_the_costs_declared() {
         let graph = observation(error).graph();
         let seats = place_small(&graph, &hosts(32, 1));
         assert_eq!(seats, place_small(&graph, &hosts(32, 1)));
-        assert!(imbalance(&graph, &seats, &hosts(32, 1)) < 1.02);
+        let imbalance = imbalance(&graph, &seats, &hosts(32, 1));
+        // Workers with one packer more get less else, to pay for its sockets.
+        assert!(imbalance < 1.05, "{error}: {imbalance}");
         let (antennas, tiles) = (shares(&graph, &seats, 32, "-gate"), shares(&graph, &seats, 32, "-tile"));
         assert!(antennas.0 >= 35 && antennas.1 <= 40, "{error}: {antennas:?}");
         assert!(tiles.0 >= 190 && tiles.1 <= 226, "{error}: {tiles:?}");

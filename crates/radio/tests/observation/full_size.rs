@@ -1,5 +1,6 @@
 //! The full array, as far as it can be checked without running it.
 
+use kahn_network::placement::{Host, bottleneck, place};
 use kahn_radio::Observation;
 use kahn_radio::units::{BLOCK_SECONDS, FULL_INTEGRATION};
 
@@ -24,4 +25,24 @@ fn any_seed_has_a_late_pulse_and_a_train_in_six_integrations() {
         assert!(truth.pulses.iter().any(|pulse| pulse.time > 2.0 * integration));
         assert_eq!(truth.pulses.iter().filter(|pulse| pulse.echoes > 0).count(), 1);
     }
+}
+
+#[test]
+fn correlators_go_to_the_fastest_of_unlike_machines() {
+    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
+    let placed = |speeds: &[f64], workers: usize| {
+        let hosts = speeds.iter().cycle().map(|&speed| Host { threads: 1, memory: 2 << 30, speed });
+        let hosts: Vec<_> = hosts.take(workers).collect();
+        let seats = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
+        let mut correlators = vec![0; workers];
+        for (process, seat) in graph.processes.iter().zip(&seats) {
+            correlators[seat.worker as usize] += usize::from(process.kind == "correlator");
+        }
+        (bottleneck(&graph, &seats, &hosts) * hosts.iter().map(|host| host.speed).sum::<f64>(), correlators)
+    };
+    let (even, _) = placed(&[1.0], 32);
+    let (mixed, _) = placed(&[1.0, 0.45, 0.7], 25);
+    assert!(mixed < 1.05 * even, "{mixed} against {even}");
+    let (_, correlators) = placed(&[1.0, 0.45, 0.9], 400);
+    assert!(correlators.as_chunks().0.iter().all(|three| matches!(three, [1, 0, 0 | 1])));
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kahn_core::budget::Budget;
+use kahn_core::control::Timings;
 use kahn_core::io::{Action, Input, Link, Ticket};
 use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
@@ -58,6 +59,12 @@ impl World<'_> {
             threads: hardware.threads,
             budget: budget.clone(),
             registry: REGISTRY.clone(),
+            // Placement may believe anything of a machine.
+            timings: Timings {
+                model: machine.to_string(),
+                plain: 1.0 + (contact.id % 3) as f64,
+                kinds: BTreeMap::new(),
+            },
         };
         self.workers.push(Some(Box::new(Worker {
             machine,
