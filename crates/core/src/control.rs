@@ -20,7 +20,7 @@ pub(crate) const SILENCE: Time = 3 * SECOND;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Control {
     /// From a worker: it has no runs, and wants to join.
-    Hello(Profile),
+    Hello(Box<Profile>),
     /// From a worker: it is alive.
     Status {
         /// Its free memory.

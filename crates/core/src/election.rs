@@ -142,7 +142,7 @@ impl Election {
         if let (Some(target), None) = (self.target, self.link) {
             let link = Link::Dialed(io.number());
             io.act(Action::Dial(link, target));
-            io.send(link, Control::Hello(self.profile.clone()));
+            io.send(link, Control::Hello(self.profile.clone().into()));
             self.link = Some(link);
         }
     }

@@ -151,7 +151,7 @@ impl Node {
         if let Outcome::Won(ledger) = outcome {
             tracing::info!("this worker leads");
             let mut leader = Leader::new(self.profile.contact, *ledger, self.registry.clone(), &mut self.io);
-            leader.receive(&mut self.io, Link::Own, Control::Hello(self.profile.clone()));
+            leader.receive(&mut self.io, Link::Own, Control::Hello(self.profile.clone().into()));
             self.leader = Some(leader);
         }
     }

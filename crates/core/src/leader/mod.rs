@@ -95,7 +95,7 @@ impl Leader {
                 if let Some(earlier) = self.members.link_of(profile.contact.id) {
                     self.lose(io, earlier, "lost touch with the leader");
                 }
-                self.members.join(io, link, profile);
+                self.members.join(io, link, *profile);
             }
             Control::Ask(question) => self.answer(io, link, question),
             Control::Status { room, resident, usages } if is_member => {

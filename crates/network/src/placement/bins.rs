@@ -17,8 +17,8 @@ pub(super) const SMALLEST_PIECE: f64 = 0.05;
 const FEWEST_SLICED: usize = 8;
 const LEAST_SLICED_PART: f64 = 0.1;
 
-/// A cluster of a sliced family is kept whole if one task does this part of its work.
-const SOLID_PART: f64 = 0.65;
+/// A cluster of a sliced family is kept whole if one task, and one strand, do these parts of its work.
+const SOLID_PARTS: (f64, f64) = (0.6, 0.8);
 /// A cluster is hot if it does this many times the mean work of its like.
 const HOT_RATIO: f64 = 2.0;
 /// Solid and hot clusters are taken out of the line if they have this part of a bin's work.
@@ -69,11 +69,18 @@ impl<'a> Bins<'a> {
         (family.len() >= bins || is_worth_cutting) && pull_of_pinned < work
     }
 
+    fn is_solid(&self, line: &[Bead]) -> bool {
+        let own = |bead: &Bead| self.tasks[bead.task].work - self.tasks[bead.task].sockets;
+        let total: f64 = line.iter().map(own).sum();
+        line.iter().any(|bead| own(bead) >= SOLID_PARTS.0 * total)
+            && strands(line).any(|strand| strand.iter().map(own).sum::<f64>() >= SOLID_PARTS.1 * total)
+    }
+
     /// Marks a family's solid clusters, and takes out those that would spoil a slice.
     pub(super) fn take_bulky(&self, family: &mut Vec<Cluster>, share: f64, fewest: usize) -> Vec<Cluster> {
         let hot = if family.len() < fewest { 0.0 } else { HOT_RATIO * work_of(family) / family.len() as f64 };
         let is_bulky = |Cluster { line, work, .. }: &mut Cluster| {
-            let is_solid = line.iter().any(|bead| self.tasks[bead.task].work >= SOLID_PART * *work);
+            let is_solid = self.is_solid(line);
             if is_solid {
                 line[1..].iter_mut().for_each(|bead| bead.bond = Bond::Solid);
             }
