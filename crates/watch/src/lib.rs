@@ -1,7 +1,21 @@
-//! What an operator sees of a cluster.
+//! What an operator sees of a cluster: a web page, its JSON, and Prometheus metrics.
+//!
+//! The server is a client like any other, and changes nothing. It looks at the cluster only when it is asked
+//! for something, and at most once a second however many ask.
 
 #![forbid(unsafe_code)]
 
+mod access;
+mod episodes;
+mod job;
 mod lag;
+mod metrics;
+mod observer;
+mod outline;
+mod server;
+mod window;
+mod workers;
 
+pub use access::Access;
 pub use lag::Lag;
+pub use server::serve;

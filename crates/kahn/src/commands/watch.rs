@@ -1,0 +1,126 @@
+//! `watch`, and the `--http` flag with which other commands start it.
+
+use std::io::{self, Read};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use kahn_client::bad_input;
+use kahn_watch::Access;
+
+use super::StoreArgument;
+use crate::local_workers::die_with;
+use crate::terminal::note;
+
+const LONGEST_TOKEN_FILE: u64 = 1024;
+
+#[derive(Args)]
+pub struct Watch {
+    #[command(flatten)]
+    store: StoreArgument,
+    /// Where to serve: PORT for this machine only, or HOST:PORT. Port 0 picks a free one
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7700", value_parser = parse_address)]
+    http: SocketAddr,
+    #[command(flatten)]
+    token: TokenFile,
+    /// Serve the socket that is standard input, and die with this process
+    #[arg(long, value_name = "PID", hide = true)]
+    parent: Option<i32>,
+}
+
+impl Watch {
+    pub async fn run(self) -> Result<()> {
+        let (listener, token) = match self.parent {
+            Some(parent) => {
+                die_with(parent)?;
+                (io::stdin().as_fd().try_clone_to_owned()?.into(), std::env::var(HANDED_TOKEN).ok())
+            }
+            None => {
+                // A mistyped store would otherwise be made, and shown as an empty cluster.
+                self.store.open().await?;
+                self.token.listen(self.http)?
+            }
+        };
+        let access = Access::new(listener.local_addr()?, token.as_deref())?;
+        listener.set_nonblocking(true)?;
+        kahn_watch::serve(listener.try_into()?, access, &self.store.location).await
+    }
+}
+
+/// How a child gets the token, whose file may be a pipe that can be read only once.
+const HANDED_TOKEN: &str = "KAHN_HANDED_TOKEN";
+
+#[derive(Args)]
+struct TokenFile {
+    /// A file with the token that viewers must give. It is needed unless --http is a loopback address
+    #[arg(long, value_name = "FILE", env = "KAHN_TOKEN_FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl TokenFile {
+    /// Listens, if the token allows that address. Returns the token too.
+    fn listen(&self, address: SocketAddr) -> Result<(TcpListener, Option<String>)> {
+        let token = self.read().map_err(bad_input)?;
+        Access::new(address, token.as_deref()).map_err(bad_input)?;
+        let listener = TcpListener::bind(address);
+        let listener = listener.map_err(|error| bad_input(format!("cannot serve on {address}: {error}")))?;
+        note(format!("watch at http://{}/", listener.local_addr()?));
+        if !address.ip().is_loopback() {
+            note("the token travels unencrypted: on a network that others can read, use an SSH tunnel or a TLS proxy");
+        }
+        Ok((listener, token))
+    }
+
+    fn read(&self) -> Result<Option<String>> {
+        let Some(path) = &self.token_file else { return Ok(None) };
+        let text = std::fs::File::open(path).and_then(|file| io::read_to_string(file.take(LONGEST_TOKEN_FILE + 1)));
+        let text = text.with_context(|| format!("cannot read the token in {}", path.display()))?;
+        anyhow::ensure!(text.len() as u64 <= LONGEST_TOKEN_FILE, "{} is too long for a token", path.display());
+        Ok(Some(text))
+    }
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    if let Ok(port) = text.parse::<u16>() {
+        return Ok(([127, 0, 0, 1], port).into());
+    }
+    let mut addresses = text.to_socket_addrs().map_err(|error| format!("{error}; give PORT or HOST:PORT"))?;
+    addresses.next().ok_or("that host has no address".into())
+}
+
+#[derive(Args)]
+pub struct Http {
+    /// Also serve the web page and Prometheus metrics: PORT for this machine only, or HOST:PORT
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    http: Option<SocketAddr>,
+    #[command(flatten)]
+    token: TokenFile,
+}
+
+impl Http {
+    /// Starts the server, if one is wanted. It is a process of its own, so that no viewer can take a worker's
+    /// memory or hold up its threads.
+    pub fn start(&self, store: &str) -> Result<Option<Server>> {
+        let Some(address) = self.http else { return Ok(None) };
+        let (listener, token) = self.token.listen(address)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["watch".into(), format!("--store={store}"), format!("--parent={}", std::process::id())]);
+        command.env_remove(HANDED_TOKEN).envs(token.map(|token| (HANDED_TOKEN, token)));
+        let child = command.stdin(OwnedFd::from(listener)).process_group(0).spawn();
+        Ok(Some(Server(child.context("the web server cannot be started")?)))
+    }
+}
+
+/// The server's process, which ends when this is dropped.
+pub struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}

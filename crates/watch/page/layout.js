@@ -1,0 +1,126 @@
+// Lays stages out in rows, with tokens flowing down. A link that skips rows has a waypoint in each.
+
+export const BOX = { width: 168, height: 42 };
+const ROW = 66;
+const GAP = 16;
+const WAYPOINT = 6;
+const MARGIN = 44;
+const SWEEPS = 24;
+
+// Returns each stage's centre, and each link's points from top to bottom.
+export function layOut(count, links) {
+  const { order, isBack } = sortStages(count, links);
+  const edges = links.map(({ from, to }, index) => (isBack[index] ? [to, from] : [from, to]));
+  const nodes = rowsOf(order, edges).map((row) => ({ row, width: BOX.width, above: [], below: [] }));
+  const chains = edges.map(([top, bottom]) => {
+    const chain = [nodes[top]];
+    if (top === bottom) return chain;
+    for (let row = nodes[top].row + 1; row <= nodes[bottom].row; row++) {
+      const node = row === nodes[bottom].row ? nodes[bottom] : { row, width: WAYPOINT, above: [], below: [] };
+      if (node.width === WAYPOINT) nodes.push(node);
+      chain.at(-1).below.push(node);
+      node.above.push(chain.at(-1));
+      chain.push(node);
+    }
+    return chain;
+  });
+
+  const rows = [];
+  for (const node of nodes) (rows[node.row] ??= []).push(node);
+  arrange(rows);
+  const left = Math.min(...nodes.map((node) => node.x - node.width / 2));
+  for (const node of nodes) Object.assign(node, { x: node.x - left + MARGIN, y: node.row * ROW + BOX.height / 2 + 4 });
+  return {
+    stages: nodes.slice(0, count),
+    links: chains.map((chain, index) => ({ points: pointsOf(chain), isBack: isBack[index] })),
+    width: Math.max(...nodes.map((node) => node.x + node.width / 2)) + MARGIN,
+    height: (rows.length - 1) * ROW + BOX.height + 8,
+  };
+}
+
+// A depth-first search from the sources. Links that close a loop are feedback, and are drawn upwards.
+function sortStages(count, links) {
+  const [order, isBack, state] = [[], [], []];
+  const visit = (stage) => {
+    state[stage] = "open";
+    links.forEach(({ from, to }, index) => {
+      if (from !== stage) return;
+      isBack[index] = state[to] === "open";
+      if (!state[to]) visit(to);
+    });
+    state[stage] = "done";
+    order.unshift(stage);
+  };
+  const stages = [...Array(count).keys()];
+  const sources = stages.filter((stage) => links.every(({ to }) => to !== stage));
+  for (const stage of [...sources, ...stages]) if (!state[stage]) visit(stage);
+  return { order, isBack };
+}
+
+function rowsOf(order, edges) {
+  const rows = order.map(() => 0);
+  for (const stage of order) {
+    for (const [top, bottom] of edges) {
+      if (top === stage && bottom !== stage) rows[bottom] = Math.max(rows[bottom], rows[stage] + 1);
+    }
+  }
+  return rows;
+}
+
+// Moves each node towards its neighbours, sweeping down and up, and keeps the tidiest result.
+function arrange(rows) {
+  const nodes = rows.flat();
+  rows.forEach((row) => pack(row, () => 0));
+  let best = { cost: Infinity };
+  for (let sweep = 0; sweep < SWEEPS; sweep++) {
+    const sides = sweep % 4 < 2 ? [sweep % 2 ? "below" : "above"] : ["above", "below"];
+    for (const row of sweep % 2 ? rows.toReversed() : rows) {
+      pack(row, (node) => mean(sides.flatMap((side) => node[side])) ?? node.x);
+    }
+    const cost = rows.reduce((total, row) => total + untidiness(row), 0);
+    if (cost < best.cost) best = { cost, places: nodes.map((node) => node.x) };
+  }
+  nodes.forEach((node, index) => (node.x = best.places[index]));
+}
+
+const mean = (nodes) => (nodes.length ? nodes.reduce((total, node) => total + node.x, 0) / nodes.length : null);
+
+function untidiness(row) {
+  const spans = row.flatMap((node) => node.below.map((below) => [node.x, below.x]));
+  const crossings = ([top, bottom]) => spans.filter((other) => other[0] > top && other[1] < bottom).length;
+  return spans.reduce((total, span) => total + Math.abs(span[0] - span[1]) + 2 * BOX.width * crossings(span), 0);
+}
+
+// Puts a row's nodes as near to where they want to be as they fit: those that would overlap move as a block.
+function pack(row, wanted) {
+  const wishes = new Map(row.map((node) => [node, wanted(node)]));
+  row.sort((left, right) => wishes.get(left) - wishes.get(right));
+  const blocks = [];
+  let edge = 0;
+  for (const node of row) {
+    node.x = edge + node.width / 2;
+    edge += node.width + GAP;
+    const block = { nodes: [node], pull: wishes.get(node) - node.x };
+    const shift = ({ nodes, pull }) => pull / nodes.length;
+    while (blocks.length && shift(blocks.at(-1)) > shift(block)) {
+      const before = blocks.pop();
+      block.nodes.push(...before.nodes);
+      block.pull += before.pull;
+    }
+    blocks.push(block);
+  }
+  for (const { nodes, pull } of blocks) nodes.forEach((node) => (node.x += pull / nodes.length));
+}
+
+// Links leave and enter a box side by side, in the order of where they go.
+function pointsOf(chain) {
+  const port = (node, side, other) => {
+    const others = node[side].toSorted((left, right) => left.x - right.x);
+    const spacing = Math.min(28, (node.width - WAYPOINT) / others.length);
+    return node.x + (others.indexOf(other) - (others.length - 1) / 2) * spacing;
+  };
+  return chain.flatMap((node, index) => [
+    ...(index > 0 ? [[port(node, "above", chain[index - 1]), node.y - BOX.height / 2]] : []),
+    ...(index < chain.length - 1 ? [[port(node, "below", chain[index + 1]), node.y + BOX.height / 2]] : []),
+  ]);
+}

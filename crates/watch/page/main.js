@@ -1,0 +1,160 @@
+// Polls the server, keeps what the viewer has chosen, and redraws.
+
+import { NeedsToken, ask, hasToken, keepToken } from "./api.js";
+import { byId, html, show } from "./dom.js";
+import { clock, counted, duration, sum, words } from "./format.js";
+import { showGraph } from "./graph.js";
+import { showStage } from "./stage.js";
+import { showTiles } from "./tiles.js";
+import { showTimeline } from "./timeline.js";
+import { ofEvent, ofWhy, showWaits } from "./waits.js";
+import { showWorkers } from "./workers.js";
+
+const POLL_MS = 2000;
+const RECENT_STALL_SECONDS = 60;
+
+let view = null;
+let timer = null;
+// What is open on the page: a `stage`, and the `waits` of an `episode` or of a process.
+let chosen = {};
+
+const wantedJob = () => new URLSearchParams(location.search).get("job");
+
+async function poll() {
+  clearTimeout(timer);
+  const job = wantedJob();
+  try {
+    const answer = await ask("view", job ? { job } : {});
+    if (job !== wantedJob()) return;
+    if (answer.job?.name !== view?.job?.name) chosen = {};
+    view = answer;
+    showLogin(false);
+    document.body.classList.remove("stale");
+    showAlerts();
+    draw();
+    openDeadlock();
+  } catch (error) {
+    if (error instanceof NeedsToken) return showLogin(true);
+    document.body.classList.add("stale");
+    document.title = "no answer · kahn";
+    const age = view ? ` What you see is from ${clock(view.cluster.time)}.` : "";
+    show("alerts", alert("bad", `The server doesn't answer (${error.message}).${age}`));
+  }
+  clearTimeout(timer);
+  timer = setTimeout(poll, POLL_MS);
+}
+
+function showLogin(isNeeded) {
+  byId("login").hidden = !isNeeded;
+  document.querySelector("main").hidden = isNeeded;
+  if (isNeeded) show("alerts", hasToken() && alert("bad", "That is not the token."));
+}
+
+const alert = (level, text) => html("p", { class: level }, text);
+
+function showAlerts() {
+  const { cluster, job, trouble } = view;
+  const isLive = job && job.stopped_at == null;
+  const isRecentStall = ({ sort, last }) => sort === "stall" && last > cluster.time - RECENT_STALL_SECONDS;
+  const stall = job?.state === "running" && job.history.episodes.findLast(isRecentStall);
+  const stuck = isLive ? sum(job.stages.map((stage) => stage.usage?.stuck ?? 0)) : 0;
+  const level = ["waiting", "cancelled"].includes(job?.state) ? "warning" : "bad";
+  show(
+    "alerts",
+    cluster.store_trouble && alert("bad", `The store cannot be read: ${cluster.store_trouble}`),
+    isLive && cluster.leader_trouble && cluster.leader_trouble !== job.cause
+      ? alert("bad", `The leader cannot be asked: ${cluster.leader_trouble}`)
+      : null,
+    trouble && alert("bad", trouble),
+    !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
+    job?.cause && alert(level, `The job is ${words(job.state)}: ${job.cause}`),
+    stuck > 0 && alert("bad", `A deadlock has stopped ${counted(stuck, "process", "processes")}; the rest go on.`),
+    stall && alert("warning", `Stall at ${clock(stall.last)}: ${stall.subject}`),
+  );
+}
+
+function draw() {
+  const { cluster, job } = view;
+  showHeader(cluster, job);
+  showTiles(cluster, job);
+  showWorkers(cluster.workers, job?.name);
+  showStage(job, chosen.stage);
+  showWaits(chosen.waits);
+  byId("pipeline").hidden = byId("events").hidden = !job;
+  if (!job) return;
+  const marked = new Set(Object.values(chosen.waits?.stages ?? {}));
+  showGraph(job, { selected: chosen.stage, marked, onSelect: openStage });
+  showTimeline(job, cluster.time, { selected: chosen.episode, onSelect: openEpisode });
+}
+
+function showHeader(cluster, job) {
+  const option = ({ name, state }) =>
+    html("option", { value: name }, name === job?.name ? name : `${name} (${words(state)})`);
+  show("jobs", cluster.jobs.map(option));
+  Object.assign(byId("jobs"), { hidden: !cluster.jobs.length, value: job?.name });
+  show("state", job && html("b", { class: `pill ${job.state}` }, words(job.state)));
+  const facts = job && [
+    counted(sum(job.stages.map((stage) => stage.processes)), "process", "processes"),
+    counted(sum(job.links.map((link) => link.channels)), "channel"),
+    job.origin && `started at ${clock(job.origin)}`,
+    job.origin && `${job.stopped_at ? "ran" : "up"} ${duration((job.stopped_at ?? cluster.time) - job.origin)}`,
+  ];
+  show("facts", facts?.filter(Boolean).join(" · "));
+  show("updated", `as of ${clock(cluster.time)}`);
+  document.title = job ? `${words(job.state)} · ${job.name} · kahn` : "kahn";
+}
+
+function choose(choice) {
+  Object.assign(chosen, choice);
+  draw();
+}
+
+function openStage(stage) {
+  byId("process").value = view.job.stages[stage].example;
+  choose({ stage });
+  byId("stage").scrollIntoView({ block: "nearest" });
+}
+
+async function openWaits(episode, request) {
+  const waits = await request.catch((error) => ({ title: "No answer", text: error.message }));
+  choose({ episode, waits });
+}
+
+async function openEpisode({ id }) {
+  await openWaits(id, ask("episode", { job: view.job.name, id }).then(ofEvent));
+  byId("waits").scrollIntoView({ block: "nearest" });
+}
+
+// A cycle that has stopped the job, or a part of it, is shown unasked, once.
+function openDeadlock() {
+  const isFatal = ({ sort }) => sort === "deadlock" || (sort === "out_of_memory" && sort === view.job.state);
+  const episode = view.job?.history.episodes.findLast(isFatal);
+  if (!episode || episode.id === chosen.shownUnasked) return;
+  chosen.shownUnasked = episode.id;
+  openEpisode(episode);
+}
+
+function onSubmit(id, act) {
+  byId(id).onsubmit = (event) => {
+    event.preventDefault();
+    act();
+  };
+}
+
+onSubmit("login", () => {
+  keepToken(byId("token").value);
+  poll();
+});
+onSubmit("why", () => {
+  const process = byId("process").value.trim();
+  openWaits(null, ask("why", { job: view.job.name, process }).then((answer) => ofWhy(process, answer)));
+});
+byId("jobs").onchange = ({ target }) => {
+  history.pushState(null, "", `?${new URLSearchParams({ job: target.value })}`);
+  poll();
+};
+byId("measure").onchange = draw;
+byId("stage-close").onclick = () => choose({ stage: null });
+byId("waits-close").onclick = () => choose({ episode: null, waits: null });
+window.onpopstate = poll;
+poll();

@@ -1,0 +1,84 @@
+// The row of figures that says whether the night is going well.
+
+import { html, show, svg } from "./dom.js";
+import { bytes, counted, duration, percent, rate, sum } from "./format.js";
+import { granted } from "./workers.js";
+
+const SHORTEST_TREND_SECONDS = 30;
+
+export function showTiles(cluster, job) {
+  const trend = job?.trend ?? [];
+  const isRunning = job?.stages.some((stage) => stage.cores != null);
+  const sources = job?.stages.filter((stage) => stage.is_source) ?? [];
+  const queues = job?.links.flatMap((link) => link.usage ?? []) ?? [];
+  show(
+    "tiles",
+    tile("Input", {
+      value: rate(isRunning ? trend.at(-1)?.source_rate : null),
+      note: `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}`,
+      spark: spark(trend, "source_rate"),
+    }),
+    tile("Source lag", { ...lag(job, isRunning), spark: spark(trend, "lag_seconds", 1) }),
+    tile("Spool left", spool(cluster.spools)),
+    tile("Queued", {
+      value: bytes(queues.length ? sum(queues.map((usage) => usage.queued_bytes)) : null),
+      note: queues.length ? `of ${bytes(sum(queues.map((usage) => usage.capacity_bytes)))} of capacity` : "",
+      spark: spark(trend, "queued_bytes"),
+    }),
+    tile("Fullest worker", memory(cluster.workers)),
+    tile("Saved", { value: bytes(job?.saved_bytes), note: job?.save_rate == null ? "" : rate(job.save_rate) }),
+  );
+}
+
+const tile = (label, { value, note, level, spark }) =>
+  html(
+    "div",
+    { class: `card tile ${level ?? ""}`, "aria-label": label },
+    html("h2", {}, label),
+    html("strong", {}, value),
+    spark,
+    html("span", { class: "muted" }, note),
+  );
+
+const levelOf = (isBad, isWorrying) => (isBad ? "bad" : isWorrying ? "warning" : null);
+
+function lag(job, isRunning) {
+  const { lag_seconds, unread_seconds, unread_bytes, fed } = job ?? {};
+  const known = [lag_seconds, unread_seconds].filter((seconds) => seconds != null);
+  const seconds = known.length ? Math.max(...known) : null;
+  const level = levelOf(seconds > 60, seconds > 10);
+  if (unread_bytes == null) {
+    return { value: duration(seconds), level, note: seconds != null ? "behind the clock" : isRunning ? "no paced source" : "" };
+  }
+  const gaps = fed.gap_bytes ? `, ${percent(fed.gap_bytes / fed.durable)} gaps` : "";
+  if (seconds == null) return { value: bytes(unread_bytes), note: `of live input unread${gaps}` };
+  return { value: duration(seconds), level, note: `${bytes(unread_bytes)} unread${gaps}` };
+}
+
+function spool(spools) {
+  if (!spools) return { value: "–", note: "no spools" };
+  const { up, down, free_bytes, seconds_left } = spools;
+  const left = seconds_left ?? Infinity;
+  return {
+    value: seconds_left == null ? bytes(free_bytes) : duration(seconds_left),
+    note: `${seconds_left == null ? "no input" : `${bytes(free_bytes)} free`}, ${up} of ${up + down} up`,
+    level: levelOf(left < 60 || up === 0, left < 300 || down > 0),
+  };
+}
+
+function memory(workers) {
+  if (!workers.length) return { value: "–", note: "" };
+  const fullest = workers.reduce((most, worker) => (granted(worker) > granted(most) ? worker : most));
+  const part = granted(fullest);
+  return { value: percent(part), note: `${bytes(fullest.room)} left to grow into`, level: levelOf(part > 0.97, part > 0.9) };
+}
+
+function spark(trend, field, least = 0) {
+  const moments = trend.filter((moment) => moment[field] != null);
+  const highest = Math.max(least, ...moments.map((moment) => moment[field]));
+  if (moments.length < 2 || !highest) return null;
+  const end = moments.at(-1).time;
+  const span = Math.max(end - moments[0].time, SHORTEST_TREND_SECONDS);
+  const points = moments.map((moment) => `${100 - (100 * (end - moment.time)) / span},${29 - (27 * moment[field]) / highest}`);
+  return svg("svg", { viewBox: "0 0 100 30", preserveAspectRatio: "none" }, svg("polyline", { points: points.join(" ") }));
+}

@@ -1,0 +1,157 @@
+//! A job's events, folded so that a whole night's fit on a page: one cause can stall a thousand sinks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kahn_core::ledger::{Event, EventKind};
+use kahn_network::stage_of;
+use serde::Serialize;
+
+/// Like events belong to one episode while they come at least this often.
+const LONGEST_GAP_SECONDS: f64 = 30.0;
+/// So many of each sort are kept, so that growths never push out a recovery.
+const MOST_EPISODES: usize = 40;
+const MOST_BINS: usize = 240;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sort {
+    Grow,
+    Stall,
+    Recovery,
+    Deadlock,
+    OutOfMemory,
+}
+
+impl Sort {
+    pub const ALL: [Self; 5] = [Self::Grow, Self::Stall, Self::Recovery, Self::Deadlock, Self::OutOfMemory];
+}
+
+/// Like events that came close together.
+#[derive(Clone, Serialize)]
+pub struct Episode {
+    /// The number of its first event in the job.
+    pub id: u64,
+    sort: Sort,
+    subject: String,
+    first: f64,
+    last: f64,
+    count: u64,
+    /// The longest stall at a growth, or pause at a recovery.
+    worst_ms: f64,
+    /// The largest capacity that a queue grew to.
+    largest_bytes: u64,
+    #[serde(skip)]
+    likeness: String,
+    /// The event with the longest stall, or else the first.
+    #[serde(skip)]
+    pub example: Arc<Event>,
+}
+
+#[derive(Clone, Default, Serialize)]
+pub struct History {
+    pub episodes: Vec<Episode>,
+    pub totals: BTreeMap<Sort, u64>,
+    /// Counts of events, by the Unix second at which a bin starts. Bins widen as the night goes on.
+    bins: BTreeMap<u64, BTreeMap<Sort, u64>>,
+    /// A bin lasts 2 to this power seconds.
+    bin_exponent: u32,
+}
+
+impl History {
+    pub fn add(&mut self, event: &Event) {
+        let new = Episode::of(self.totals.values().sum(), event);
+        *self.totals.entry(new.sort).or_default() += 1;
+        self.count(event.time as u64, new.sort, 1);
+        while self.bins.len() > MOST_BINS {
+            self.bin_exponent += 1;
+            for (second, counts) in std::mem::take(&mut self.bins) {
+                counts.into_iter().for_each(|(sort, count)| self.count(second, sort, count));
+            }
+        }
+
+        if let Some(episode) = self.episodes.iter_mut().find(|episode| episode.goes_on_with(&new)) {
+            return episode.absorb(new);
+        }
+        let alike = || self.episodes.iter().filter(|episode| episode.sort == new.sort);
+        if alike().count() >= MOST_EPISODES {
+            let stalest = alike().min_by(|left, right| left.last.total_cmp(&right.last)).map(|episode| episode.id);
+            self.episodes.retain(|episode| Some(episode.id) != stalest);
+        }
+        self.episodes.push(new);
+    }
+
+    fn count(&mut self, second: u64, sort: Sort, count: u64) {
+        let start = second >> self.bin_exponent << self.bin_exponent;
+        *self.bins.entry(start).or_default().entry(sort).or_default() += count;
+    }
+}
+
+impl Episode {
+    fn of(id: u64, event: &Event) -> Self {
+        let stages = |cycle: &[String]| {
+            Vec::from_iter(cycle.iter().map(|name| stage_of(name)).collect::<BTreeSet<_>>()).join(", ")
+        };
+        let (sort, subject, worst_ms, largest_bytes) = match &event.kind {
+            EventKind::Grow { channel, to, stalled_ms, .. } => {
+                let ends = channel.split("->").map(|end| stage_of(end.split('.').next().unwrap_or(end)));
+                (Sort::Grow, Vec::from_iter(ends).join(" → "), *stalled_ms, *to)
+            }
+            EventKind::Stall { cause, .. } => {
+                let without_sink = cause.split_once("` waits: ").map_or(&**cause, |(_, rest)| rest);
+                (Sort::Stall, without_sink.into(), 0.0, 0)
+            }
+            EventKind::Recovery { cause, paused_ms, .. } => (Sort::Recovery, cause.clone(), *paused_ms, 0),
+            EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
+            EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),
+        };
+        // Each recovery names its own workers.
+        let likeness = if sort == Sort::Recovery { id.to_string() } else { stage_of(&subject) };
+        let (first, last, example) = (event.time, event.time, Arc::new(event.clone()));
+        Self { id, sort, subject, first, last, count: 1, worst_ms, largest_bytes, likeness, example }
+    }
+
+    fn goes_on_with(&self, new: &Self) -> bool {
+        self.sort == new.sort && self.likeness == new.likeness && new.first <= self.last + LONGEST_GAP_SECONDS
+    }
+
+    fn absorb(&mut self, new: Self) {
+        (self.last, self.count) = (new.last, self.count + 1);
+        self.largest_bytes = self.largest_bytes.max(new.largest_bytes);
+        if new.worst_ms > self.worst_ms {
+            (self.worst_ms, self.example) = (new.worst_ms, new.example);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stall(time: f64, sink: u32, cause: &str) -> Event {
+        let cause = format!("sink `dump_{sink}` waits: {cause}");
+        Event { time, kind: EventKind::Stall { chain: vec![], cause, waits: vec![] } }
+    }
+
+    #[test]
+    fn the_stalls_of_one_cause_are_one_episode() {
+        let mut history = History::default();
+        for sink in 0..1200 {
+            history.add(&stall(100.0, sink, &format!("the source `antenna_{sink}` has been quiet for 5.{sink} s")));
+        }
+        history.add(&stall(101.0, 0, "process `solver_3` has not returned for 5.0 s"));
+        history.add(&stall(200.0, 0, "the source `antenna_0` has been quiet for 5.0 s"));
+        assert_eq!(Vec::from_iter(history.episodes.iter().map(|episode| episode.count)), [1200, 1, 1]);
+    }
+
+    #[test]
+    fn a_long_night_stays_small_and_keeps_its_recovery() {
+        let mut history = History::default();
+        let recovery = EventKind::Recovery { lost: vec![], paused_ms: 300.0, cause: "a worker died".into() };
+        history.add(&Event { time: 0.0, kind: recovery });
+        (0..5000).for_each(|minute| history.add(&stall(f64::from(minute * 60), 0, "quiet")));
+        assert_eq!((history.episodes.len(), history.episodes[0].sort), (MOST_EPISODES + 1, Sort::Recovery));
+        assert!(history.bins.len() <= MOST_BINS);
+        assert_eq!(history.bins.values().flat_map(|counts| counts.values()).sum::<u64>(), 5001);
+    }
+}

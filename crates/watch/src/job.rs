@@ -1,0 +1,224 @@
+//! Following one job, and putting its graph, counters and events together.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use kahn_client::{Client, Cursor, Status};
+use kahn_core::ledger::{Event, Job, JobState, RunId};
+use kahn_core::shard::{QueueUsage, StageId, StageUsage, Usage};
+use kahn_ingest::Progress;
+use serde::Serialize;
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::timeout;
+
+use crate::Lag;
+use crate::episodes::History;
+use crate::outline::{Link, Outline, Stage};
+use crate::window::Window;
+
+const TREND_SECONDS: f64 = 300.0;
+/// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
+const HISTORY_PATIENCE: Duration = Duration::from_millis(300);
+
+/// A job at one moment. Rates are per second, and missing unless it is running.
+#[derive(Serialize)]
+pub struct JobView {
+    pub name: String,
+    state: JobState,
+    cause: Option<String>,
+    origin: Option<f64>,
+    stopped_at: Option<f64>,
+    workers: usize,
+    #[serde(flatten)]
+    pub lag: Lag,
+    /// How long the unread bytes took to arrive, at the present rate.
+    unread_seconds: Option<f64>,
+    /// The sums over its live sources.
+    pub fed: Option<Progress>,
+    saved_bytes: u64,
+    save_rate: Option<f64>,
+    pub stages: Vec<StageView>,
+    pub links: Vec<LinkView>,
+    trend: Vec<Moment>,
+    pub history: History,
+    pub is_history_whole: bool,
+    #[serde(skip)]
+    pub outline: Arc<Outline>,
+}
+
+#[derive(Serialize)]
+pub struct StageView {
+    #[serde(flatten)]
+    pub stage: Stage,
+    pub usage: Option<StageUsage>,
+    /// Set for sinks.
+    pub saved_bytes: Option<u64>,
+    /// Bytes written, or saved.
+    rate: Option<f64>,
+    /// How many threads its firings keep busy.
+    cores: Option<f64>,
+}
+
+#[derive(Serialize)]
+pub struct LinkView {
+    #[serde(flatten)]
+    pub link: Link,
+    pub usage: Option<QueueUsage>,
+    rate: Option<f64>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Moment {
+    time: f64,
+    source_rate: Option<f64>,
+    lag_seconds: Option<f64>,
+    queued_bytes: u64,
+}
+
+/// What the store and the journal hold.
+#[derive(Default)]
+struct Durable {
+    /// By stage.
+    saved: Vec<Option<u64>>,
+    fed: u64,
+}
+
+pub struct JobWatch {
+    outline: Arc<Outline>,
+    run: RunId,
+    usage: Window<Usage>,
+    durable: Window<Durable>,
+    trend: VecDeque<Moment>,
+    history: Rc<RefCell<History>>,
+    cursor: Cursor,
+    reading: Option<JoinHandle<Cursor>>,
+}
+
+/// What has just been learnt of a job.
+pub struct Reading<'a> {
+    pub time: f64,
+    pub job: &'a Job,
+    pub status: Status<'a>,
+    /// Set while the leader runs it.
+    pub usage: Option<&'a Usage>,
+    pub fed: Option<Progress>,
+}
+
+impl JobWatch {
+    pub async fn new(client: &Client, job: &Job) -> Result<Self> {
+        let outline = Arc::new(Outline::of(&client.network(job).await?)?);
+        let (usage, durable, trend, history, cursor) = Default::default();
+        Ok(Self { outline, run: job.run, usage, durable, trend, history, cursor, reading: None })
+    }
+
+    /// Reads the new events. What is missed is read the next time.
+    pub async fn read_events(&mut self, client: &Rc<Client>, job: &Job) {
+        if self.reading.is_none() && self.cursor != Cursor::after_events(job) {
+            let (client, job, history, mut cursor) = (client.clone(), job.clone(), self.history.clone(), self.cursor);
+            self.reading = Some(spawn_local(async move {
+                let add = |event: &Event| {
+                    history.borrow_mut().add(event);
+                    Ok(())
+                };
+                if let Err(error) = client.read_events(&job, &mut cursor, add).await {
+                    tracing::warn!("cannot read a job's events: {error:#}");
+                }
+                cursor
+            }));
+        }
+        if let Some(reading) = &mut self.reading
+            && let Ok(cursor) = timeout(HISTORY_PATIENCE, reading).await
+        {
+            (self.cursor, self.reading) = (cursor.expect("reading events doesn't panic"), None);
+        }
+    }
+
+    pub fn view(&mut self, Reading { time, job, status, usage, fed }: Reading) -> JobView {
+        if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
+            self.usage = Window::default();
+        }
+        if let Some(usage) = usage {
+            self.usage.push_from_zero(usage.mean_nanoseconds() as f64 / 1e9, usage.clone());
+        }
+        let mut saved = vec![None; self.outline.stages.len()];
+        for (&id, sink) in &job.sinks {
+            *saved[self.outline.stage_of[id as usize]].get_or_insert(0) += sink.position.bytes;
+        }
+        self.durable.push(time, Durable { saved: saved.clone(), fed: fed.map_or(0, |fed| fed.durable) });
+
+        let lag = Lag::of(job, usage, fed.map(|fed| fed.durable));
+        let intake = self.durable.rate(|durable| durable.fed).filter(|&rate| rate > 0.0);
+        let is_running = usage.is_some();
+        let shown = usage.or(job.usage.as_ref().filter(|_| job.state.has_stopped()));
+        let (stages, links) = (self.stages(shown, &saved, is_running), self.links(shown));
+        if is_running {
+            let sources = stages.iter().filter(|view| view.stage.is_source);
+            self.trend.push_back(Moment {
+                time,
+                source_rate: sources.map(|view| view.rate).sum(),
+                lag_seconds: lag.lag_seconds,
+                queued_bytes: links.iter().filter_map(|link| Some(link.usage?.queued_bytes)).sum(),
+            });
+        }
+        self.trend.retain(|moment| moment.time > time - TREND_SECONDS);
+        JobView {
+            name: status.name.into(),
+            state: status.state,
+            cause: status.cause.map(String::from),
+            origin: job.origin,
+            stopped_at: job.stopped_at,
+            workers: job.workers.len(),
+            lag,
+            unread_seconds: lag.unread_bytes.zip(intake).map(|(bytes, rate)| bytes as f64 / rate),
+            fed,
+            saved_bytes: status.saved_bytes(),
+            save_rate: self.durable.rate(|durable| durable.saved.iter().flatten().sum()).filter(|_| is_running),
+            stages,
+            links,
+            trend: self.trend.iter().copied().collect(),
+            history: self.history.borrow().clone(),
+            is_history_whole: self.cursor == Cursor::after_events(job),
+            outline: self.outline.clone(),
+        }
+    }
+
+    fn stages(&self, usage: Option<&Usage>, saved: &[Option<u64>], is_running: bool) -> Vec<StageView> {
+        let view = |(index, stage): (usize, &Stage)| {
+            let id = index as StageId;
+            let rate_of = |counter: fn(&StageUsage) -> u64| {
+                self.usage.rate(|usage| usage.stages.get(&id).map_or(0, counter))
+            };
+            let rate = match saved[index] {
+                Some(_) => self.durable.rate(|durable| durable.saved[index].unwrap_or(0)).filter(|_| is_running),
+                None => rate_of(|stage| stage.outputs.values().map(|queues| queues.written_bytes).sum()),
+            };
+            StageView {
+                stage: stage.clone(),
+                usage: usage.and_then(|usage| usage.stages.get(&id)).cloned(),
+                saved_bytes: saved[index],
+                rate,
+                cores: rate_of(|stage| stage.nanoseconds).map(|rate| rate / 1e9),
+            }
+        };
+        self.outline.stages.iter().enumerate().map(view).collect()
+    }
+
+    fn links(&self, usage: Option<&Usage>) -> Vec<LinkView> {
+        let view = |&link: &Link| {
+            let queues = |usage: &Usage| usage.stages.get(&link.from)?.outputs.get(&link.to).copied();
+            let rate = self.usage.rate(|usage| queues(usage).map_or(0, |queues| queues.written_bytes));
+            LinkView { link, usage: usage.and_then(queues), rate }
+        };
+        self.outline.links.iter().map(view).collect()
+    }
+}
+
+impl Drop for JobWatch {
+    fn drop(&mut self) {
+        self.reading.iter().for_each(JoinHandle::abort);
+    }
+}

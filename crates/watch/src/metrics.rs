@@ -1,0 +1,181 @@
+//! Prometheus metrics. There are series for stages and for workers, but none for a process or for a stage on
+//! a worker.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use kahn_core::ledger::JobState;
+use kahn_core::shard::StageId;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+
+use crate::episodes::Sort;
+use crate::job::{JobView, LinkView, StageView};
+use crate::observer::{Cluster, Snapshot};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Prometheus keeps `job` for the name of the scrape.
+const JOB: &str = "kahn_job";
+
+const STATES: [JobState; 8] = {
+    use JobState::*;
+    [Waiting, Running, Paused, Finished, Deadlocked, OutOfMemory, Failed, Cancelled]
+};
+
+pub fn encode(snapshot: &Snapshot) -> String {
+    let mut metrics = Metrics::default();
+    metrics.add_cluster(&snapshot.cluster);
+    metrics.add_workers(&snapshot.cluster);
+    snapshot.jobs.iter().for_each(|job| metrics.add_job(job));
+    let (mut registry, mut output) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(metrics));
+    text::encode(&mut output, &registry).expect("a string has room");
+    output
+}
+
+type Labels = Vec<(&'static str, String)>;
+
+/// A metric's name, which ends in `_total` if it is a counter, and its help.
+type Name = (&'static str, &'static str);
+
+#[derive(Debug, Default)]
+struct Metrics(BTreeMap<Name, Vec<(Labels, f64)>>);
+
+/// Adds a series for each row, with the same labels.
+macro_rules! series {
+    ($metrics:expr, $labels:expr, { $($name:literal, $help:literal: $value:expr;)* }) => {
+        $($metrics.add(($name, $help), &$labels, $value as f64);)*
+    };
+}
+
+impl Metrics {
+    fn add(&mut self, name: Name, labels: &[(&'static str, &str)], value: f64) {
+        let labels = labels.iter().map(|&(key, value)| (key, value.into())).collect();
+        self.0.entry(name).or_default().push((labels, value));
+    }
+
+    fn add_cluster(&mut self, cluster: &Cluster) {
+        series!(self, [], {
+            "kahn_store_up", "Whether the log can be read": u8::from(cluster.store_trouble.is_none());
+            "kahn_leader_up", "Whether a leader answers": u8::from(cluster.leader_trouble.is_none());
+            "kahn_workers", "Live workers": cluster.workers.len();
+        });
+        for job in &cluster.jobs {
+            series!(self, [(JOB, &*job.name)], {
+                "kahn_job_saved_bytes_total", "Bytes that its sinks have saved": job.saved_bytes;
+            });
+            for state in STATES {
+                series!(self, [(JOB, &*job.name), ("state", &spelling(state))], {
+                    "kahn_job_state", "1 for the state that the job is in": u8::from(job.state == state);
+                });
+            }
+        }
+        let Some(spools) = cluster.spools else { return };
+        series!(self, [], {
+            "kahn_spools_up", "Spools that answer": spools.up;
+            "kahn_spools_down", "Spools that do not": spools.down;
+            "kahn_spool_used_bytes", "What the spools hold, counting every copy": spools.used_bytes;
+            "kahn_spool_free_bytes", "What more they can take": spools.free_bytes;
+        });
+        if let Some(seconds) = spools.seconds_left {
+            series!(self, [], { "kahn_spool_left_seconds", "How long that lasts if the pipeline stands still": seconds; });
+        }
+    }
+
+    fn add_workers(&mut self, cluster: &Cluster) {
+        for worker in cluster.workers.iter().map(|worker| &worker.view) {
+            series!(self, [("worker", &*worker.address)], {
+                "kahn_worker_leader", "Whether it leads": u8::from(worker.is_leader);
+                "kahn_worker_threads", "Threads for processes": worker.threads;
+                "kahn_worker_budget_bytes", "Memory for processes and queues": worker.memory;
+                "kahn_worker_free_bytes", "The part of that which is free": worker.room;
+                "kahn_worker_resident_bytes", "Resident memory": worker.resident;
+                "kahn_worker_queued_bytes", "Bytes in its queues": worker.queued_bytes;
+                "kahn_worker_sent_bytes_total", "Tokens sent to other workers": worker.sent_bytes;
+                "kahn_worker_busy_seconds_total", "Time spent in firings": seconds(worker.busy_nanoseconds);
+            });
+        }
+    }
+
+    fn add_job(&mut self, job: &JobView) {
+        // A count that rose as old events were read would look like news.
+        for sort in Sort::ALL.into_iter().filter(|_| job.is_history_whole) {
+            let count = job.history.totals.get(&sort).copied().unwrap_or(0);
+            series!(self, [(JOB, &*job.name), ("event", &spelling(sort))], {
+                "kahn_job_events_total", "Events since it was first submitted": count;
+            });
+        }
+        if let Some((fed, unread)) = job.fed.zip(job.lag.unread_bytes) {
+            series!(self, [(JOB, &*job.name)], {
+                "kahn_job_fed_bytes_total", "Live input that is durable": fed.durable;
+                "kahn_job_gap_bytes_total", "The part of that which is gaps": fed.gap_bytes;
+                "kahn_job_unread_bytes", "Live input that it has yet to read": unread;
+            });
+        }
+        job.stages.iter().for_each(|stage| self.add_stage(job, stage));
+        job.links.iter().for_each(|link| self.add_link(job, link));
+    }
+
+    fn add_stage(&mut self, job: &JobView, view: &StageView) {
+        let labels = [(JOB, &*job.name), ("stage", &view.stage.name)];
+        series!(self, labels, { "kahn_stage_processes", "Processes in the stage": view.stage.processes; });
+        if let Some(bytes) = view.saved_bytes {
+            series!(self, labels, { "kahn_stage_saved_bytes_total", "Bytes that these sinks have saved": bytes; });
+        }
+        let Some(usage) = &view.usage else { return };
+        series!(self, labels, {
+            "kahn_stage_firings_total", "Firings": usage.firings;
+            "kahn_stage_busy_seconds_total", "Time spent in firings": seconds(usage.nanoseconds);
+        });
+        if let Some(lag) = usage.lag_nanoseconds {
+            series!(self, labels, { "kahn_stage_lag_seconds", "How far its latest source is behind the clock": seconds(lag); });
+        }
+        let waits = [("input", usage.reading), ("room", usage.writing), ("store", usage.saving), ("deadlock", usage.stuck)];
+        for (cause, count) in waits {
+            series!(self, [labels[0], labels[1], ("cause", cause)], {
+                "kahn_stage_waiting_processes", "Processes that wait": count;
+            });
+        }
+    }
+
+    fn add_link(&mut self, job: &JobView, view: &LinkView) {
+        let Some(usage) = view.usage else { return };
+        let name = |stage: StageId| &*job.stages[stage as usize].stage.name;
+        series!(self, [(JOB, &*job.name), ("from", name(view.link.from)), ("to", name(view.link.to))], {
+            "kahn_queue_written_bytes_total", "Bytes written from one stage to another": usage.written_bytes;
+            "kahn_queue_bytes", "Bytes queued between them": usage.queued_bytes;
+            "kahn_queue_capacity_bytes", "The capacity of those queues": usage.capacity_bytes;
+        });
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (&(name, help), all_series) in &self.0 {
+            let counter = name.strip_suffix("_total");
+            let sort = if counter.is_some() { MetricType::Counter } else { MetricType::Gauge };
+            let mut metric = encoder.encode_descriptor(counter.unwrap_or(name), help, None, sort)?;
+            for (labels, value) in all_series {
+                let mut series = metric.encode_family(labels)?;
+                match counter {
+                    Some(_) => series.encode_counter::<NoLabelSet, _, u64>(value, None)?,
+                    None => series.encode_gauge(value)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn seconds(nanoseconds: u64) -> f64 {
+    nanoseconds as f64 / 1e9
+}
+
+/// An enum's variant as JSON spells it.
+fn spelling(variant: impl Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().into()
+}

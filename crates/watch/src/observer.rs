@@ -1,0 +1,189 @@
+//! Looking at the cluster, on behalf of all viewers at once.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use kahn_client::{Client, NO_WORKER};
+use kahn_core::ledger::JobState;
+use kahn_core::plan::Contact;
+use kahn_core::shard::Usage;
+use kahn_ingest::{Journal, Progress, SpoolStatus};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::job::{JobView, JobWatch, Reading};
+use crate::workers::{Worker, WorkerRates};
+
+/// Counters change once a second, so looking more often would show nothing new.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+/// A page must be able to say that the store is down, and a scrape has 10 s.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A job that nobody has asked about for this long is no longer followed.
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+
+/// The cluster at one moment.
+#[derive(Default, Serialize)]
+pub struct Cluster {
+    pub time: f64,
+    /// Set if the log could not be read, so that the jobs are shown as they last were.
+    pub store_trouble: Option<String>,
+    /// Why there are no workers or counters to show.
+    pub leader_trouble: Option<String>,
+    /// The jobs that have not stopped come first, and then the newest.
+    pub jobs: Vec<JobSummary>,
+    pub workers: Vec<Worker>,
+    pub spools: Option<SpoolStatus>,
+    #[serde(skip)]
+    pub leader: Option<Contact>,
+    #[serde(skip)]
+    usage: BTreeMap<String, Usage>,
+}
+
+#[derive(Serialize)]
+pub struct JobSummary {
+    pub name: String,
+    pub state: JobState,
+    pub saved_bytes: u64,
+    pub stopped_at: Option<f64>,
+}
+
+/// Which jobs are wanted in full.
+pub enum Wanted {
+    Named(String),
+    First,
+    NotStopped,
+}
+
+pub struct Snapshot {
+    pub cluster: Arc<Cluster>,
+    pub jobs: Vec<Arc<JobView>>,
+    /// Why a wanted job is missing.
+    pub trouble: Option<String>,
+}
+
+struct Followed {
+    watch: JobWatch,
+    view: Option<Arc<JobView>>,
+    wanted_at: Instant,
+}
+
+pub struct Observer {
+    client: Client,
+    /// For reading old events, while the other goes on following the log.
+    archive: Rc<Client>,
+    journal: Journal,
+    cluster: Arc<Cluster>,
+    looked_at: Option<Instant>,
+    worker_rates: WorkerRates,
+    /// By folder, since a name may be used again.
+    followed: BTreeMap<String, Followed>,
+}
+
+impl Observer {
+    pub async fn open(location: &str) -> Result<Self> {
+        let client = Client::open_or_create(location).await?;
+        let (archive, journal) = (Rc::new(Client::open(location).await?), Journal::new(client.store().clone()));
+        let (cluster, worker_rates, followed) = Default::default();
+        Ok(Self { client, archive, journal, cluster, looked_at: None, worker_rates, followed })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub async fn snapshot(&mut self, wanted: Wanted) -> Snapshot {
+        let is_stale = self.looked_at.is_none_or(|at| at.elapsed() >= FRESH_FOR);
+        if is_stale {
+            self.cluster = Arc::new(self.look().await);
+            self.followed.retain(|_, followed| followed.wanted_at.elapsed() < FORGET_AFTER);
+            self.followed.values_mut().for_each(|followed| followed.view = None);
+        }
+        let mut snapshot = Snapshot { cluster: self.cluster.clone(), jobs: vec![], trouble: None };
+        let jobs = self.cluster.jobs.iter();
+        let names = match wanted {
+            Wanted::Named(name) => vec![name],
+            Wanted::First => jobs.take(1).map(|job| job.name.clone()).collect(),
+            Wanted::NotStopped => jobs.filter(|job| !job.state.has_stopped()).map(|job| job.name.clone()).collect(),
+        };
+        for name in names {
+            match self.job(&name).await {
+                Ok(view) => snapshot.jobs.push(view),
+                Err(error) => snapshot.trouble = Some(format!("{error:#}")),
+            }
+        }
+        if is_stale {
+            self.looked_at = Some(Instant::now());
+        }
+        snapshot
+    }
+
+    async fn look(&mut self) -> Cluster {
+        let store_trouble = promptly(self.client.refresh()).await.err().map(|error| format!("{error:#}"));
+        // While the log is out of reach, the last leader may well be alive.
+        let leader = if store_trouble.is_some() { self.client.ledger().leader } else { self.client.leader() };
+        let overview = async { kahn_runtime::overview(self.client.store(), leader.context(NO_WORKER)?).await };
+        let (overview, spools) = tokio::join!(promptly(overview), promptly(self.journal.spool_status()));
+        let (workers, usage, leader_trouble) = match overview {
+            Ok(overview) => (overview.workers, overview.jobs, None),
+            Err(error) => (vec![], BTreeMap::new(), Some(format!("{error:#}"))),
+        };
+        let statuses = self.client.ledger().jobs.keys().filter_map(|name| self.client.status(name).ok());
+        let mut jobs = Vec::from_iter(statuses.map(|status| JobSummary {
+            name: status.name.into(),
+            state: status.state,
+            saved_bytes: status.saved_bytes(),
+            stopped_at: status.stopped_at,
+        }));
+        let recency = |job: &JobSummary| job.stopped_at.unwrap_or(f64::INFINITY);
+        jobs.sort_by(|left, right| recency(right).total_cmp(&recency(left)));
+        Cluster {
+            time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            store_trouble,
+            leader_trouble,
+            jobs,
+            workers: self.worker_rates.update(workers),
+            spools: spools.ok().flatten(),
+            leader,
+            usage,
+        }
+    }
+
+    async fn job(&mut self, name: &str) -> Result<Arc<JobView>> {
+        let (job, status) = (self.client.job(name)?, self.client.status(name)?);
+        let folder = &job.submission.folder;
+        if !self.followed.contains_key(folder) {
+            let watch = promptly(JobWatch::new(&self.client, job)).await.context("cannot read the network")?;
+            self.followed.insert(folder.clone(), Followed { watch, view: None, wanted_at: Instant::now() });
+        }
+        let followed = self.followed.get_mut(folder).expect("it was just added");
+        followed.wanted_at = Instant::now();
+        if let Some(view) = &followed.view {
+            return Ok(view.clone());
+        }
+        followed.watch.read_events(&self.archive, job).await;
+        let fed = match job.submission.live_sources.is_empty() {
+            true => None,
+            false => promptly(self.journal.progress(folder)).await.ok().map(|sources| total(sources.values())),
+        };
+        let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
+        let view = followed.watch.view(Reading { time: self.cluster.time, job, status, usage, fed });
+        Ok(followed.view.insert(Arc::new(view)).clone())
+    }
+}
+
+async fn promptly<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(PATIENCE, request).await.ok().with_context(|| format!("no answer in {} s", PATIENCE.as_secs()))?
+}
+
+fn total<'a>(sources: impl Iterator<Item = &'a Progress>) -> Progress {
+    let add = |sum: Progress, source: Progress| Progress {
+        durable: sum.durable + source.durable,
+        ended: sum.ended && source.ended,
+        gap_bytes: sum.gap_bytes + source.gap_bytes,
+        trimmed: sum.trimmed + source.trimmed,
+    };
+    sources.copied().reduce(add).unwrap_or_default()
+}

@@ -1,0 +1,189 @@
+//! The HTTP routes. Each is a GET, and the page's own files are the only ones that are open to all.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::extract::{Query, Request, State};
+use axum::http::header::{self, HeaderName};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use kahn_client::NO_WORKER;
+use kahn_core::ledger::EventKind;
+use kahn_network::did_you_mean;
+use kahn_store::Store;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::LocalSet;
+
+use crate::job::JobView;
+use crate::observer::{Cluster, Observer, Snapshot, Wanted};
+use crate::{Access, metrics};
+
+macro_rules! assets {
+    ($($media:literal: $($file:literal)*;)*) => {
+        [$($((concat!("/", $file), concat!($media, "; charset=utf-8"), include_str!(concat!("../page/", $file))),)*)*]
+    };
+}
+
+const ASSETS: &[(&str, &str, &str)] = &assets! {
+    "text/html": "index.html";
+    "text/css": "style.css";
+    "image/svg+xml": "icon.svg";
+    "text/javascript": "main.js" "api.js" "dom.js" "format.js" "graph.js" "layout.js" "stage.js" "tiles.js"
+        "timeline.js" "waits.js" "workers.js";
+};
+
+/// The page runs only its own scripts, which cannot turn text into markup.
+const HEADERS: [(HeaderName, &str); 4] = [
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+         require-trusted-types-for 'script'",
+    ),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::CACHE_CONTROL, "no-store"),
+];
+
+const MOST_WAITING_REQUESTS: usize = 256;
+
+type Refusal = (StatusCode, String);
+
+#[derive(Clone)]
+struct Server {
+    observer: mpsc::Sender<(Wanted, oneshot::Sender<Snapshot>)>,
+    store: Store,
+    /// A question about waits sends a probe through the job, so viewers take turns.
+    asking: Arc<Semaphore>,
+}
+
+/// Serves the page and the metrics of the cluster at `store`. It returns only if it fails.
+pub async fn serve(listener: TcpListener, access: Access, store: &str) -> Result<()> {
+    let mut observer = Observer::open(store).await?;
+    let (sender, mut requests) = mpsc::channel(MOST_WAITING_REQUESTS);
+    let server =
+        Server { observer: sender, store: observer.client().store().clone(), asking: Arc::new(Semaphore::new(1)) };
+    let observing = async {
+        while let Some((wanted, reply)) = requests.recv().await {
+            if !reply.is_closed() {
+                _ = reply.send(observer.snapshot(wanted).await);
+            }
+        }
+    };
+    let tasks = LocalSet::new();
+    tokio::select! {
+        result = axum::serve(listener, routes(server, access)) => Ok(result?),
+        () = tasks.run_until(observing) => Ok(()),
+    }
+}
+
+fn routes(server: Server, access: Access) -> Router {
+    let mut router = Router::new()
+        .route("/api/view", get(view))
+        .route("/api/episode", get(episode))
+        .route("/api/why", get(why))
+        .route("/metrics", get(scrape))
+        .route_layer(middleware::from_fn_with_state(access, guard));
+    for &(path, media, text) in ASSETS {
+        let path = path.strip_suffix("index.html").unwrap_or(path);
+        router = router.route(path, get(async move || ([(header::CONTENT_TYPE, media)], text)));
+    }
+    let add_headers = async |mut response: Response| {
+        response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    };
+    router.layer(middleware::map_response(add_headers)).with_state(server)
+}
+
+async fn guard(State(access): State<Access>, request: Request, next: Next) -> Response {
+    match access.check(request.headers()) {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response(),
+    }
+}
+
+impl Server {
+    async fn snapshot(&self, wanted: Wanted) -> Result<Snapshot, Refusal> {
+        let (reply, snapshot) = oneshot::channel();
+        _ = self.observer.try_send((wanted, reply));
+        snapshot.await.map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "too many requests are waiting".into()))
+    }
+
+    async fn job(&self, name: String) -> Result<(Arc<Cluster>, Arc<JobView>), Refusal> {
+        let Snapshot { cluster, mut jobs, trouble } = self.snapshot(Wanted::Named(name)).await?;
+        Ok((cluster, jobs.pop().ok_or((StatusCode::NOT_FOUND, trouble.unwrap_or_default()))?))
+    }
+}
+
+#[derive(Deserialize)]
+struct ViewQuery {
+    job: Option<String>,
+}
+
+#[derive(Serialize)]
+struct View<'a> {
+    cluster: &'a Cluster,
+    job: Option<&'a JobView>,
+    trouble: Option<&'a str>,
+}
+
+async fn view(State(server): State<Server>, Query(query): Query<ViewQuery>) -> Result<Response, Refusal> {
+    let Snapshot { cluster, jobs, trouble } = server.snapshot(query.job.map_or(Wanted::First, Wanted::Named)).await?;
+    let view = View { cluster: &cluster, job: jobs.first().map(|job| &**job), trouble: trouble.as_deref() };
+    Ok(Json(view).into_response())
+}
+
+#[derive(Deserialize)]
+struct EpisodeQuery {
+    job: String,
+    id: u64,
+}
+
+async fn episode(State(server): State<Server>, Query(query): Query<EpisodeQuery>) -> Result<Response, Refusal> {
+    let (_, job) = server.job(query.job).await?;
+    let episode = job.history.episodes.iter().find(|episode| episode.id == query.id);
+    let event = &episode.ok_or((StatusCode::NOT_FOUND, "that event is too old; `kahn events` has it".into()))?.example;
+    let names = match &event.kind {
+        EventKind::Grow { cycle, .. } | EventKind::Deadlock { cycle, .. } | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
+        EventKind::Stall { chain, .. } => chain,
+        EventKind::Recovery { .. } => &[],
+    };
+    Ok(Json(json!({ "event": event, "stages": stages(&job, names) })).into_response())
+}
+
+#[derive(Deserialize)]
+struct WhyQuery {
+    job: String,
+    process: String,
+}
+
+async fn why(State(server): State<Server>, Query(query): Query<WhyQuery>) -> Result<Response, Refusal> {
+    let (cluster, job) = server.job(query.job).await?;
+    if job.outline.stage(&query.process).is_none() {
+        let hint = did_you_mean(&query.process, job.outline.processes.keys().map(String::as_str));
+        return Err((StatusCode::NOT_FOUND, format!("the job has no process `{}`; {hint}", query.process)));
+    }
+    let _turn = server.asking.acquire().await;
+    let answer = async {
+        kahn_runtime::why(&server.store, cluster.leader.context(NO_WORKER)?, &job.name, &query.process).await
+    };
+    let why = answer.await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))?;
+    let stages = stages(&job, why.waits.iter().map(|wait| &wait.process));
+    Ok(Json(json!({ "why": why, "stages": stages })).into_response())
+}
+
+/// The stage of each of these processes.
+fn stages<'a>(job: &JobView, processes: impl IntoIterator<Item = &'a String>) -> BTreeMap<&'a String, usize> {
+    processes.into_iter().filter_map(|name| Some((name, job.outline.stage(name)?))).collect()
+}
+
+async fn scrape(State(server): State<Server>) -> Result<Response, Refusal> {
+    let snapshot = server.snapshot(Wanted::NotStopped).await?;
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode(&snapshot)).into_response())
+}
