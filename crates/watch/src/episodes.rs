@@ -75,7 +75,8 @@ impl History {
         }
         let alike = || self.episodes.iter().filter(|episode| episode.sort == new.sort);
         if alike().count() >= MOST_EPISODES {
-            let stalest = alike().min_by(|left, right| left.last.total_cmp(&right.last)).map(|episode| episode.id);
+            let stalest =
+                alike().min_by(|left, right| left.last.total_cmp(&right.last)).map(|episode| episode.id);
             self.episodes.retain(|episode| Some(episode.id) != stalest);
         }
         self.episodes.push(new);
@@ -137,7 +138,11 @@ mod tests {
     fn the_stalls_of_one_cause_are_one_episode() {
         let mut history = History::default();
         for sink in 0..1200 {
-            history.add(&stall(100.0, sink, &format!("the source `antenna_{sink}` has been quiet for 5.{sink} s")));
+            history.add(&stall(
+                100.0,
+                sink,
+                &format!("the source `antenna_{sink}` has been quiet for 5.{sink} s"),
+            ));
         }
         history.add(&stall(101.0, 0, "process `solver_3` has not returned for 5.0 s"));
         history.add(&stall(200.0, 0, "the source `antenna_0` has been quiet for 5.0 s"));

@@ -118,7 +118,8 @@ impl JobWatch {
     /// Reads the new events. What is missed is read the next time.
     pub async fn read_events(&mut self, client: &Rc<Client>, job: &Job) {
         if self.reading.is_none() && self.cursor != Cursor::after_events(job) {
-            let (client, job, history, mut cursor) = (client.clone(), job.clone(), self.history.clone(), self.cursor);
+            let (client, job, history, mut cursor) =
+                (client.clone(), job.clone(), self.history.clone(), self.cursor);
             self.reading = Some(spawn_local(async move {
                 let add = |event: &Event| {
                     history.borrow_mut().add(event);
@@ -176,7 +177,10 @@ impl JobWatch {
             unread_seconds: lag.unread_bytes.zip(intake).map(|(bytes, rate)| bytes as f64 / rate),
             fed,
             saved_bytes: status.saved_bytes(),
-            save_rate: self.durable.rate(|durable| durable.saved.iter().flatten().sum()).filter(|_| is_running),
+            save_rate: self
+                .durable
+                .rate(|durable| durable.saved.iter().flatten().sum())
+                .filter(|_| is_running),
             stages,
             links,
             trend: self.trend.iter().copied().collect(),
@@ -193,7 +197,9 @@ impl JobWatch {
                 self.usage.rate(|usage| usage.stages.get(&id).map_or(0, counter))
             };
             let rate = match saved[index] {
-                Some(_) => self.durable.rate(|durable| durable.saved[index].unwrap_or(0)).filter(|_| is_running),
+                Some(_) => {
+                    self.durable.rate(|durable| durable.saved[index].unwrap_or(0)).filter(|_| is_running)
+                }
                 None => rate_of(|stage| stage.outputs.values().map(|queues| queues.written_bytes).sum()),
             };
             StageView {

@@ -134,7 +134,12 @@ impl Metrics {
         if let Some(lag) = usage.lag_nanoseconds {
             series!(self, labels, { "kahn_stage_lag_seconds", "How far its latest source is behind the clock": seconds(lag); });
         }
-        let waits = [("input", usage.reading), ("room", usage.writing), ("store", usage.saving), ("deadlock", usage.stuck)];
+        let waits = [
+            ("input", usage.reading),
+            ("room", usage.writing),
+            ("store", usage.saving),
+            ("deadlock", usage.stuck),
+        ];
         for (cause, count) in waits {
             series!(self, [labels[0], labels[1], ("cause", cause)], {
                 "kahn_stage_waiting_processes", "Processes that wait": count;

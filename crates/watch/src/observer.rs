@@ -85,7 +85,8 @@ pub struct Observer {
 impl Observer {
     pub async fn open(location: &str) -> Result<Self> {
         let client = Client::open_or_create(location).await?;
-        let (archive, journal) = (Rc::new(Client::open(location).await?), Journal::new(client.store().clone()));
+        let (archive, journal) =
+            (Rc::new(Client::open(location).await?), Journal::new(client.store().clone()));
         let (cluster, worker_rates, followed) = Default::default();
         Ok(Self { client, archive, journal, cluster, looked_at: None, worker_rates, followed })
     }
@@ -106,7 +107,9 @@ impl Observer {
         let names = match wanted {
             Wanted::Named(name) => vec![name],
             Wanted::First => jobs.take(1).map(|job| job.name.clone()).collect(),
-            Wanted::NotStopped => jobs.filter(|job| !job.state.has_stopped()).map(|job| job.name.clone()).collect(),
+            Wanted::NotStopped => {
+                jobs.filter(|job| !job.state.has_stopped()).map(|job| job.name.clone()).collect()
+            }
         };
         for name in names {
             match self.job(&name).await {
@@ -124,7 +127,8 @@ impl Observer {
         let store_trouble = promptly(self.client.refresh()).await.err().map(|error| format!("{error:#}"));
         // While the log is out of reach, the last leader may well be alive.
         let leader = if store_trouble.is_some() { self.client.ledger().leader } else { self.client.leader() };
-        let overview = async { kahn_runtime::overview(self.client.store(), leader.context(NO_WORKER)?).await };
+        let overview =
+            async { kahn_runtime::overview(self.client.store(), leader.context(NO_WORKER)?).await };
         let (overview, spools) = tokio::join!(promptly(overview), promptly(self.journal.spool_status()));
         let (workers, usage, leader_trouble) = match overview {
             Ok(overview) => (overview.workers, overview.jobs, None),
@@ -155,7 +159,8 @@ impl Observer {
         let (job, status) = (self.client.job(name)?, self.client.status(name)?);
         let folder = &job.submission.folder;
         if !self.followed.contains_key(folder) {
-            let watch = promptly(JobWatch::new(&self.client, job)).await.context("cannot read the network")?;
+            let watch =
+                promptly(JobWatch::new(&self.client, job)).await.context("cannot read the network")?;
             self.followed.insert(folder.clone(), Followed { watch, view: None, wanted_at: Instant::now() });
         }
         let followed = self.followed.get_mut(folder).expect("it was just added");
@@ -166,7 +171,9 @@ impl Observer {
         followed.watch.read_events(&self.archive, job).await;
         let fed = match job.submission.live_sources.is_empty() {
             true => None,
-            false => promptly(self.journal.progress(folder)).await.ok().map(|sources| total(sources.values())),
+            false => {
+                promptly(self.journal.progress(folder)).await.ok().map(|sources| total(sources.values()))
+            }
         };
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
         let view = followed.watch.view(Reading { time: self.cluster.time, job, status, usage, fed });

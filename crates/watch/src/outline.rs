@@ -44,7 +44,8 @@ impl Outline {
             let name = end.split_once('.').map_or(end, |(name, _)| name);
             processes.get(name).copied().with_context(|| format!("the network has no process `{name}`"))
         };
-        let channels = network.channels.iter().map(|channel| Ok((process(&channel.from)?, process(&channel.to)?)));
+        let channels =
+            network.channels.iter().map(|channel| Ok((process(&channel.from)?, process(&channel.to)?)));
         let mut folded =
             Stages::readable(network.processes.iter().map(|process| (&*process.name, &*process.kind)));
         folded.connect(channels.collect::<Result<Vec<_>>>()?.into_iter());
@@ -83,7 +84,8 @@ mod tests {
     fn chain(processes: impl Iterator<Item = (String, &'static str)>) -> Outline {
         let (names, kinds): (Vec<_>, Vec<_>) = processes.unzip();
         let channels: Value = names.windows(2).map(|pair| json!({"from": pair[0], "to": pair[1]})).collect();
-        let processes: Value = names.iter().zip(kinds).map(|(name, kind)| (name, json!({"kind": kind}))).collect();
+        let processes: Value =
+            names.iter().zip(kinds).map(|(name, kind)| (name, json!({"kind": kind}))).collect();
         let network = json!({"name": "chain", "processes": processes, "channels": channels});
         Outline::of(&Network::from_json(&network.to_string()).unwrap()).unwrap()
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::extract::{Query, Request, State};
@@ -11,7 +12,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use kahn_client::NO_WORKER;
+use kahn_client::{BadInput, NO_WORKER};
 use kahn_core::ledger::EventKind;
 use kahn_network::did_you_mean;
 use kahn_store::Store;
@@ -65,10 +66,13 @@ struct Server {
 
 /// Serves the page and the metrics of the cluster at `store`. It returns only if it fails.
 pub async fn serve(listener: TcpListener, access: Access, store: &str) -> Result<()> {
-    let mut observer = Observer::open(store).await?;
+    let mut observer = open_patiently(store).await?;
     let (sender, mut requests) = mpsc::channel(MOST_WAITING_REQUESTS);
-    let server =
-        Server { observer: sender, store: observer.client().store().clone(), asking: Arc::new(Semaphore::new(1)) };
+    let server = Server {
+        observer: sender,
+        store: observer.client().store().clone(),
+        asking: Arc::new(Semaphore::new(1)),
+    };
     let observing = async {
         while let Some((wanted, reply)) = requests.recv().await {
             if !reply.is_closed() {
@@ -80,6 +84,17 @@ pub async fn serve(listener: TcpListener, access: Access, store: &str) -> Result
     tokio::select! {
         result = axum::serve(listener, routes(server, access)) => Ok(result?),
         () = tasks.run_until(observing) => Ok(()),
+    }
+}
+
+/// Like a worker, the server may be started before its store, or while that is down.
+async fn open_patiently(store: &str) -> Result<Observer> {
+    loop {
+        match Observer::open(store).await {
+            Err(error) if !error.is::<BadInput>() => tracing::warn!("{error:#}"),
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 
@@ -134,7 +149,8 @@ struct View<'a> {
 }
 
 async fn view(State(server): State<Server>, Query(query): Query<ViewQuery>) -> Result<Response, Refusal> {
-    let Snapshot { cluster, jobs, trouble } = server.snapshot(query.job.map_or(Wanted::First, Wanted::Named)).await?;
+    let Snapshot { cluster, jobs, trouble } =
+        server.snapshot(query.job.map_or(Wanted::First, Wanted::Named)).await?;
     let view = View { cluster: &cluster, job: jobs.first().map(|job| &**job), trouble: trouble.as_deref() };
     Ok(Json(view).into_response())
 }
@@ -145,12 +161,19 @@ struct EpisodeQuery {
     id: u64,
 }
 
-async fn episode(State(server): State<Server>, Query(query): Query<EpisodeQuery>) -> Result<Response, Refusal> {
+async fn episode(
+    State(server): State<Server>,
+    Query(query): Query<EpisodeQuery>,
+) -> Result<Response, Refusal> {
     let (_, job) = server.job(query.job).await?;
     let episode = job.history.episodes.iter().find(|episode| episode.id == query.id);
-    let event = &episode.ok_or((StatusCode::NOT_FOUND, "that event is too old; `kahn events` has it".into()))?.example;
+    let event = &episode
+        .ok_or((StatusCode::NOT_FOUND, "that event is too old; `kahn events` has it".into()))?
+        .example;
     let names = match &event.kind {
-        EventKind::Grow { cycle, .. } | EventKind::Deadlock { cycle, .. } | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
+        EventKind::Grow { cycle, .. }
+        | EventKind::Deadlock { cycle, .. }
+        | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
         EventKind::Stall { chain, .. } => chain,
         EventKind::Recovery { .. } => &[],
     };

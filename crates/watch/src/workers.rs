@@ -28,8 +28,12 @@ impl WorkerRates {
         let mut known = std::mem::take(&mut self.0);
         let with_rates = |view: WorkerView| {
             let mut window = known.remove(&view.address).unwrap_or_default();
-            window.push_from_zero(view.counted_nanoseconds as f64 / 1e9, (view.busy_nanoseconds, view.sent_bytes));
-            let busy = window.rate(|(busy, _)| *busy).map(|rate| (rate / 1e9 / f64::from(view.threads)).min(1.0));
+            window.push_from_zero(
+                view.counted_nanoseconds as f64 / 1e9,
+                (view.busy_nanoseconds, view.sent_bytes),
+            );
+            let busy =
+                window.rate(|(busy, _)| *busy).map(|rate| (rate / 1e9 / f64::from(view.threads)).min(1.0));
             let send_rate = window.rate(|(_, sent)| *sent);
             self.0.insert(view.address.clone(), window);
             Worker { view, busy, send_rate }

@@ -11,6 +11,7 @@ mod run;
 mod setup;
 mod spool;
 mod stop;
+mod watch;
 
 use std::path::PathBuf;
 
@@ -25,6 +26,7 @@ use crate::exit::{self, Exit};
 const EXAMPLES: &str = "\
 To begin:
   kahn observe --seconds 10        observe a simulated sky on this machine
+  kahn watch                       see it in a browser, while it runs or afterwards
   kahn export observation results  write what it saved to results/
   kahn run network.toml            run a network of your own; `kahn kinds` lists the parts
 
@@ -68,6 +70,8 @@ pub enum Command {
     /// Imitate antennas that send VDIF over UDP
     AntennaSim(live::AntennaSim),
 
+    /// Serve a web page of the cluster, and Prometheus metrics
+    Watch(watch::Watch),
     /// Show a job's state, and how much each sink has saved
     Status(inspect::Status),
     /// List a job's growths, deadlocks, stalls and recoveries
@@ -112,6 +116,7 @@ impl Command {
             Self::Capture(capture) => block_on(capture.run()),
             Self::Spool(spool) => block_on(spool.run()),
             Self::AntennaSim(antennas) => antennas.run(),
+            Self::Watch(watch) => block_on(watch.run()),
             Self::Status(status) => block_on(status.run()),
             Self::Events(events) => block_on(events.run()),
             Self::Jobs(jobs) => block_on(jobs.run()),

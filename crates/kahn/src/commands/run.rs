@@ -11,6 +11,7 @@ use kahn_process::Registry;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::setup::{WorkerSize, cores};
+use super::watch::Http;
 use super::{NetworkFile, StoreArgument};
 use crate::exit::{self, Exit};
 use crate::local_workers::LocalWorkers;
@@ -83,6 +84,8 @@ pub struct LocalCluster {
     #[command(flatten)]
     store: StoreArgument,
     #[command(flatten)]
+    http: Http,
+    #[command(flatten)]
     detection: Detection,
 }
 
@@ -109,6 +112,7 @@ impl LocalCluster {
     pub async fn run(&self, network: &Network, graph: &Graph, registry: &Registry) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create(&self.store.location).await?;
+        let _server = self.http.start(&self.store.location)?;
         let job = client.submit(network, graph, registry, self.detection.options(Some(count))).await?;
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());

@@ -11,6 +11,7 @@ use kahn_runtime::{WorkerConfig, run_worker};
 use kahn_store::{InitOptions, Store};
 
 use super::StoreArgument;
+use super::watch::Http;
 use crate::local_workers::die_with;
 use crate::terminal::print;
 
@@ -66,6 +67,8 @@ pub struct Worker {
     listen: SocketAddr,
     #[command(flatten)]
     size: WorkerSize,
+    #[command(flatten)]
+    http: Http,
     /// Die with this process, which started the worker
     #[arg(long, value_name = "PID", hide = true)]
     parent: Option<i32>,
@@ -74,6 +77,7 @@ pub struct Worker {
 impl Worker {
     pub fn run(self, registry: Registry) -> Result<()> {
         self.parent.map_or(Ok(()), die_with)?;
+        let _server = self.http.start(&self.store.location)?;
         let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(cores));
         let config = WorkerConfig { store, listen: self.listen, threads, memory: self.size.memory };
         let Err(error) = run_worker(config, registry);

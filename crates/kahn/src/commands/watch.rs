@@ -70,16 +70,23 @@ impl TokenFile {
         let listener = listener.map_err(|error| bad_input(format!("cannot serve on {address}: {error}")))?;
         note(format!("watch at http://{}/", listener.local_addr()?));
         if !address.ip().is_loopback() {
-            note("the token travels unencrypted: on a network that others can read, use an SSH tunnel or a TLS proxy");
+            note(
+                "the token travels unencrypted: on a network that others can read, use an SSH tunnel or a TLS proxy",
+            );
         }
         Ok((listener, token))
     }
 
     fn read(&self) -> Result<Option<String>> {
         let Some(path) = &self.token_file else { return Ok(None) };
-        let text = std::fs::File::open(path).and_then(|file| io::read_to_string(file.take(LONGEST_TOKEN_FILE + 1)));
+        let text =
+            std::fs::File::open(path).and_then(|file| io::read_to_string(file.take(LONGEST_TOKEN_FILE + 1)));
         let text = text.with_context(|| format!("cannot read the token in {}", path.display()))?;
-        anyhow::ensure!(text.len() as u64 <= LONGEST_TOKEN_FILE, "{} is too long for a token", path.display());
+        anyhow::ensure!(
+            text.len() as u64 <= LONGEST_TOKEN_FILE,
+            "{} is too long for a token",
+            path.display()
+        );
         Ok(Some(text))
     }
 }
@@ -108,7 +115,11 @@ impl Http {
         let Some(address) = self.http else { return Ok(None) };
         let (listener, token) = self.token.listen(address)?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["watch".into(), format!("--store={store}"), format!("--parent={}", std::process::id())]);
+        command.args([
+            "watch".into(),
+            format!("--store={store}"),
+            format!("--parent={}", std::process::id()),
+        ]);
         command.env_remove(HANDED_TOKEN).envs(token.map(|token| (HANDED_TOKEN, token)));
         let child = command.stdin(OwnedFd::from(listener)).process_group(0).spawn();
         Ok(Some(Server(child.context("the web server cannot be started")?)))
