@@ -1,0 +1,86 @@
+"""A store, and the jobs and workers that share it."""
+
+import json
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from .binary import Binary, PathLike
+from .errors import BadInput
+from .job import Job
+from .network import Network, Size
+from .status import Status
+
+REFUSAL_SECONDS = 0.2
+
+
+class Cluster:
+    """The cluster at `store`: a directory or `s3://bucket/prefix`, by default the one that `kahn` would use.
+
+    `binary` is the program to run: by default `$KAHN`, or else the `kahn` on the PATH.
+    """
+
+    def __init__(self, store: PathLike | None = None, *, binary: PathLike | None = None) -> None:
+        self.store = None if store is None else os.path.expanduser(store)
+        self.binary = Binary(binary)
+
+    def job(self, name: str) -> Job:
+        """A handle on a job. Nothing is looked up until it is used."""
+        return Job(self.binary, self.store, name)
+
+    def jobs(self) -> list[Status]:
+        return [Status.from_json(job) for job in self.binary.json_lines("jobs", store=self.store)]
+
+    def workers(self) -> list[dict[str, Any]]:
+        """The live workers, as `kahn workers --json` gives them."""
+        return list(json.loads(self.binary.call("workers", store=self.store, json=True))["workers"])
+
+    def check(self, network: Network) -> None:
+        """Raises `BadInput` for whatever `submit` would refuse in the network itself."""
+        with _file_of(network) as path:
+            self.binary.call("check", path)
+
+    def submit(self, network: Network, *, workers: int | None = None) -> Job:
+        """Records a job, or resumes it, and returns. It starts once `workers` workers are up."""
+        with _file_of(network) as path:
+            self.binary.call("submit", path, store=self.store, workers=workers)
+        return self.job(network.name)
+
+    def run(
+        self,
+        network: Network,
+        *,
+        workers: int | None = None,
+        threads: int | None = None,
+        memory: Size | None = None,
+    ) -> Job:
+        """Runs a job to its end on workers that it starts here. Raises `JobStopped` unless it finishes."""
+        job = self.job(network.name)
+        with _file_of(network) as path, job.explaining_stop():
+            self.binary.call("run", path, store=self.store, workers=workers, threads=threads, memory=memory)
+        return job
+
+    @contextmanager
+    def local_workers(self, count: int, *, threads: int = 1, memory: Size | None = None) -> Iterator[None]:
+        """Keeps workers running on this machine, for the length of a `with` block."""
+        if count < 1:
+            raise BadInput("at least one worker is needed")
+        with ExitStack() as workers:
+            flags: dict[str, Any] = {"store": self.store, "threads": threads, "memory": memory}
+            for _ in range(count):
+                worker = workers.enter_context(self.binary.start("worker", quiet=True, **flags))
+            # A refused flag or store must not look like a job that is slow to start.
+            with suppress(TimeoutError):
+                worker.finish(REFUSAL_SECONDS)
+            yield
+
+
+@contextmanager
+def _file_of(network: Network) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="kahn-") as directory:
+        path = Path(directory, "network.json")
+        network.save(path)
+        yield path

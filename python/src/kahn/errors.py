@@ -1,0 +1,19 @@
+"""What can go wrong."""
+
+from .status import Status
+
+
+class KahnError(Exception):
+    """A command failed. The message is the cause that `kahn` gave."""
+
+
+class BadInput(KahnError, ValueError):
+    """The request was refused before anything ran."""
+
+
+class JobStopped(KahnError):
+    """A job stopped without finishing. The message has the cycle or the cause."""
+
+    def __init__(self, message: str, status: Status) -> None:
+        super().__init__(message)
+        self.status = status

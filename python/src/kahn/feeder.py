@@ -1,0 +1,103 @@
+"""Writing to a live source."""
+
+import io
+import threading
+from collections.abc import Callable
+from typing import Any, NoReturn, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .binary import Command
+from .errors import BadInput, KahnError
+
+
+class Feeder:
+    """Made by `Job.feed`. Leaving its `with` block closes it; after an exception the stream stays open."""
+
+    def __init__(self, command: Command, offset: int, end: Callable[[], object] | None) -> None:
+        self._command, self._end = command, end
+        self.position = offset
+        """The offset in the stream of the next byte to be written."""
+        self._durable = -1
+        self._has_exited = False
+        self._news = threading.Condition()
+        self._listener = threading.Thread(target=self._listen, daemon=True)
+        self._listener.start()
+        try:
+            self.flush()
+        except BaseException:
+            self.abandon()
+            raise
+
+    @property
+    def durable(self) -> int:
+        """How many bytes of the stream are acknowledged: no failure can lose them now."""
+        return self._durable
+
+    def write(self, samples: bytes | bytearray | memoryview | NDArray[Any]) -> int:
+        """Sends bytes, or an array's in C order, and returns the new position. It waits while kahn is behind."""
+        if isinstance(samples, np.ndarray):
+            if samples.dtype.hasobject:
+                raise BadInput("an array of Python objects has no bytes to feed")
+            samples = np.ascontiguousarray(samples).reshape(-1).view(np.uint8).data
+        rest = memoryview(samples).cast("B")
+        try:
+            while rest:
+                count = self._command.input.write(rest)
+                self.position += count
+                rest = rest[count:]
+        except BrokenPipeError:
+            self._raise_cause()
+        return self.position
+
+    def flush(self, timeout: float | None = None) -> int:
+        """Waits until all that was written is durable, and returns `durable`."""
+        with self._news:
+            if not self._news.wait_for(lambda: self._durable >= self.position or self._has_exited, timeout):
+                raise TimeoutError(f"{self._durable} of {self.position} bytes were durable after {timeout} s")
+        if self._durable < self.position:
+            self._raise_cause()
+        return self._durable
+
+    def close(self) -> None:
+        """Waits until everything is durable, and ends the stream unless it is to be kept open."""
+        if self._command.input.closed:
+            return
+        try:
+            self._command.input.close()
+            self._command.finish()
+            self._listener.join()
+        finally:
+            self.abandon()
+        if self._end:
+            self._end()
+
+    def abandon(self) -> None:
+        """Stops at once and leaves the stream open. Bytes beyond `durable` may be lost."""
+        self._command.terminate()
+        self._listener.join()
+        self._command.close()
+
+    def _listen(self) -> None:
+        with io.BufferedReader(self._command.output) as lines:
+            for line in lines:
+                with self._news:
+                    self._durable = int(line)
+                    self._news.notify_all()
+        with self._news:
+            self._has_exited = True
+            self._news.notify_all()
+
+    def _raise_cause(self) -> NoReturn:
+        self._command.finish()
+        raise KahnError(f"the feed ended with {self._durable} of {self.position} bytes durable")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if error_type is None:
+            self.close()
+        else:
+            self.abandon()

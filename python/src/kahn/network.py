@@ -1,0 +1,71 @@
+"""Building a network file. `kahn` checks it, when it is submitted."""
+
+import json
+import os
+from collections.abc import Iterable, Mapping
+from copy import deepcopy
+from itertools import pairwise
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+
+from .binary import PathLike
+from .errors import BadInput
+
+Size = int | str
+"""Bytes, or text such as `"4KiB"`."""
+
+
+class Network:
+    """Processes and the channels between them. `document` is what the file will hold."""
+
+    def __init__(self, name: str, *, capacity: Size | None = None) -> None:
+        self.document: dict[str, Any] = _given(name=name, capacity=capacity, processes={}, channels=[])
+
+    @classmethod
+    def from_document(cls, document: Mapping[str, Any]) -> Self:
+        """A network from the parsed JSON or TOML of a network file."""
+        network = cls(document["name"])
+        network.document.update(deepcopy(document))
+        return network
+
+    @property
+    def name(self) -> str:
+        return str(self.document["name"])
+
+    def add(self, name: str, kind: str, /, *, group: str | None = None, **parameters: object) -> str:
+        """Adds a process, and returns its name. Parameters that are None keep their defaults."""
+        if name in self.document["processes"]:
+            raise BadInput(f"the network already has a process `{name}`")
+        self.document["processes"][name] = _given(kind=kind, group=group, **parameters)
+        return name
+
+    def connect(
+        self, writer: str, reader: str, *, capacity: Size | None = None, initial: Iterable[int] | None = None
+    ) -> None:
+        """Adds a channel. Each end is `process.port`, or `process` for port 0."""
+        tokens = None if initial is None else list(initial)
+        channel = {"from": writer, "to": reader} | _given(capacity=capacity, initial=tokens)
+        self.document["channels"].append(channel)
+
+    def chain(self, *ends: str) -> None:
+        """Connects each to the next."""
+        for writer, reader in pairwise(ends):
+            self.connect(writer, reader)
+
+    def save(self, path: PathLike) -> None:
+        """Writes the network as JSON, so the path should end in `.json`."""
+        Path(path).write_text(json.dumps(self.document, default=_plain) + "\n", encoding="utf-8")
+
+
+def _given(**fields: object) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if isinstance(value, os.PathLike):
+        return os.path.abspath(value)
+    raise BadInput(f"a network file cannot hold {value!r}")

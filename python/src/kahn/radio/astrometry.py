@@ -1,0 +1,51 @@
+"""Times and coordinates as file formats want them. No table is needed: UT1 and TT are taken to be UTC."""
+
+import erfa
+import numpy as np
+from numpy.typing import NDArray
+
+from .manifest import Manifest, Site
+
+UNIX_EPOCH_MJD = 40_587
+
+
+def modified_julian_date(site: Site, seconds: float) -> float:
+    """In UTC, `seconds` after the first sample."""
+    return float(UNIX_EPOCH_MJD + (site.start + seconds) / erfa.DAYSEC)
+
+
+def julian_date(site: Site, seconds: float) -> float:
+    return float(erfa.DJM0 + modified_julian_date(site, seconds))
+
+
+def sidereal_time(site: Site, seconds: float) -> float:
+    """The local mean sidereal time, in radians."""
+    greenwich = erfa.gmst82(erfa.DJM0, modified_julian_date(site, seconds))
+    return float(erfa.anp(greenwich + np.radians(site.longitude)))
+
+
+def earth_axes(site: Site) -> NDArray[np.float64]:
+    """East, north and up at the site, as rows of Earth-fixed coordinates."""
+    longitude, latitude = np.radians([site.longitude, site.latitude])
+    east, up = erfa.s2c(longitude + np.pi / 2, 0), erfa.s2c(longitude, latitude)
+    return np.array([east, np.cross(up, east), up])
+
+
+def _celestial_axes(site: Site, seconds: float) -> NDArray[np.float64]:
+    """East, north and up at the site, as rows of J2000 coordinates."""
+    precession = erfa.pmat76(erfa.DJM0, modified_julian_date(site, seconds))
+    rotation = erfa.rz(sidereal_time(site, seconds) - np.radians(site.longitude), precession)
+    return np.asarray(earth_axes(site) @ rotation)
+
+
+def direction_at(manifest: Manifest, direction: NDArray[np.float64], seconds: float) -> NDArray[np.float64]:
+    """Where one of the manifest's directions, or each row of several, is `seconds` after the first sample."""
+    if manifest.is_seeded:
+        return direction
+    return direction @ _celestial_axes(manifest.site, 0) @ _celestial_axes(manifest.site, seconds).T
+
+
+def equatorial(site: Site, direction: NDArray[np.float64]) -> tuple[float, float]:
+    """The J2000 right ascension and declination, in degrees, of one of the manifest's directions."""
+    right_ascension, declination = np.degrees(erfa.c2s(direction @ _celestial_axes(site, 0)))
+    return right_ascension % 360, declination

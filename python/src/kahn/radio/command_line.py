@@ -1,0 +1,104 @@
+"""`kahn-products`: files and pictures from an observation, finished or still running."""
+
+import argparse
+import math
+import signal
+import sys
+from pathlib import Path
+
+from ..cluster import Cluster
+from ..errors import BadInput, KahnError
+from .filterbank import write_filterbank
+from .observation import Observation
+from .uvh5 import write_uvh5
+
+
+def main() -> int:
+    arguments = _parser().parse_args()
+    # Being ended must remove partial and temporary files, as Ctrl-C does.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        observation = Observation(Cluster(arguments.store).job(arguments.job))
+        arguments.write(observation, arguments)
+    except (KahnError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 2 if isinstance(error, BadInput) else 1
+    except KeyboardInterrupt:
+        return 130
+    if observation.status.state != "finished":
+        print(f"the job is {observation.status.state}: this is what it had saved", file=sys.stderr)
+    return 0
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="kahn-products", description="Files and pictures from an observation, finished or still running."
+    )
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def command(name: str, summary: str, output: str, meaning: str) -> argparse.ArgumentParser:
+        added = commands.add_parser(name, help=summary, description=summary)
+        added.add_argument("job", metavar="JOB", help="the observation's name")
+        added.add_argument("output", metavar=output, type=Path, help=meaning)
+        added.add_argument("--store", help="as for kahn (default: $KAHN_STORE, or ./kahn-store)")
+        return added
+
+    uvh5 = command("uvh5", "write the visibilities as UVH5", "FILE", "such as night.uvh5")
+    uvh5.add_argument("--telescope", default="kahn", metavar="NAME", help="its name in the file")
+    uvh5.set_defaults(write=_uvh5)
+    filterbank = command("filterbank", "write beams as SIGPROC filterbank", "DIR", "gets beam_N.fil")
+    filterbank.add_argument("--beam", type=int, action="append", metavar="N", help="only this; repeatable")
+    filterbank.set_defaults(write=_filterbank)
+    for timed in (uvh5, filterbank):
+        timed.add_argument(
+            "--start", type=_seconds, default=0, metavar="S", help="from S seconds into the job"
+        )
+        timed.add_argument("--stop", type=_seconds, metavar="S", help="until S seconds into the job")
+    plot = command("plot", "draw the sky and a pulse's waterfall", "FILE", "a .png, .pdf or .svg")
+    plot.add_argument("--integration", type=int, metavar="N", help="default: the last whole one")
+    plot.add_argument("--candidate", type=int, metavar="N", help="default: the strongest confirmed pulse")
+    plot.set_defaults(write=_plot)
+    return parser
+
+
+def _seconds(text: str) -> float:
+    try:
+        if 0 <= float(text) < 1e12:
+            return float(text)
+    except ValueError:
+        pass
+    raise argparse.ArgumentTypeError(f"`{text}` is not a number of seconds from the observation's start")
+
+
+def _overlapping(arguments: argparse.Namespace, row_seconds: float) -> tuple[int, int | None]:
+    """The rows that overlap the chosen time."""
+    if arguments.stop is None:
+        return int(arguments.start / row_seconds), None
+    if arguments.stop <= arguments.start:
+        raise BadInput("--stop must be after --start")
+    return int(arguments.start / row_seconds), math.ceil(arguments.stop / row_seconds)
+
+
+def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
+    manifest = observation.manifest
+    start, stop = _overlapping(arguments, manifest.integration_blocks * manifest.block_seconds)
+    count = write_uvh5(observation, arguments.output, start, stop, telescope=arguments.telescope)
+    print(f"{arguments.output}: integrations {start} to {start + count - 1}, {manifest.baselines} baselines")
+
+
+def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None:
+    manifest = observation.manifest
+    start, stop = _overlapping(arguments, manifest.value_seconds)
+    for beam in arguments.beam or range(len(manifest.beams)):
+        path = arguments.output / f"beam_{beam}.fil"
+        count = write_filterbank(observation, beam, path, start, stop)
+        print(f"{path}: {count} samples, {count * manifest.value_seconds:.2f} s")
+
+
+def _plot(observation: Observation, arguments: argparse.Namespace) -> None:
+    # Matplotlib takes longer to import than a small export takes to run.
+    from . import plots
+
+    figure = plots.draw(observation, integration=arguments.integration, candidate=arguments.candidate)
+    plots.save(figure, arguments.output)
+    print(arguments.output)

@@ -1,0 +1,78 @@
+"""A beam as a SIGPROC filterbank file."""
+
+import math
+import struct
+
+import numpy as np
+
+from ..binary import PathLike
+from ..errors import BadInput
+from . import astrometry
+from .files import replacing
+from .observation import Observation
+
+CHUNK_VALUES = 1024
+LONGEST_TEXT = 79
+
+
+def write_filterbank(
+    observation: Observation, beam: int, path: PathLike, start: int = 0, stop: int | None = None
+) -> int:
+    """Writes a beam's values `start:stop`, highest channel first, and returns how many."""
+    values = observation.beam_values(beam)[start:stop]
+    if not values:
+        seconds = len(observation.beam_values(beam)) * observation.manifest.value_seconds
+        raise BadInput(f"beam {beam} has nothing in that range: {seconds:.2f} s of it are saved")
+    chunks = observation.job.stream(
+        f"beam_{beam}", observation.beam_row, values.start, values.stop, rows=CHUNK_VALUES
+    )
+    with replacing(path) as partial, partial.open("wb") as file:
+        file.write(_header(observation, beam, values.start))
+        for chunk in chunks:
+            file.write(np.ascontiguousarray(chunk[:, ::-1]).data)
+    return len(values)
+
+
+def _header(observation: Observation, beam: int, first_value: int) -> bytes:
+    manifest = observation.manifest
+    seconds = first_value * manifest.value_seconds - manifest.filter_delay
+    right_ascension, declination = astrometry.equatorial(manifest.site, manifest.beams[beam])
+    east, north, up = astrometry.direction_at(manifest, manifest.beams[beam], seconds)
+    name = f"_beam_{beam}"
+    fields: dict[str, int | float | str] = {
+        "source_name": observation.job.name[: LONGEST_TEXT - len(name)] + name,
+        "telescope_id": 0,
+        "machine_id": 0,
+        "data_type": 1,
+        "barycentric": 0,
+        "pulsarcentric": 0,
+        "src_raj": sexagesimal(right_ascension / 15) % 240_000,
+        "src_dej": sexagesimal(declination),
+        "az_start": math.degrees(math.atan2(east, north)) % 360,
+        "za_start": math.degrees(math.atan2(math.hypot(east, north), up)),
+        "tstart": astrometry.modified_julian_date(manifest.site, seconds),
+        "tsamp": manifest.value_seconds,
+        "fch1": manifest.frequencies[-1] / 1e6,
+        "foff": -manifest.channel_width / 1e6,
+        "nchans": manifest.channels,
+        "nifs": 1,
+        "nbits": 32,
+        "nbeams": len(manifest.beams),
+        "ibeam": beam,
+    }
+    items = ["HEADER_START", *(item for field in fields.items() for item in field), "HEADER_END"]
+    return b"".join(map(_encode, items))
+
+
+def sexagesimal(angle: float) -> float:
+    """Hours or degrees as the one number `ddmmss.sss`."""
+    # Rounding comes first, so that no 59.9999 is ever shown as 60 seconds.
+    minutes, milliseconds = divmod(round(abs(angle) * 3_600_000), 60_000)
+    whole, minutes = divmod(minutes, 60)
+    return math.copysign(whole * 10_000 + minutes * 100 + milliseconds / 1000, angle)
+
+
+def _encode(item: float | str) -> bytes:
+    if isinstance(item, str):
+        return _encode(len(item.encode())) + item.encode()
+    return struct.pack("<i" if isinstance(item, int) else "<d", item)

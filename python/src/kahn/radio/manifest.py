@@ -1,0 +1,120 @@
+"""The layout of an observation's sinks: what its manifest says, and what the manifest's version implies."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import BadInput
+
+VERSION = 1
+
+SOLUTION_DELAY = 2
+"""The gains solved from integration `n` are applied to integration `n + SOLUTION_DELAY`."""
+
+FILTER_DELAY_SPECTRA = 1.5
+"""The filter bank's four taps end with a spectrum's own samples, so their middle is this much earlier."""
+
+CANDIDATE = np.dtype(
+    [("time", "<f8"), ("measure", "<f4"), ("snr", "<f4"), ("peak_block", "<u4"), ("first_block", "<u4")]
+    + [(name, "<u2") for name in ("verdict_blocks", "beam", "width", "confirmed")]
+)
+RFI_EVENT = np.dtype(
+    [("channel", "<u2"), ("antenna", "<u2"), ("end_block", "<u4")]
+    + [("blocks", "<u2"), ("class", "<u2"), ("flagged", "<u4")]
+)
+
+
+@dataclass(frozen=True)
+class Site:
+    """Degrees north and east, metres above the ellipsoid, and the first sample's time in Unix seconds."""
+
+    latitude: float
+    longitude: float
+    height: float
+    start: float
+
+
+NOMINAL_SITE = Site(latitude=0.0, longitude=0.0, height=0.0, start=946_728_000.0)
+"""File formats need a place and a time, and a seeded array has neither. This is noon on 1 January 2000."""
+
+
+@dataclass(frozen=True, eq=False)
+class Manifest:
+    """Frequencies are in hertz. Positions, in metres, and unit directions are east, north and up."""
+
+    sample_rate: float
+    centre_frequency: float
+    channels: int
+    block_spectra: int
+    beam_spectra: int
+    integration_blocks: int
+    station_antennas: int
+    block_flux: float
+    wideband: bool
+    site: Site
+    is_seeded: bool
+    """If so the site is `NOMINAL_SITE`, and the sky does not turn."""
+    positions: NDArray[np.float64]
+    beams: NDArray[np.float64]
+    sources: NDArray[np.float64]
+    fluxes: NDArray[np.float64]
+
+    @classmethod
+    def from_json(cls, json: Mapping[str, Any]) -> Self:
+        if json.get("version") != VERSION:
+            raise BadInput(f"the manifest has version {json.get('version')}; this package reads {VERSION}")
+        site = json.get("site")
+        converted: dict[str, Any] = {
+            **json,
+            "site": Site(*(site[field.name] for field in fields(Site))) if site else NOMINAL_SITE,
+            "is_seeded": site is None,
+            "positions": np.array(json["positions"], float),
+            "beams": np.array(json["beams"], float),
+            "sources": np.array([source["direction"] for source in json["sources"]], float).reshape(-1, 3),
+            "fluxes": np.array([source["flux"] for source in json["sources"]], float),
+        }
+        return cls(**{field.name: converted[field.name] for field in fields(cls)})
+
+    @property
+    def antennas(self) -> int:
+        return len(self.positions)
+
+    @property
+    def baselines(self) -> int:
+        return self.antennas * (self.antennas + 1) // 2
+
+    def baseline_antennas(self) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Each baseline's `i` and `j`, with `j <= i`: its visibility is the sum of `q_i conj(q_j)`."""
+        return np.tril_indices(self.antennas)
+
+    @property
+    def channel_width(self) -> float:
+        return self.sample_rate / self.channels
+
+    @property
+    def frequencies(self) -> NDArray[np.float64]:
+        """The middle of each channel, rising."""
+        offsets = np.arange(self.channels, dtype=np.float64) - self.channels // 2
+        return self.centre_frequency + offsets * self.channel_width
+
+    @property
+    def phase_frequencies(self) -> NDArray[np.float64]:
+        """The frequency whose geometric phases each channel has."""
+        return self.frequencies if self.wideband else np.full(self.channels, self.centre_frequency)
+
+    @property
+    def block_seconds(self) -> float:
+        return self.block_spectra / self.channel_width
+
+    @property
+    def value_seconds(self) -> float:
+        """The time that one value of a beam covers."""
+        return self.beam_spectra / self.channel_width
+
+    @property
+    def filter_delay(self) -> float:
+        """By how many seconds the channelizer delays the sky."""
+        return FILTER_DELAY_SPECTRA / self.channel_width

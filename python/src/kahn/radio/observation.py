@@ -1,0 +1,173 @@
+"""An observation's sinks, as arrays."""
+
+import json
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..binary import PathLike
+from ..cluster import Cluster
+from ..errors import BadInput, KahnError
+from ..job import Job
+from ..network import Network
+from .manifest import CANDIDATE, RFI_EVENT, SOLUTION_DELAY, Manifest
+
+VISIBILITY = np.dtype("<c8")
+
+
+def observation_network(cluster: Cluster, **flags: object) -> Network:
+    """The network of `kahn observe` with these flags, such as `antennas=48` or `array="site.toml"`."""
+    return Network.from_document(json.loads(cluster.binary.call("observe", print=True, **flags)))
+
+
+def truth(cluster: Cluster, **flags: object) -> dict[str, Any]:
+    """What the generators put in the sky of that network."""
+    return dict(json.loads(cluster.binary.call("observe", truth=True, **flags)))
+
+
+class Observation:
+    """What an observation had saved when this was made. Make another to see more of a running one.
+
+    `start` and `stop` count along the first axis of the result, as in a slice.
+    """
+
+    def __init__(self, job: Job) -> None:
+        self.job, self.status = job, job.status()
+        sinks = self.status.sinks
+        if "manifest" not in sinks:
+            raise BadInput(f"job `{job.name}` is not an observation: it has no sink `manifest`")
+        if not sinks["manifest"].saved_bytes:
+            raise KahnError(f"job `{job.name}` is {self.status.state}, and has not saved its manifest yet")
+        self.manifest = manifest = Manifest.from_json(json.loads(self._read("manifest", np.uint8).tobytes()))
+        self._gains_row = np.dtype(("<c8", (manifest.antennas, manifest.channels)))
+        self.beam_row = np.dtype(("<f4", manifest.channels))
+        """The type of one value of a beam, for `Job.stream`."""
+
+        antennas, size = range(manifest.antennas), manifest.station_antennas
+        self._stations = {
+            f"weights_{first // size}": antennas[first : first + size] for first in antennas[::size]
+        }
+        lengths = {
+            sink: sinks[sink].saved_bytes // (len(members) * manifest.channels)
+            for sink, members in self._stations.items()
+        }
+        self.blocks = min(lengths.values())
+        """The blocks for which every antenna's weights are saved."""
+
+        # Until the shortest input has ended, an integration whose weights lag is not a short one.
+        has_ended = any(sinks[sink].ended and length == self.blocks for sink, length in lengths.items())
+        whole, rest = divmod(self.blocks, manifest.integration_blocks)
+        visibilities = min(sinks[f"visibilities_{c}"].saved_bytes for c in range(manifest.channels))
+        self.integrations = min(
+            whole + (has_ended and rest > 0),
+            visibilities // (manifest.baselines * VISIBILITY.itemsize),
+            len(self._rows("gains", self._gains_row)) + SOLUTION_DELAY,
+        )
+        """The integrations whose visibilities, weights and applied gains are all saved."""
+
+    def blocks_of(self, integration: int) -> range:
+        """The blocks that an integration sums. The last may have fewer than the others."""
+        first = range(self.integrations)[integration] * self.manifest.integration_blocks
+        return range(first, min(first + self.manifest.integration_blocks, self.blocks))
+
+    def middle_of(self, integration: int) -> float:
+        """Seconds from the first sample to the middle of an integration."""
+        blocks = self.blocks_of(integration)
+        return (blocks.start + blocks.stop) / 2 * self.manifest.block_seconds - self.manifest.filter_delay
+
+    def visibilities(self, integration: int, channels: Sequence[int] | None = None) -> NDArray[np.complex64]:
+        """`[channel][baseline]` of one integration: sums, not divided by weights."""
+        number = range(self.integrations)[integration]
+        channels = range(self.manifest.channels) if channels is None else channels
+        result = np.empty((len(channels), self.manifest.baselines), VISIBILITY)
+        with self.visibility_files(range(number, number + 1), channels) as paths:
+            for path, row in zip(paths, result, strict=True):
+                with path.open("rb") as file:
+                    file.readinto(row.data)
+        return result
+
+    @contextmanager
+    def visibility_files(
+        self, integrations: range, channels: Sequence[int], scratch: PathLike | None = None
+    ) -> Iterator[list[Path]]:
+        """A temporary file of `[integration][baseline]` for each channel, under `scratch` or `$TMPDIR`."""
+        sinks = [f"visibilities_{channel}" for channel in channels]
+        row_bytes = self.manifest.baselines * VISIBILITY.itemsize
+        with self._files(sinks, integrations, row_bytes, scratch) as paths:
+            yield paths
+
+    def weights(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
+        """`[block][antenna][channel]`: 1, or 0 where the data was zeroed."""
+        blocks, channels = range(self.blocks)[start:stop], self.manifest.channels
+        result = np.empty((len(blocks), self.manifest.antennas, channels), np.uint8)
+        # The last station may be smaller, and then its blocks are at other offsets.
+        for size in set(map(len, self._stations.values())):
+            stations = {sink: members for sink, members in self._stations.items() if len(members) == size}
+            with self._files(list(stations), blocks, size * channels) as paths:
+                for path, members in zip(paths, stations.values(), strict=True):
+                    part = np.fromfile(path, np.uint8).reshape(len(blocks), size, channels)
+                    result[:, members.start : members.stop] = part
+        return result
+
+    def solved_gains(self, start: int = 0, stop: int | None = None) -> NDArray[np.complex64]:
+        """`[integration][antenna][channel]`: the gains that were solved from each integration."""
+        return self._read("gains", self._gains_row, start, stop)
+
+    def applied_gains(self, start: int = 0, stop: int | None = None) -> NDArray[np.complex64]:
+        """`[integration][antenna][channel]`: the gains that each integration's samples were divided by."""
+        integrations = range(self.integrations)[start:stop]
+        first, last = (max(end - SOLUTION_DELAY, 0) for end in (integrations.start, integrations.stop))
+        solved = self.solved_gains(first, last)
+        unsolved = np.ones((len(integrations) - len(solved), *solved.shape[1:]), np.complex64)
+        return np.concatenate([unsolved, solved])
+
+    def beam_values(self, beam: int) -> range:
+        """The numbers of the values that a beam has saved."""
+        return self._rows(f"beam_{beam}", self.beam_row)
+
+    def beam(self, beam: int, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
+        """`[value][channel]`: a beam's power."""
+        return self._read(f"beam_{beam}", self.beam_row, start, stop)
+
+    def candidates(self) -> NDArray[np.void]:
+        return self._read("candidates", CANDIDATE)
+
+    def rfi_events(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
+        return self._read("rfi_log", RFI_EVENT, start, stop)
+
+    def dumped_blocks(self) -> NDArray[np.intp]:
+        """The number of each block in a `dump`."""
+        return np.flatnonzero(self._read("verdicts", np.uint8))
+
+    def dump(self, antenna: int, start: int = 0, stop: int | None = None) -> NDArray[np.int8]:
+        """`[dumped block][sample][real, imaginary]`: an antenna's raw samples around the pulses."""
+        samples = self.manifest.block_spectra * self.manifest.channels
+        return self._read(f"dump_{antenna}", ("i1", (samples, 2)), start, stop)
+
+    def _rows(self, sink: str, row: np.dtype[Any]) -> range:
+        if sink not in self.status.sinks:
+            raise BadInput(f"job `{self.job.name}` has no {sink.replace('_', ' ')}")
+        return range(self.status.sinks[sink].saved_bytes // row.itemsize)
+
+    def _read(self, sink: str, dtype: Any, start: int = 0, stop: int | None = None) -> NDArray[Any]:
+        row = np.dtype(dtype)
+        rows = self._rows(sink, row)[start:stop]
+        return self.job.read_into(sink, np.empty(len(rows), row), rows.start * row.itemsize)
+
+    @contextmanager
+    def _files(
+        self, sinks: list[str], rows: range, row_bytes: int, scratch: PathLike | None = None
+    ) -> Iterator[list[Path]]:
+        """One `export` passes over the log and the stored objects once, where each `cat` would again."""
+        with tempfile.TemporaryDirectory(prefix="kahn-", dir=scratch) as directory:
+            if sinks:
+                self.job.export(directory, sinks, offset=rows.start * row_bytes, length=len(rows) * row_bytes)
+            paths = [Path(directory, f"{sink}.bin") for sink in sinks]
+            if any(path.stat().st_size != len(rows) * row_bytes for path in paths):
+                raise KahnError(f"job `{self.job.name}` has less than it had: was it removed and run again?")
+            yield paths

@@ -1,0 +1,85 @@
+"""One picture of an observation: its sky, and a pulse."""
+
+from pathlib import Path
+
+import numpy as np
+from matplotlib.figure import Figure, SubFigure
+from matplotlib.patches import Circle
+
+from ..binary import PathLike
+from ..errors import BadInput
+from . import astrometry
+from .files import replacing
+from .imaging import sky_image, waterfall
+from .observation import Observation
+
+
+def draw(observation: Observation, *, integration: int | None = None, candidate: int | None = None) -> Figure:
+    """Draws an integration, by default the last whole one, and a candidate, by default the strongest pulse."""
+    candidates = observation.candidates()
+    for what, number, count in [
+        ("integration", integration or 0, observation.integrations),
+        ("candidate", candidate, len(candidates)),
+    ]:
+        if number is not None and not -count <= number < count:
+            raise BadInput(f"there is no {what} {number}: {count} are saved")
+    if integration is None:
+        whole = observation.blocks // observation.manifest.integration_blocks
+        integration = max(0, min(whole, observation.integrations) - 1)
+    if candidate is None and candidates["confirmed"].any():
+        candidate = int(np.argmax(candidates["snr"] * candidates["confirmed"]))
+
+    figure = Figure(figsize=(14, 5.8), dpi=110, layout="constrained")
+    figure.suptitle(f"{observation.job.name}: {observation.manifest.antennas} antennas")
+    left, right = figure.subfigures(1, 2, squeeze=False)[0]
+    _draw_sky(left, observation, integration % observation.integrations)
+    if candidate is None:
+        right.text(0.5, 0.5, "No confirmed pulse", ha="center", fontsize="large")
+    else:
+        _draw_pulse(right, observation, candidates[candidate])
+    return figure
+
+
+def save(figure: Figure, path: PathLike) -> None:
+    """Writes a picture in the format that its extension names."""
+    extension = Path(path).suffix[1:].lower()
+    if extension not in figure.canvas.get_supported_filetypes():
+        raise BadInput(f"{path} must end in a picture's extension, such as .png, .pdf or .svg")
+    with replacing(path) as partial:
+        figure.savefig(partial, format=extension)
+
+
+def _draw_sky(figure: SubFigure, observation: Observation, integration: int) -> None:
+    axes = figure.subplots()
+    manifest, seconds = observation.manifest, observation.middle_of(integration)
+    image = sky_image(observation, integration)
+    half_pixel = (image.cosines[1] - image.cosines[0]) / 2
+    low, high = image.cosines[0] - half_pixel, image.cosines[-1] + half_pixel
+    shown = axes.imshow(image.flux, origin="lower", extent=(low, high, low, high), cmap="inferno", vmin=0)
+    figure.colorbar(shown, ax=axes, label="flux, as a fraction of an antenna's noise", shrink=0.85)
+    axes.add_patch(Circle((0, 0), 1, fill=False, color="grey"))
+    for directions, marker, size, label in [
+        (manifest.sources, "o", 20, "sky model"),
+        (manifest.beams, "+", 5, "beams"),
+    ]:
+        east, north, up = astrometry.direction_at(manifest, directions, seconds).T
+        axes.plot(east[up > 0], north[up > 0], marker, ms=size, mfc="none", color="deepskyblue", label=label)
+    axes.legend(loc="upper right", markerscale=0.6, fontsize="small")
+    # East is to the left, as the sky is seen from below.
+    axes.set(xlim=(1.02, -1.02), ylim=(-1.02, 1.02))
+    axes.set(xlabel="direction cosine, east", ylabel="direction cosine, north")
+    axes.set_title(f"Dirty image of integration {integration}, at {seconds:.1f} s")
+
+
+def _draw_pulse(figure: SubFigure, observation: Observation, pulse: np.void) -> None:
+    top, bottom = figure.subplots(2, sharex=True, height_ratios=[1, 3])
+    beam, time, measure = int(pulse["beam"]), float(pulse["time"]), float(pulse["measure"])
+    found, megahertz = waterfall(observation, beam, time, measure), observation.manifest.frequencies / 1e6
+    extent = (found.times[0], found.times[-1], megahertz[0], megahertz[-1])
+    shown = bottom.imshow(found.power.T, origin="lower", aspect="auto", extent=extent, vmin=-1, vmax=4)
+    figure.colorbar(shown, ax=bottom, label="power, in deviations of the noise")
+    bottom.set(xlabel="seconds from the start", ylabel="frequency (MHz)")
+    top.plot(found.times, found.profile, linewidth=0.7)
+    top.set(ylabel="dedispersed", xlim=extent[:2])
+    what = "Pulse" if pulse["confirmed"] else "Rejected candidate"
+    top.set_title(f"{what} at {time:.3f} s in beam {beam}: DM {measure:.0f}, S/N {pulse['snr']:.1f}")

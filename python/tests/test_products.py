@@ -1,0 +1,84 @@
+"""The arrays behind the pictures, and the installed command."""
+
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+from matplotlib.image import imread
+
+import kahn
+from kahn.radio import Manifest, astrometry
+from kahn.radio.imaging import sky_image, waterfall
+
+
+def products(run, directory, *arguments):
+    program = Path(sysconfig.get_path("scripts"), "kahn-products")
+    command = [program, *arguments, "--store", run.cluster.store]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+
+
+def test_the_image_has_the_source_at_its_place_and_flux(night):
+    image, source = sky_image(night.observation, 3), night.truth["sources"][0]
+    north, east = image.cosines[list(np.unravel_index(np.nanargmax(image.flux), image.flux.shape))]
+    assert (east, north) == pytest.approx(source["direction"][:2], abs=0.01)
+    assert np.nanmax(image.flux) == pytest.approx(source["flux"], rel=0.15)
+
+
+def test_directions_turn_to_the_west(night):
+    manifest = night.observation.manifest
+    pole, before = np.array(night.truth["pole"]), manifest.beams[0]
+    after = astrometry.direction_at(manifest, before, 86_164.09 / 4)
+    assert after == pytest.approx(pole * (pole @ before) - np.cross(pole, before), abs=1e-5)
+
+
+def test_the_waterfall_and_the_records_have_the_pulse(night):
+    observation, (pulse,) = night.observation, night.truth["pulses"]
+    found = waterfall(observation, pulse["beam"], pulse["time"], pulse["measure"])
+    assert found.times[found.profile.argmax()] == pytest.approx(pulse["time"], abs=0.002)
+    (candidate,) = observation.candidates()
+    assert candidate["time"] == pytest.approx(pulse["time"], abs=0.02)
+    assert (candidate["beam"], candidate["confirmed"]) == (pulse["beam"], 1)
+    assert observation.dumped_blocks().tolist() == [candidate["peak_block"], candidate["peak_block"] + 1]
+    assert observation.dump(12).shape == (2, 262_144, 2)
+    events = observation.rfi_events()
+    spells = events[(events["channel"] == 65_535) & (events["antenna"] == 12)]
+    assert spells["flagged"].sum() == (observation.weights()[:, 12] == 0).sum()
+
+
+def test_the_commands_write_their_files(night, seeded, tmp_path):
+    for run, name in [(night, "night"), (seeded, "observation")]:
+        assert products(run, tmp_path, "plot", name, f"{name}.png").returncode == 0
+    colourful = [np.ptp(imread(path)[:, 800:, :3], axis=2).mean() for path in sorted(tmp_path.iterdir())]
+    assert colourful[0] > 0.05 > colourful[1], "only the first has a waterfall"
+    products(night, tmp_path, "uvh5", "night", "a.uvh5", "--start", "1.3", "--stop", "2.6")
+    with h5py.File(tmp_path / "a.uvh5") as file:
+        assert file["Header/Ntimes"][()] == 2
+    products(night, tmp_path, "filterbank", "night", "beams")
+    assert sorted(path.name for path in (tmp_path / "beams").iterdir()) == ["beam_0.fil", "beam_1.fil"]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        ("uvh5 nigt kept", "night"),
+        ("uvh5 night kept --start 100", "5 are saved"),
+        ("uvh5 night kept --start 2 --stop 1", "after --start"),
+        ("uvh5 night .", "not a plain file"),
+        ("filterbank night out --beam 2", "no beam 2"),
+        ("plot night kept", ".png"),
+        ("plot night out.png --candidate 1", "no candidate 1"),
+    ],
+)
+def test_bad_requests_are_refused_and_spoil_nothing(night, tmp_path, arguments, cause):
+    (tmp_path / "kept").write_text("earlier")
+    result = products(night, tmp_path, *arguments.split())
+    assert (result.returncode, cause in result.stderr) == (2, True), result.stderr
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]
+
+
+def test_a_later_format_is_refused(night):
+    with pytest.raises(kahn.BadInput, match="version 2"):
+        Manifest.from_json(night.truth | {"version": 2})
