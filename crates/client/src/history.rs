@@ -1,20 +1,48 @@
 //! Going through a job's saved output or events, across its chapters.
 
-use anyhow::{Context, Result};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use kahn_core::ledger::{self, Chapter, Event, Extent, Job};
 
 use crate::Client;
 
+/// What was picked from chapters on the way back is kept up to about this size. The rest is read again.
+const MOST_BYTES_KEPT: usize = if cfg!(test) { 1000 } else { 64 << 20 };
+const MOST_CHAPTERS_AHEAD: usize = 16;
+
 /// How far a reader has got in one job's events, or in its output. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cursor(u64);
+pub struct Cursor(pub(crate) u64);
 
 impl Cursor {
     /// The place after the events that a job has had so far.
     pub fn after_events(job: &Job) -> Self {
         Self(job.recent.first_event + job.recent.events.len() as u64)
     }
+
+    /// Of a list whose first item has this number: all of its numbers, and the items from here on.
+    pub(crate) fn unread<T>(self, first: u64, items: &[T]) -> (Range<u64>, &[T]) {
+        let read = self.0.saturating_sub(first).min(items.len() as u64);
+        (first..first + items.len() as u64, &items[read as usize..])
+    }
 }
+
+/// What a reader wants of one of the lists in a chapter.
+pub(crate) struct Picked<T> {
+    /// The numbers of all that the list holds.
+    pub numbers: Range<u64>,
+    pub items: Vec<T>,
+    /// About how much memory they take.
+    pub bytes: usize,
+    /// Whether earlier chapters may hold more.
+    pub needs_earlier: bool,
+}
+
+/// Runs on other threads, beside the parsing.
+pub(crate) trait Pick<T>: Fn(&Chapter) -> Picked<T> + Clone + Send + 'static {}
+impl<T, F: Fn(&Chapter) -> Picked<T> + Clone + Send + 'static> Pick<T> for F {}
 
 impl Client {
     /// Hands over the job's events from `cursor` on, and moves it past them.
@@ -24,41 +52,71 @@ impl Client {
         cursor: &mut Cursor,
         mut each: impl FnMut(&Event) -> Result<()>,
     ) -> Result<()> {
-        let each = async |events: &[Event]| events.iter().try_for_each(&mut each);
-        self.replay(job, |chapter| (chapter.first_event, &chapter.events), cursor, each).await
+        let from = *cursor;
+        let pick = move |chapter: &Chapter| {
+            let (numbers, events) = from.unread(chapter.first_event, &chapter.events);
+            let needs_earlier = numbers.start > from.0;
+            Picked { numbers, items: events.to_vec(), bytes: events.len() << 10, needs_earlier }
+        };
+        let mut chapters = std::pin::pin!(self.replay(job, pick).await?);
+        while let Some(Picked { numbers, items, .. }) = chapters.try_next().await? {
+            items.iter().try_for_each(&mut each)?;
+            cursor.0 = numbers.end;
+        }
+        Ok(())
     }
 
-    /// Hands over one of the lists that chapters hold, which `part` picks with the number of its first item.
-    /// Chapters are linked from the newest, and are read twice so that only one is held at a time.
-    pub(crate) async fn replay<T>(
+    /// What `pick` wants of the job's chapters, oldest first. They are linked from the newest, so this first
+    /// walks back as far as it must, taking more at a time the further it goes.
+    pub(crate) async fn replay<T: Send + 'static>(
         &self,
         job: &Job,
-        part: fn(&Chapter) -> (u64, &[T]),
-        cursor: &mut Cursor,
-        mut each: impl AsyncFnMut(&[T]) -> Result<()>,
-    ) -> Result<()> {
-        let unread_before =
-            |chapter: &Chapter| chapter.previous.clone().filter(|_| part(chapter).0 > cursor.0);
-        let (mut closed, mut next) = (Vec::new(), unread_before(&job.recent));
-        while let Some(extent) = next {
-            next = unread_before(&self.read_chapter(&extent).await?);
-            closed.push(extent);
+        pick: impl Pick<T>,
+    ) -> Result<impl Stream<Item = Result<Picked<T>>>> {
+        let recent = pick(&job.recent);
+        let mut next = if recent.needs_earlier { job.recent.predecessors() } else { vec![] };
+        let (mut closed, mut kept_bytes, mut first) = (vec![], 0, recent.numbers.start);
+        while !next.is_empty() {
+            next.truncate(1 + closed.len());
+            let read = |extent: Extent| async {
+                anyhow::Ok((self.read_chapter(&extent, pick.clone()).await?, extent))
+            };
+            let mut chapters = stream::iter(std::mem::take(&mut next)).map(read).buffered(usize::MAX);
+            while let Some(((picked, predecessors), extent)) = chapters.try_next().await? {
+                ensure!(picked.numbers.end == first, "the job's chapters do not follow on");
+                (first, kept_bytes) = (picked.numbers.start, kept_bytes + picked.bytes);
+                let needs_earlier = picked.needs_earlier;
+                closed.push((
+                    extent,
+                    Some(picked).filter(|picked| kept_bytes <= MOST_BYTES_KEPT || picked.bytes == 0),
+                ));
+                next = if needs_earlier { predecessors } else { vec![] };
+                if !needs_earlier {
+                    break;
+                }
+            }
         }
-        let mut visit = async |chapter: &Chapter| {
-            let (first, items) = part(chapter);
-            let unread = cursor.0.checked_sub(first).and_then(|read| items.get(read as usize..));
-            each(unread.context("the job's chapters do not follow on")?).await?;
-            cursor.0 = first + items.len() as u64;
-            anyhow::Ok(())
+        let again = move |(extent, kept): (Extent, Option<Picked<T>>)| {
+            let pick = pick.clone();
+            async move {
+                match kept {
+                    Some(picked) => Ok(picked),
+                    None => Ok(self.read_chapter(&extent, pick).await?.0),
+                }
+            }
         };
-        for extent in closed.iter().rev() {
-            visit(&self.read_chapter(extent).await?).await?;
-        }
-        visit(&job.recent).await
+        let closed = stream::iter(closed.into_iter().rev()).map(again).buffered(MOST_CHAPTERS_AHEAD);
+        Ok(closed.chain(stream::iter([Ok(recent)])))
     }
 
-    async fn read_chapter(&self, extent: &Extent) -> Result<Chapter> {
+    async fn read_chapter<T: Send + 'static>(
+        &self,
+        extent: &Extent,
+        pick: impl Pick<T>,
+    ) -> Result<(Picked<T>, Vec<Extent>)> {
         let bytes = self.read_extent(extent).await?;
-        ledger::decode(&bytes).with_context(|| format!("the chapter {} cannot be read", extent.object))
+        let parse = move || ledger::decode(&bytes).map(|chapter| (pick(&chapter), chapter.predecessors()));
+        let parsed = tokio::task::spawn_blocking(parse).await?;
+        parsed.with_context(|| format!("the chapter {} cannot be read", extent.object))
     }
 }

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use kahn_core::ledger::{Job, SavedObject, Segment};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kahn_core::ledger::{Chapter, Job, SavedObject, Segment};
 use kahn_network::{ProcessId, did_you_mean, stage_of};
 use kahn_store::Store;
 
+use crate::history::Picked;
 use crate::patience::Patience;
 use crate::{Client, Cursor, bad_input};
 
@@ -69,6 +72,24 @@ impl Selection {
             || sinks.all(|sink| sink.ending.is_some() || sink.position.bytes >= self.bytes.end)
     }
 
+    /// Less the sinks that have saved nothing of it.
+    fn within(&self, job: &Job) -> Self {
+        let sinks = self.sinks.iter().filter(|id| job.sinks[id].position.bytes > self.bytes.start);
+        Self { sinks: sinks.copied().collect(), bytes: self.bytes.clone() }
+    }
+
+    fn pick(&self, chapter: &Chapter, from: Cursor) -> Picked<Read> {
+        let (numbers, outputs) = from.unread(chapter.first_output, &chapter.outputs);
+        let items: Vec<Read> = outputs.iter().flat_map(|saved| self.reads_of(saved)).collect();
+        let size = |read: &Read| size_of::<Read>() + read.object.len() + size_of_val(&read.segments[..]);
+        let begun: BTreeSet<_> = (outputs.iter().flat_map(|saved| &saved.segments))
+            .filter(|segment| segment.from.bytes <= self.bytes.start)
+            .map(|segment| segment.sink)
+            .collect();
+        let needs_earlier = numbers.start > from.0 && !self.sinks.is_subset(&begun);
+        Picked { numbers, bytes: items.iter().map(size).sum(), items, needs_earlier }
+    }
+
     fn reads_of(&self, saved: &SavedObject) -> Vec<Read> {
         let mut reads: Vec<Read> = Vec::new();
         for (segment, range) in saved.ranges().filter(|(segment, _)| !self.part_of(segment).is_empty()) {
@@ -121,26 +142,28 @@ impl Client {
         cursor: &mut Cursor,
         mut each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let read_all = async |objects: &[SavedObject]| {
-            let mut reads = objects.iter().flat_map(|saved| selection.reads_of(saved));
-            let (mut ahead, mut bytes_ahead) = (VecDeque::new(), 0);
-            loop {
-                while ahead.len() < MOST_READS_AHEAD
-                    && bytes_ahead < MOST_BYTES_AHEAD
-                    && let Some(read) = reads.next()
-                {
-                    let length = read.range.end - read.range.start;
-                    bytes_ahead += length;
-                    ahead.push_back((length, tokio::spawn(read.fetch(self.store.clone(), self.patience))));
-                }
-                let Some((length, fetching)) = ahead.pop_front() else { return Ok(()) };
-                for (segment, bytes) in fetching.await?? {
-                    each(segment.sink, &bytes[selection.part_of(&segment)])?;
-                }
-                bytes_ahead -= length;
+        let (wanted, from) = (Arc::new(selection.within(job)), *cursor);
+        let chapters = self.replay(job, move |chapter: &Chapter| wanted.pick(chapter, from)).await?;
+        let reads = chapters.map_ok(|picked| stream::iter(picked.items).map(anyhow::Ok)).try_flatten();
+        let mut reads = std::pin::pin!(reads.fuse());
+        let (mut ahead, mut bytes_ahead) = (VecDeque::new(), 0);
+        loop {
+            while ahead.len() < MOST_READS_AHEAD
+                && bytes_ahead < MOST_BYTES_AHEAD
+                && let Some(read) = reads.try_next().await?
+            {
+                let length = read.range.end - read.range.start;
+                bytes_ahead += length;
+                ahead.push_back((length, tokio::spawn(read.fetch(self.store.clone(), self.patience))));
             }
-        };
-        self.replay(job, |chapter| (chapter.first_output, &chapter.outputs), cursor, read_all).await
+            let Some((length, fetching)) = ahead.pop_front() else { break };
+            for (segment, bytes) in fetching.await?? {
+                each(segment.sink, &bytes[selection.part_of(&segment)])?;
+            }
+            bytes_ahead -= length;
+        }
+        cursor.0 = job.recent.first_output + job.recent.outputs.len() as u64;
+        Ok(())
     }
 
     /// As [`Client::read_output`] from the start, and goes on until all that is selected has been saved or

@@ -116,6 +116,28 @@ async fn every_range_is_read_across_chapters() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_long_history_is_read_whole_and_its_end_needs_only_the_last_chapters() -> Result<()> {
+    let (_directory, mut client) = with_job(1).await?;
+    let (numbers, mut first_chapter) = ((100..200).map(|number| number.to_string()), None);
+    for number in numbers.clone() {
+        save(&mut client, &[&number]).await?;
+        close_chapter(&mut client).await?;
+        first_chapter = first_chapter.or(client.job(JOB)?.recent.previous.clone());
+    }
+    let job = client.job(JOB)?;
+    let read_from = async |offset| {
+        let (selection, mut text) =
+            (Selection { bytes: offset..u64::MAX, ..Selection::all(job) }, String::new());
+        client.read_output(job, &selection, &mut Cursor::default(), gather(&mut text)).await.map(|()| text)
+    };
+    assert_eq!(read_from(0).await?, numbers.collect::<String>());
+    client.store().delete(&first_chapter.unwrap().object).await?;
+    assert_eq!(read_from(293).await?, "7198199");
+    assert!(read_from(0).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_follower_gets_each_byte_once_though_the_log_is_trimmed() -> Result<()> {
     let (directory, mut leader) = with_job(1).await?;
     let (mut follower, mut text) = (open(&directory).await?, String::new());

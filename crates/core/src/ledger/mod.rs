@@ -106,6 +106,9 @@ pub struct Sink {
 pub struct Chapter {
     /// The chapter before.
     pub previous: Option<Extent>,
+    /// Some of those before that one, newest first, so that a reader can fetch many at once.
+    #[serde(default)]
+    pub earlier: Vec<Extent>,
     /// How many outputs the earlier chapters hold.
     pub first_output: u64,
     /// How many events they hold.
@@ -114,6 +117,15 @@ pub struct Chapter {
     pub outputs: Vec<SavedObject>,
     /// Events, in order.
     pub events: Vec<Event>,
+}
+
+impl Chapter {
+    const MOST_EARLIER: usize = 31;
+
+    /// The chapters before it that it names, newest first.
+    pub fn predecessors(&self) -> Vec<Extent> {
+        self.previous.iter().chain(&self.earlier).cloned().collect()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -236,7 +248,8 @@ impl Job {
                 if (*first_output, *first_event) == (self.recent.first_output, self.recent.first_event) =>
             {
                 let recent = &mut self.recent;
-                recent.previous = Some(extent.clone());
+                recent.earlier.splice(..0, recent.previous.replace(extent.clone()));
+                recent.earlier.truncate(Chapter::MOST_EARLIER);
                 recent.first_output += recent.outputs.drain(..*outputs).len() as u64;
                 recent.first_event += recent.events.drain(..*events).len() as u64;
             }
