@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from . import model, record, workload
 from .record import Entry
+from .recorder import STOPPED
 
 
 class Sighting(NamedTuple):
@@ -85,15 +86,20 @@ class History:
         return f"{time - self.origin:.1f} s"
 
     def gaps(self, job: workload.Job) -> Iterator[Span]:
-        """The spans in which the sink `out` got no further, from the job's first status until it had all."""
+        """The spans in which the sink `out` got no further, from the job's first status until it stopped."""
         sightings = self.sightings[job.name, "out"]
         times, most = [sighting.time for sighting in sightings[:1]], 0
         for sighting in sightings:
             if sighting.end > most:
                 times.append(sighting.time)
                 most = sighting.end
-        if most < len(self.right[job.name, "out"]):
-            times.append(self.end)
+        stops = [
+            entry["time"] for entry in self.of("status", job.name) if entry["status"]["state"] in STOPPED
+        ]
+        has_all = most == len(self.right[job.name, "out"])
+        end = stops[0] if stops and has_all else self.end
+        if times and end > times[-1]:
+            times.append(end)
         return itertools.pairwise(times)
 
     def calms(self) -> Iterator[tuple[Span, str]]:
