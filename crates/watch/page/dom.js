@@ -18,7 +18,8 @@ function build(element, { style, onclick, ...attributes }, children) {
 
 const present = (children) => children.flat(Infinity).filter((child) => child != null && child !== false);
 
-export const html = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children);
+export const html = (tag, attributes, ...children) =>
+  build(document.createElement(tag), attributes, children);
 
 export const svg = (tag, attributes, ...children) =>
   build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
@@ -27,7 +28,10 @@ export const tip = (...lines) => svg("title", {}, present(lines).join("\n"));
 
 // Changes only what differs, so that a redraw keeps the focus, a selection or an open tooltip.
 export function show(id, ...children) {
-  patch(byId(id), present(children).map((child) => (child instanceof Node ? child : new Text(child))));
+  patch(
+    byId(id),
+    present(children).map((child) => (child instanceof Node ? child : new Text(child))),
+  );
 }
 
 function patch(parent, nodes) {
@@ -52,6 +56,16 @@ export const table = (headings, rows) =>
   html(
     "table",
     {},
-    html("tr", {}, headings.map((heading) => html("th", {}, heading))),
-    rows.map((cells) => html("tr", {}, cells.map((cell) => html("td", {}, cell)))),
+    html(
+      "tr",
+      {},
+      headings.map((heading) => html("th", {}, heading)),
+    ),
+    rows.map((cells) =>
+      html(
+        "tr",
+        {},
+        cells.map((cell) => html("td", {}, cell)),
+      ),
+    ),
   );

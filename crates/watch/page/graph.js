@@ -8,18 +8,25 @@ const MOST_BACKLOGS_LABELLED = 4;
 
 let laidOut = {};
 
-export function showGraph(job, { selected, marked, onSelect }) {
+export function showGraph(job, { selected, waits, onSelect }) {
   const shape = JSON.stringify([job.stages.length, job.links.map(({ from, to }) => [from, to])]);
   if (laidOut.shape !== shape) laidOut = { shape, ...layOut(job.stages.length, job.links) };
   const { width, height, stages, links } = laidOut;
+  const marked = new Set(Object.values(waits?.stages ?? {}));
   const fastest = Math.max(1, ...job.links.map((link) => link.rate ?? 0));
   const stageBox = (stage, index) =>
-    box(stage, stages[index], { selected: index === selected, marked: marked.has(index) }, () => onSelect(index));
+    box(stage, stages[index], { selected: index === selected, marked: marked.has(index) }, () =>
+      onSelect(index),
+    );
   show(
     "graph",
     svg(
       "svg",
-      { viewBox: `0 0 ${width} ${height}`, style: { "max-width": `${width}px`, "min-width": `${0.7 * width}px` } },
+      {
+        class: waits?.sort ?? "stall",
+        viewBox: `0 0 ${width} ${height}`,
+        style: { "max-width": `${width}px`, "min-width": `${0.7 * width}px` },
+      },
       job.links.map((link, index) => line(job, link, links[index], fastest)),
       job.stages.map(stageBox),
       backlogs(job.links).map((link) => backlogLabel(link, links[job.links.indexOf(link)])),
@@ -27,13 +34,21 @@ export function showGraph(job, { selected, marked, onSelect }) {
   );
 }
 
-export const fill = ({ usage }) => (usage?.capacity_bytes ? Math.min(usage.queued_bytes / usage.capacity_bytes, 1) : 0);
+export const fill = ({ usage }) =>
+  usage?.capacity_bytes ? Math.min(usage.queued_bytes / usage.capacity_bytes, 1) : 0;
 
 // How many of a stage's processes are doing what.
 export function activities({ usage, processes }) {
   if (!usage) return {};
   const { reading, writing, saving, stuck, ended } = usage;
-  return { active: processes - sum([reading, writing, saving, stuck, ended]), writing, saving, stuck, reading, ended };
+  return {
+    active: processes - sum([reading, writing, saving, stuck, ended]),
+    writing,
+    saving,
+    stuck,
+    reading,
+    ended,
+  };
 }
 
 function box(stage, { x, y }, { selected, marked }, onclick) {
@@ -44,12 +59,23 @@ function box(stage, { x, y }, { selected, marked }, onclick) {
   let filled = 8;
   const bar = Object.entries(activities(stage)).map(([activity, processes]) => {
     const length = ((width - 16) * Math.max(processes, 0)) / stage.processes;
-    return svg("rect", { class: activity, x: (filled += length) - length, y: height - 7, width: length, height: 3 });
+    return svg("rect", {
+      class: activity,
+      x: (filled += length) - length,
+      y: height - 7,
+      width: length,
+      height: 3,
+    });
   });
   const flow = stage.rate == null ? clipped(stage.kind, 22) : rate(stage.rate);
   return svg(
     "g",
-    { class: classes.join(" "), transform: `translate(${x - width / 2} ${y - height / 2})`, role: "button", onclick },
+    {
+      class: classes.join(" "),
+      transform: `translate(${x - width / 2} ${y - height / 2})`,
+      role: "button",
+      onclick,
+    },
     tip(stage.name, `${counted(stage.processes, "process", "processes")} of kind ${stage.kind}`),
     svg("rect", { class: "frame", width, height, rx: 6 }),
     svg("text", { class: "name", x: 8, y: 16 }, clipped(stage.name, 21 - count.length)),
@@ -81,7 +107,8 @@ function line(job, link, { points, isBack }, fastest) {
       d: points.length ? curve(points) : loop(laidOut.stages[link.from]),
       "stroke-width": (1.2 + 3.3 * Math.sqrt((link.rate ?? 0) / fastest)).toFixed(1),
     }),
-    points.length > 0 && svg("path", { class: "head", d: `M${x} ${y + (isBack ? -1 : 1)}l-5 ${isBack ? 7 : -7}h10z` }),
+    points.length > 0 &&
+      svg("path", { class: "head", d: `M${x} ${y + (isBack ? -1 : 1)}l-5 ${isBack ? 7 : -7}h10z` }),
   );
 }
 

@@ -1,10 +1,10 @@
 // Lays stages out in rows, with tokens flowing down. A link that skips rows has a waypoint in each.
 
 export const BOX = { width: 168, height: 42 };
-const ROW = 66;
+const ROW = 64;
 const GAP = 16;
 const WAYPOINT = 6;
-const MARGIN = 44;
+const MARGIN = 48;
 const SWEEPS = 24;
 
 // Returns each stage's centre, and each link's points from top to bottom.
@@ -14,25 +14,31 @@ export function layOut(count, links) {
   const nodes = rowsOf(order, edges).map((row) => ({ row, width: BOX.width, above: [], below: [] }));
   const chains = edges.map(([top, bottom]) => {
     const chain = [nodes[top]];
-    if (top === bottom) return chain;
+    const steps = [];
     for (let row = nodes[top].row + 1; row <= nodes[bottom].row; row++) {
       const node = row === nodes[bottom].row ? nodes[bottom] : { row, width: WAYPOINT, above: [], below: [] };
       if (node.width === WAYPOINT) nodes.push(node);
       chain.at(-1).below.push(node);
       node.above.push(chain.at(-1));
+      steps.push({ top: chain.at(-1), bottom: node });
       chain.push(node);
     }
-    return chain;
+    return steps;
   });
+  const allSteps = chains.flat();
 
   const rows = [];
   for (const node of nodes) (rows[node.row] ??= []).push(node);
   arrange(rows);
   const left = Math.min(...nodes.map((node) => node.x - node.width / 2));
-  for (const node of nodes) Object.assign(node, { x: node.x - left + MARGIN, y: node.row * ROW + BOX.height / 2 + 4 });
+  for (const node of nodes)
+    Object.assign(node, { x: node.x - left + MARGIN, y: node.row * ROW + BOX.height / 2 + 4 });
   return {
     stages: nodes.slice(0, count),
-    links: chains.map((chain, index) => ({ points: pointsOf(chain), isBack: isBack[index] })),
+    links: chains.map((steps, index) => ({
+      points: steps.flatMap((step) => endsOf(step, allSteps)),
+      isBack: isBack[index],
+    })),
     width: Math.max(...nodes.map((node) => node.x + node.width / 2)) + MARGIN,
     height: (rows.length - 1) * ROW + BOX.height + 8,
   };
@@ -83,12 +89,16 @@ function arrange(rows) {
   nodes.forEach((node, index) => (node.x = best.places[index]));
 }
 
-const mean = (nodes) => (nodes.length ? nodes.reduce((total, node) => total + node.x, 0) / nodes.length : null);
+const mean = (nodes) =>
+  nodes.length ? nodes.reduce((total, node) => total + node.x, 0) / nodes.length : null;
 
 function untidiness(row) {
   const spans = row.flatMap((node) => node.below.map((below) => [node.x, below.x]));
   const crossings = ([top, bottom]) => spans.filter((other) => other[0] > top && other[1] < bottom).length;
-  return spans.reduce((total, span) => total + Math.abs(span[0] - span[1]) + 2 * BOX.width * crossings(span), 0);
+  return spans.reduce(
+    (total, span) => total + Math.abs(span[0] - span[1]) + 2 * BOX.width * crossings(span),
+    0,
+  );
 }
 
 // Puts a row's nodes as near to where they want to be as they fit: those that would overlap move as a block.
@@ -113,14 +123,17 @@ function pack(row, wanted) {
 }
 
 // Links leave and enter a box side by side, in the order of where they go.
-function pointsOf(chain) {
-  const port = (node, side, other) => {
-    const others = node[side].toSorted((left, right) => left.x - right.x);
-    const spacing = Math.min(28, (node.width - WAYPOINT) / others.length);
-    return node.x + (others.indexOf(other) - (others.length - 1) / 2) * spacing;
+function endsOf(step, allSteps) {
+  const port = (near, far) => {
+    const node = step[near];
+    const steps = allSteps
+      .filter((other) => other[near] === node)
+      .sort((left, right) => left[far].x - right[far].x);
+    const spacing = Math.min(28, (node.width - WAYPOINT) / steps.length);
+    return node.x + (steps.indexOf(step) - (steps.length - 1) / 2) * spacing;
   };
-  return chain.flatMap((node, index) => [
-    ...(index > 0 ? [[port(node, "above", chain[index - 1]), node.y - BOX.height / 2]] : []),
-    ...(index < chain.length - 1 ? [[port(node, "below", chain[index + 1]), node.y + BOX.height / 2]] : []),
-  ]);
+  return [
+    [port("top", "bottom"), step.top.y + BOX.height / 2],
+    [port("bottom", "top"), step.bottom.y - BOX.height / 2],
+  ];
 }

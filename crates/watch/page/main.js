@@ -4,7 +4,7 @@ import { NeedsToken, ask, hasToken, keepToken } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { clock, counted, duration, sum, words } from "./format.js";
 import { showGraph } from "./graph.js";
-import { showStage } from "./stage.js";
+import { showHeaviest, showStage } from "./stage.js";
 import { showTiles } from "./tiles.js";
 import { showTimeline } from "./timeline.js";
 import { ofEvent, ofWhy, showWaits } from "./waits.js";
@@ -68,7 +68,8 @@ function showAlerts() {
     trouble && alert("bad", trouble),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
     job?.cause && alert(level, `The job is ${words(job.state)}: ${job.cause}`),
-    stuck > 0 && alert("bad", `A deadlock has stopped ${counted(stuck, "process", "processes")}; the rest go on.`),
+    stuck > 0 &&
+      alert("bad", `A deadlock has stopped ${counted(stuck, "process", "processes")}; the rest go on.`),
     stall && alert("warning", `Stall at ${clock(stall.last)}: ${stall.subject}`),
   );
 }
@@ -79,11 +80,11 @@ function draw() {
   showTiles(cluster, job);
   showWorkers(cluster.workers, job?.name);
   showStage(job, chosen.stage);
+  showHeaviest(job);
   showWaits(chosen.waits);
   byId("pipeline").hidden = byId("events").hidden = !job;
   if (!job) return;
-  const marked = new Set(Object.values(chosen.waits?.stages ?? {}));
-  showGraph(job, { selected: chosen.stage, marked, onSelect: openStage });
+  showGraph(job, { selected: chosen.stage, waits: chosen.waits, onSelect: openStage });
   showTimeline(job, cluster.time, { selected: chosen.episode, onSelect: openEpisode });
 }
 
@@ -97,7 +98,8 @@ function showHeader(cluster, job) {
     counted(sum(job.stages.map((stage) => stage.processes)), "process", "processes"),
     counted(sum(job.links.map((link) => link.channels)), "channel"),
     job.origin && `started at ${clock(job.origin)}`,
-    job.origin && `${job.stopped_at ? "ran" : "up"} ${duration((job.stopped_at ?? cluster.time) - job.origin)}`,
+    job.origin &&
+      `${job.stopped_at ? "ran" : "up"} ${duration((job.stopped_at ?? cluster.time) - job.origin)}`,
   ];
   show("facts", facts?.filter(Boolean).join(" · "));
   show("updated", `as of ${clock(cluster.time)}`);
@@ -147,7 +149,10 @@ onSubmit("login", () => {
 });
 onSubmit("why", () => {
   const process = byId("process").value.trim();
-  openWaits(null, ask("why", { job: view.job.name, process }).then((answer) => ofWhy(process, answer)));
+  openWaits(
+    null,
+    ask("why", { job: view.job.name, process }).then((answer) => ofWhy(process, answer)),
+  );
 });
 byId("jobs").onchange = ({ target }) => {
   history.pushState(null, "", `?${new URLSearchParams({ job: target.value })}`);

@@ -1,7 +1,7 @@
-// The stage that was clicked: what its processes are doing, and its queues.
+// Stages as tables: the one that was clicked, and the heaviest.
 
 import { byId, html, show, table } from "./dom.js";
-import { bytes, counted, duration, number, percent, rate } from "./format.js";
+import { bytes, counted, duration, number, percent, rate, sum } from "./format.js";
 import { activities, fill } from "./graph.js";
 
 const ACTIVITIES = {
@@ -12,6 +12,37 @@ const ACTIVITIES = {
   stuck: "deadlocked",
   ended: "ended",
 };
+
+const MOST_LISTED = 5;
+
+export function showHeaviest(job) {
+  const top = (items, weight) =>
+    (items ?? [])
+      .filter((item) => weight(item) > 0)
+      .sort((left, right) => weight(right) - weight(left))
+      .slice(0, MOST_LISTED);
+  const links = top(job?.links, (link) => link.usage?.queued_bytes).map((link) => [
+    `${job.stages[link.from].name} → ${job.stages[link.to].name}`,
+    ...queueCells(link),
+  ]);
+  const cores = sum(job?.stages.map((stage) => stage.cores ?? 0) ?? []);
+  const stages = top(job?.stages, (stage) => stage.cores).map((stage) => [
+    stage.name,
+    stage.cores.toFixed(2),
+    percent(stage.cores / cores),
+  ]);
+  byId("heaviest").hidden = !links.length && !stages.length;
+  show(
+    "heaviest-tables",
+    links.length > 0 && table(["Longest queues", "Queued", "Fill", "Blocked"], links),
+    stages.length > 0 && table(["Busiest stages", "Cores", "Share"], stages),
+  );
+}
+
+const queueCells = (link) =>
+  link.usage
+    ? [bytes(link.usage.queued_bytes), percent(fill(link)), number(link.usage.full)]
+    : ["–", "–", "–"];
 
 export function showStage(job, index) {
   const stage = job?.stages[index];
@@ -28,9 +59,7 @@ export function showStage(job, index) {
     link.to === index ? `from ${job.stages[link.from].name}` : `to ${job.stages[link.to].name}`,
     number(link.channels),
     rate(link.rate),
-    bytes(link.usage?.queued_bytes),
-    link.usage ? percent(fill(link)) : "–",
-    link.usage ? number(link.usage.full) : "–",
+    ...queueCells(link),
   ];
   const inputs = job.links.filter(({ to }) => to === index);
   const outputs = job.links.filter(({ from, to }) => from === index && to !== index);
@@ -38,6 +67,6 @@ export function showStage(job, index) {
   show(
     "stage-facts",
     html("p", { class: "muted" }, facts.filter(Boolean).join(" · ")),
-    table(["Queues", "Count", "Rate", "Queued", "Fill", "Blocking"], [...inputs, ...outputs].map(row)),
+    table(["Queues", "Count", "Rate", "Queued", "Fill", "Blocked"], [...inputs, ...outputs].map(row)),
   );
 }

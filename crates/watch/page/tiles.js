@@ -4,7 +4,7 @@ import { html, show, svg } from "./dom.js";
 import { bytes, counted, duration, percent, rate, sum } from "./format.js";
 import { granted } from "./workers.js";
 
-const SHORTEST_TREND_SECONDS = 30;
+const SHORTEST_TREND_SECONDS = 10;
 
 export function showTiles(cluster, job) {
   const trend = job?.trend ?? [];
@@ -15,18 +15,21 @@ export function showTiles(cluster, job) {
     "tiles",
     tile("Input", {
       value: rate(isRunning ? trend.at(-1)?.source_rate : null),
-      note: `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}`,
+      note: sources.length > 0 && `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}`,
       spark: spark(trend, "source_rate"),
     }),
     tile("Source lag", { ...lag(job, isRunning), spark: spark(trend, "lag_seconds", 1) }),
     tile("Spool left", spool(cluster.spools)),
     tile("Queued", {
       value: bytes(queues.length ? sum(queues.map((usage) => usage.queued_bytes)) : null),
-      note: queues.length ? `of ${bytes(sum(queues.map((usage) => usage.capacity_bytes)))} of capacity` : "",
+      note: queues.length ? `in queues of ${bytes(sum(queues.map((usage) => usage.capacity_bytes)))}` : "",
       spark: spark(trend, "queued_bytes"),
     }),
     tile("Fullest worker", memory(cluster.workers)),
-    tile("Saved", { value: bytes(job?.saved_bytes), note: job?.save_rate == null ? "" : rate(job.save_rate) }),
+    tile("Saved", {
+      value: bytes(job?.saved_bytes),
+      note: job?.save_rate == null ? "" : rate(job.save_rate),
+    }),
   );
 }
 
@@ -48,7 +51,11 @@ function lag(job, isRunning) {
   const seconds = known.length ? Math.max(...known) : null;
   const level = levelOf(seconds > 60, seconds > 10);
   if (unread_bytes == null) {
-    return { value: duration(seconds), level, note: seconds != null ? "behind the clock" : isRunning ? "no paced source" : "" };
+    return {
+      value: duration(seconds),
+      level,
+      note: seconds != null ? "behind the clock" : isRunning ? "no paced source" : "",
+    };
   }
   const gaps = fed.gap_bytes ? `, ${percent(fed.gap_bytes / fed.durable)} gaps` : "";
   if (seconds == null) return { value: bytes(unread_bytes), note: `of live input unread${gaps}` };
@@ -70,7 +77,11 @@ function memory(workers) {
   if (!workers.length) return { value: "–", note: "" };
   const fullest = workers.reduce((most, worker) => (granted(worker) > granted(most) ? worker : most));
   const part = granted(fullest);
-  return { value: percent(part), note: `${bytes(fullest.room)} left to grow into`, level: levelOf(part > 0.97, part > 0.9) };
+  return {
+    value: percent(part),
+    note: `${bytes(fullest.room)} left to grow into`,
+    level: levelOf(part > 0.97, part > 0.9),
+  };
 }
 
 function spark(trend, field, least = 0) {
@@ -79,6 +90,12 @@ function spark(trend, field, least = 0) {
   if (moments.length < 2 || !highest) return null;
   const end = moments.at(-1).time;
   const span = Math.max(end - moments[0].time, SHORTEST_TREND_SECONDS);
-  const points = moments.map((moment) => `${100 - (100 * (end - moment.time)) / span},${29 - (27 * moment[field]) / highest}`);
-  return svg("svg", { viewBox: "0 0 100 30", preserveAspectRatio: "none" }, svg("polyline", { points: points.join(" ") }));
+  const points = moments.map(
+    (moment) => `${100 - (100 * (end - moment.time)) / span},${29 - (27 * moment[field]) / highest}`,
+  );
+  return svg(
+    "svg",
+    { viewBox: "0 0 100 30", preserveAspectRatio: "none" },
+    svg("polyline", { points: points.join(" ") }),
+  );
 }

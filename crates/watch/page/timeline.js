@@ -16,9 +16,18 @@ export function showTimeline(job, now, { selected, onSelect }) {
   const item = (episode) =>
     html(
       "li",
-      { class: episode.id === selected ? "selected" : null, role: "button", onclick: () => onSelect(episode) },
+      {
+        class: episode.id === selected ? "selected" : null,
+        role: "button",
+        onclick: () => onSelect(episode),
+      },
       html("time", {}, clock(episode.last)),
-      html("b", { class: episode.sort }, words(episode.sort), episode.count > 1 && ` ×${number(episode.count)}`),
+      html(
+        "b",
+        { class: episode.sort },
+        words(episode.sort),
+        episode.count > 1 && ` ×${number(episode.count)}`,
+      ),
       html("span", {}, episode.subject, html("span", { class: "muted" }, particulars(episode))),
     );
   show("events-note", !job.is_history_whole ? "reading…" : !episodes.length && "nothing has happened");
@@ -27,7 +36,8 @@ export function showTimeline(job, now, { selected, onSelect }) {
 }
 
 function particulars({ sort, worst_ms, largest_bytes }) {
-  if (sort === "grow") return ` to ${bytes(largest_bytes)}${worst_ms ? `, stalled ${duration(worst_ms / 1000)}` : ""}`;
+  if (sort === "grow")
+    return ` to ${bytes(largest_bytes)}${worst_ms ? `, stalled ${duration(worst_ms / 1000)}` : ""}`;
   return sort === "recovery" ? `, paused ${duration(worst_ms / 1000)}` : "";
 }
 
@@ -45,7 +55,7 @@ function lanes(job, now) {
     const most = Math.max(...counts.map(([, count]) => count));
     const mark = ([second, count]) => {
       const height = 4 + (11 * Math.log1p(count)) / Math.log1p(most);
-      const width = Math.max(place(second + binSeconds) - place(second) - 1, 2);
+      const width = Math.min(Math.max(place(second + binSeconds) - place(second) - 1, 2), 8);
       const shape = { class: sorts[0], x: place(second), y: floor - height, width, height };
       return svg("rect", shape, tip(`${clock(second)}: ${counted(count, "event")}`));
     };
@@ -63,5 +73,10 @@ function lanes(job, now) {
     const time = start + ((end - start) * index) / 2;
     return svg("text", { x: place(time), y: base, "text-anchor": anchor }, clock(time));
   };
-  return svg("svg", { viewBox: `0 0 ${WIDTH} ${base + 4}` }, LANES.map(lane), ["start", "middle", "end"].map(tick));
+  return svg(
+    "svg",
+    { viewBox: `0 0 ${WIDTH} ${base + 4}` },
+    LANES.map(lane),
+    ["start", "middle", "end"].map(tick),
+  );
 }

@@ -3,21 +3,28 @@
 import { byId, html, show, svg, tip } from "./dom.js";
 import { bytes, clipped, clock, counted, duration, number } from "./format.js";
 
-const MOST_DRAWN = 10;
-const [WIDTH, HALF_BOX_WIDTH, HALF_BOX_HEIGHT] = [520, 68, 13];
+const MOST_DRAWN = 18;
+const [WIDTH, LEFT, RIGHT, ROW, ARC] = [520, 90, 430, 40, 22];
+const [HALF_BOX_WIDTH, HALF_BOX_HEIGHT] = [84, 11];
 
 // An event, in the form that `showWaits` takes.
 export function ofEvent({ event, stages }) {
   const names = event.cycle ?? event.chain ?? [];
   const grown = event.channel?.split(".")[0];
-  const hops = names.map((process, index) => ({ ...event.waits?.[index], process, isGrown: process === grown }));
+  const hops = names.map((process, index) => ({
+    ...event.waits?.[index],
+    process,
+    isGrown: process === grown,
+  }));
   const [title, text] = {
     deadlock: () => ["Deadlock", "Each waits for a token from the next, so no larger queue would help."],
     out_of_memory: () => ["Out of memory", `Each waits on the next, and no queue can grow. ${event.advice}`],
     stall: () => ["Stall", event.cause],
     recovery: () => ["Recovery", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     grow: () => [
-      { deadlock: "Deadlock broken", starvation: "Starvation ended", predicted: "Deadlock forestalled" }[event.reason],
+      { deadlock: "Deadlock broken", starvation: "Starvation ended", predicted: "Deadlock forestalled" }[
+        event.reason
+      ],
       `${event.channel} grew from ${bytes(event.from)} to ${bytes(event.to)}.`,
     ],
   }[event.event]();
@@ -40,7 +47,8 @@ export function showWaits(waits) {
   byId("waits").hidden = !waits;
   if (!waits) return;
   const { title, text, hops = [], isCycle, sort } = waits;
-  const drawn = abridged(hops);
+  const start = isCycle ? Math.max(hops.findIndex(isFull), 0) : 0;
+  const drawn = abridged([...hops.slice(start), ...hops.slice(0, start)]);
   const described = drawn.filter((hop) => hop.channel || !isCycle);
   const words = html("p", {}, text);
   show("waits-title", title);
@@ -57,7 +65,12 @@ function abridged(hops) {
   if (hops.length <= MOST_DRAWN) return hops;
   const weight = (index) => (hops[index].isGrown ? Infinity : (hops[index].full?.fill ?? 0));
   const fullest = [...hops.keys()].filter(weight).sort((left, right) => weight(right) - weight(left));
-  const kept = new Set([0, 1, hops.length - 1, ...fullest.slice(0, 2).flatMap((index) => [index, index + 1])]);
+  const kept = new Set([
+    0,
+    1,
+    hops.length - 1,
+    ...fullest.slice(0, 2).flatMap((index) => [index, index + 1]),
+  ]);
   const drawn = [];
   hops.forEach((hop, index) => {
     if (kept.has(index)) drawn.push(hop);
@@ -76,38 +89,53 @@ function sentence({ process, skipped, channel, full, position, worker, waited_ms
   return html("li", { class: full ? "writing" : null }, html("b", {}, process), wait, where);
 }
 
+// The cycle runs clockwise: down the right side, and up the left.
 function ring(hops, total, sort) {
-  const [radiusX, radiusY] = [175, Math.max(52, 14 * hops.length)];
-  const height = 2 * (radiusY + HALF_BOX_HEIGHT + 6);
-  const at = (turn) => {
-    const angle = (2 * Math.PI * turn) / hops.length;
-    return [WIDTH / 2 + radiusX * Math.sin(angle), height / 2 - radiusY * Math.cos(angle)];
-  };
-  const isUnder = ([x, y], turn) =>
-    Math.abs(x - at(turn)[0]) < HALF_BOX_WIDTH + 3 && Math.abs(y - at(turn)[1]) < HALF_BOX_HEIGHT + 3;
+  const rows = Math.ceil(hops.length / 2);
+  const height = (rows - 1) * ROW + 2 * (ARC + HALF_BOX_HEIGHT) + 4;
+  const rowY = (row) => 2 + ARC + HALF_BOX_HEIGHT + row * ROW;
+  const at = (index) => (index < rows ? [RIGHT, rowY(index)] : [LEFT, rowY(hops.length - 1 - index)]);
   const arrow = (hop, index) => {
-    const steps = Array.from({ length: 200 }, (_, step) => at(index + step / 200));
-    const points = steps.filter((point) => !isUnder(point, index) && !isUnder(point, index + 1));
-    if (points.length < 2) return null;
-    const [[lastX, lastY], [x, y]] = points.slice(-2);
-    const degrees = (Math.atan2(y - lastY, x - lastX) * 180) / Math.PI;
+    const [[fromX, fromY], [toX, toY]] = [at(index), at((index + 1) % hops.length)];
+    const [leaving, entering] = [fromX, toX].map((x) => (x === RIGHT ? 1 : -1));
+    const [start, end] = [fromY + leaving * HALF_BOX_HEIGHT, toY - entering * (HALF_BOX_HEIGHT + 7)];
+    const under = `V${height - 10}q0 8 -8 8H${LEFT + 8}q-8 0 -8 -8`;
+    const over = `V10q0 -8 8 -8H${RIGHT - 8}q8 0 8 8`;
+    const detour = hops.length === 1 ? under + over : fromX === toX ? "" : leaving > 0 ? under : over;
     return svg(
       "g",
-      { class: hop.full || hop.isGrown ? "arrow full" : "arrow" },
-      svg("polyline", { points: points.join(" ") }),
-      svg("path", { d: "M2 0l-9 -5v10z", transform: `translate(${x} ${y}) rotate(${degrees})` }),
+      { class: isFull(hop) ? "arrow full" : "arrow" },
+      svg("path", { class: "shaft", d: `M${fromX} ${start}${detour}V${end}` }),
+      svg("path", { d: `M${toX - 5} ${end}h10l-5 ${entering * 7}z` }),
     );
   };
-  const box = ({ process, skipped }, index) =>
+  const frame = {
+    x: -HALF_BOX_WIDTH,
+    y: -HALF_BOX_HEIGHT,
+    width: 2 * HALF_BOX_WIDTH,
+    height: 2 * HALF_BOX_HEIGHT,
+  };
+  const box = (hop, index) =>
     svg(
       "g",
-      { class: skipped ? "hop skipped" : "hop", transform: `translate(${at(index).join(" ")})` },
-      tip(process ?? clipped(skipped.join(", "), 600)),
-      svg("rect", { x: -HALF_BOX_WIDTH, y: -HALF_BOX_HEIGHT, width: 2 * HALF_BOX_WIDTH, height: 2 * HALF_BOX_HEIGHT, rx: 6 }),
-      svg("text", { y: 4 }, skipped ? `${number(skipped.length)} more` : clipped(process, 19)),
+      {
+        class: `hop ${hop.skipped ? "skipped" : isFull(hop) ? "full" : ""}`,
+        transform: `translate(${at(index)})`,
+      },
+      tip(hop.process ?? clipped(hop.skipped.join(", "), 600)),
+      svg("rect", { ...frame, rx: 6 }),
+      svg("text", { y: 4 }, hop.skipped ? `${number(hop.skipped.length)} more` : clipped(hop.process, 22)),
     );
-  const caption = (text, line) => svg("text", { class: "caption", x: WIDTH / 2, y: height / 2 - 4 + 16 * line }, text);
-  const hasFull = hops.some((hop) => hop.full || hop.isGrown);
-  const captions = [counted(total, "process", "processes"), hasFull ? "amber: a full queue" : "each waits on the next"];
-  return svg("svg", { class: `cycle ${sort}`, viewBox: `0 0 ${WIDTH} ${height}` }, hops.map(arrow), hops.map(box), captions.map(caption));
+  const captions = [counted(total, "process", "processes"), "each waits on the next"];
+  if (hops.some(isFull)) captions.push("amber: on a full queue");
+  const caption = (text, line) =>
+    svg(
+      "text",
+      { class: "caption", x: WIDTH / 2, y: height / 2 + 16 * line - 8 * captions.length + 12 },
+      text,
+    );
+  const parts = [hops.map(arrow), hops.map(box), captions.map(caption)];
+  return svg("svg", { class: `cycle ${sort}`, viewBox: `0 0 ${WIDTH} ${height}` }, parts);
 }
+
+const isFull = (hop) => hop.full || hop.isGrown;

@@ -1,7 +1,7 @@
 // The workers: a cell for each, so that one odd one stands out among a thousand, and a table of the worst.
 
 import { byId, html, show, table } from "./dom.js";
-import { bytes, counted, percent, rate } from "./format.js";
+import { bytes, counted, number, percent, rate } from "./format.js";
 
 const MOST_LISTED = 5;
 const MAP_AREA = 90000;
@@ -24,7 +24,9 @@ export function showWorkers(workers, jobName) {
         worker.is_leader && "leader",
         !worker.jobs.includes(jobName) && "spare",
         measure === granted && granted(worker) > 0.9 && "full",
-      ].filter(Boolean).join(" "),
+      ]
+        .filter(Boolean)
+        .join(" "),
       style: { "--part": percent(measure(worker)) },
       title: `${name(worker)}\n${percent(granted(worker))} granted, ${bytes(worker.resident)} resident, ${percent(worker.busy)} busy`,
     });
@@ -38,9 +40,12 @@ export function showWorkers(workers, jobName) {
   const worst = workers.toSorted((left, right) => measure(right) - measure(left)).slice(0, MOST_LISTED);
   const size = Math.max(Math.min(Math.floor(Math.sqrt(MAP_AREA / workers.length)) - 1, LARGEST_CELL), 4);
   byId("worker-map").style.setProperty("--cell", `${size}px`);
-  show("workers-title", counted(workers.length, "worker"), spares > 0 && `, ${spares} idle`);
+  show("workers-title", counted(workers.length, "worker"), spares > 0 && `, ${number(spares)} idle`);
   show("worker-map", workers.map(cell));
-  show("worker-table", worst.length > 0 && table(["Highest", "Granted", "Resident", "Busy", "Sends"], worst.map(row)));
+  show(
+    "worker-table",
+    worst.length > 0 && table(["Highest", "Granted", "Resident", "Busy", "Sends"], worst.map(row)),
+  );
 }
 
 const name = (worker) => (worker.is_leader ? `${worker.address} (leads)` : worker.address);

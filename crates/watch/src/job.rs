@@ -154,7 +154,8 @@ impl JobWatch {
         let lag = Lag::of(job, usage, fed.map(|fed| fed.durable));
         let intake = self.durable.rate(|durable| durable.fed).filter(|&rate| rate > 0.0);
         let is_running = usage.is_some();
-        let shown = usage.or(job.usage.as_ref().filter(|_| job.state.has_stopped()));
+        // A job's last counters are up to a second old, which misleads unless it had come to a stand.
+        let shown = usage.or(job.usage.as_ref().filter(|_| job.state == JobState::OutOfMemory));
         let (stages, links) = (self.stages(shown, &saved, is_running), self.links(shown));
         if is_running {
             let sources = stages.iter().filter(|view| view.stage.is_source);

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-const SPAN_SECONDS: f64 = 10.0;
+/// Longer than the observation's integration, so that its correlators never seem idle.
+const SPAN_SECONDS: f64 = 14.0;
 
 /// Recent readings of some counters, each with the time on their own clock.
 #[derive(Default)]

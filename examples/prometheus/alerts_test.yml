@@ -1,0 +1,40 @@
+rule_files: [alerts.yml]
+
+tests:
+  - name: a job that stops is reported for an hour
+    interval: 1m
+    input_series:
+      - { series: 'kahn_job_state{kahn_job="night", state="deadlocked"}', values: 0+0x64 1+0x120 }
+    alert_rule_test:
+      - { alertname: KahnJobStopped, eval_time: 63m }
+      - alertname: KahnJobStopped
+        eval_time: 66m
+        exp_alerts:
+          - exp_labels: { severity: critical, kahn_job: night, state: deadlocked }
+            exp_annotations: { summary: "night has stopped: deadlocked" }
+      - { alertname: KahnJobStopped, eval_time: 130m }
+
+  - name: only a running job is expected to save, and only a fed one can fall behind
+    interval: 15s
+    input_series:
+      - { series: 'kahn_job_saved_bytes_total{kahn_job="night"}', values: 0+100x20 2000x20 }
+      - { series: 'kahn_job_state{kahn_job="night", state="running"}', values: 1x41 }
+      - { series: 'kahn_job_fed_bytes_total{kahn_job="night"}', values: 0+150x41 }
+      - { series: 'kahn_job_unread_bytes{kahn_job="night"}', values: 10x20 160+150x20 }
+      - { series: 'kahn_job_saved_bytes_total{kahn_job="old"}', values: 5x41 }
+      - { series: 'kahn_job_state{kahn_job="old", state="running"}', values: 0+0x41 }
+      - { series: 'kahn_job_fed_bytes_total{kahn_job="old"}', values: 5x41 }
+      - { series: 'kahn_job_unread_bytes{kahn_job="old"}', values: 5x41 }
+    alert_rule_test:
+      - { alertname: KahnNothingSaved, eval_time: 5m }
+      - { alertname: KahnLiveInputUnread, eval_time: 5m }
+      - alertname: KahnNothingSaved
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, kahn_job: night }
+            exp_annotations: { summary: "night runs, but saves nothing" }
+      - alertname: KahnLiveInputUnread
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, kahn_job: night }
+            exp_annotations: { summary: "night is over 30 s behind its live input" }

@@ -1,0 +1,168 @@
+"""The web page in a real browser, against real workers."""
+
+import itertools
+import re
+import signal
+
+from playwright.sync_api import expect
+
+TOKEN = "a-token-of-enough-letters"
+SOME_RATE = re.compile(r"[1-9][\d.]* [kMG]?B/s")
+
+
+def tile(page, label):
+    return page.locator(f'.tile[aria-label="{label}"]')
+
+
+def stage(page, name):
+    return page.locator(".stage").filter(has=page.get_by_text(name, exact=True).and_(page.locator(".name")))
+
+
+def test_an_observation_and_its_recovery(scene, page):
+    network = scene.run("observe", "--print", "--antennas=4", "--seconds=600", "--pace=0.2").stdout
+    (scene.directory / "night.json").write_text(network)
+    scene.run("submit", "night.json", "--workers=3")
+    size = ["--threads=1", "--memory=1GiB"]
+    workers = [scene.start("worker", *size, "--http=0"), *(scene.start("worker", *size) for _ in range(2))]
+    requests = []
+    page.on("request", lambda request: requests.append(request))
+    address = scene.address(workers[0])
+    page.goto(address)
+
+    expect(page.locator("#state")).to_have_text("running")
+    expect(stage(page, "antenna_*")).to_contain_text("×4")
+    expect(stage(page, "antenna_*")).to_contain_text(SOME_RATE)
+    expect(tile(page, "Source lag")).to_contain_text("behind the clock")
+    expect(page.locator("#worker-map i")).to_have_count(3)
+    expect(page.locator("#worker-table tr").last).to_contain_text(re.compile(r"MiB\d+ MiB\d+%"))
+    boxes = [frame.bounding_box() for frame in page.locator(".stage .frame").all()]
+    assert 10 < len(boxes) < 50
+    for one, other in itertools.combinations(boxes, 2):
+        assert abs(one["x"] - other["x"]) >= one["width"] or abs(one["y"] - other["y"]) >= one["height"]
+
+    workers[2].kill()
+    expect(page.locator("#episodes .recovery")).to_have_count(1)
+    expect(page.locator("#worker-map i")).to_have_count(2)
+    expect(page.locator("#timeline rect.recovery")).to_have_count(1)
+    assert all(request.method == "GET" and request.url.startswith(address) for request in requests)
+
+
+def test_a_deadlock_is_drawn_with_no_worker_up(scene, page):
+    assert scene.run("run", scene.examples / "deadlock.toml", "--workers=2").returncode == 3
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("deadlocked")
+    expect(page.locator(".cycle .arrow")).to_have_count(2)
+    assert sorted(page.locator(".cycle .hop text").all_text_contents()) == ["pairs", "split"]
+    assert sorted(page.locator(".stage.marked .name").all_text_contents()) == ["pairs", "split"]
+    expect(page.locator(".chain")).to_contain_text("of split.0->pairs.0")
+
+
+def test_a_long_cycle_is_abridged(scene, page):
+    names = ["split", *(f"step{index}" for index in range(300))]
+    processes = {name: {"kind": "add"} for name in names} | {
+        "split": {"kind": "fork"},
+        "out": {"kind": "sink"},
+    }
+    scene.submit("ring", processes, [*zip(names, [*names[1:], "split"], strict=True), ("split.1", "out")])
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator(".cycle")).to_contain_text("301 processes")
+    expect(page.locator(".cycle .skipped text")).to_have_text("298 more")
+
+
+def test_a_growth_shows_the_deadlock_that_it_broke(scene, page):
+    assert scene.run("run", scene.examples / "uneven.toml", "--workers=2").returncode == 0
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("finished")
+    page.locator("#episodes li").last.click()
+    expect(page.locator("#waits-title")).to_contain_text("Deadlock broken")
+    expect(page.locator(".cycle .arrow.full")).to_have_count(1)
+
+
+def test_many_stalls_are_one_line_and_a_process_says_what_it_waits_on(scene, page):
+    sinks = [f"out_{index}" for index in range(200)]
+    processes = {"slow": {"kind": "count", "rate": 0.001}, "split": {"kind": "fork"}}
+    channels = [("slow", "split"), *((f"split.{port}", sink) for port, sink in enumerate(sinks))]
+    scene.submit("quiet", processes | {sink: {"kind": "sink"} for sink in sinks}, channels)
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#episodes li")).to_have_text(
+        [re.compile(r"stall ×\d+the source `slow` has been quiet")]
+    )
+
+    stage(page, "out_*").click()
+    expect(page.locator("#stage-facts")).to_contain_text("200 waiting for input")
+    page.get_by_label("Process").fill("<b>out_7</b>")
+    page.keyboard.press("Enter")
+    expect(page.locator("#waits-body")).to_contain_text("no process `<b>out_7</b>`")
+    page.get_by_label("Process").fill("out_7")
+    page.keyboard.press("Enter")
+    expect(page.locator(".chain b")).to_have_text(["out_7", "split"])
+
+
+def test_live_input_shows_its_lag_and_the_spool_left(scene, page):
+    scene.submit("live", {"dish": {"kind": "live", "size": 1000}, "out": {"kind": "sink"}}, [("dish", "out")])
+    scene.feed_spools("live", "dish")
+    page.goto(scene.watch())
+    expect(page.locator("#alerts")).to_contain_text("no worker is up")
+    expect(tile(page, "Spool left").locator("strong")).to_have_text(re.compile(r"\d (s|min|h)"))
+    expect(tile(page, "Source lag")).to_contain_text(re.compile(r"\d s.* MiB unread"))
+    scene.worker()
+    expect(tile(page, "Saved").locator("strong")).to_contain_text("MiB")
+
+
+def test_the_token_is_asked_for(scene, page):
+    (scene.directory / "token").write_text(TOKEN + "\n")
+    scene.run("submit", scene.examples / "uneven.toml")
+    page.goto(scene.watch("--token-file=token"))
+    for wrong in ["not-the-token", "jeton-erroné-€"]:
+        page.get_by_label("Token").fill(wrong)
+        page.keyboard.press("Enter")
+        expect(page.locator("#alerts")).to_have_text("That is not the token.")
+    page.get_by_label("Token").fill(TOKEN)
+    page.keyboard.press("Enter")
+    expect(page.locator("#state")).to_have_text("waiting")
+    page.reload()
+    expect(page.locator("#state")).to_have_text("waiting")
+    assert TOKEN not in page.url and not page.context.cookies()
+
+
+def test_jobs_can_be_switched_and_their_names_stay_text(scene, page):
+    for name in ["first", "nuit-étoilée"]:
+        scene.submit(name, {"numbers": {"kind": "count"}, "out": {"kind": "sink"}}, [("numbers", "out")])
+    page.goto(scene.watch() + "?job=<img src=x>")
+    expect(page.locator("#alerts")).to_contain_text("no job `<img src=x>`")
+    page.get_by_label("Job").select_option("nuit-étoilée")
+    expect(page).to_have_title("waiting · nuit-étoilée · kahn")
+
+
+def test_ctrl_c_ends_the_server_and_the_page_says_that_it_is_stale(scene, page):
+    run = scene.start("observe", "--antennas=2", "--seconds=600", "--pace=0.05", "--workers=2", "--http=0")
+    page.goto(scene.address(run))
+    expect(page.locator("#state")).to_have_text("running")
+    run.send_signal(signal.SIGINT)
+    assert run.wait() == 130
+    expect(page.locator("#alerts")).to_contain_text("What you see is from")
+
+
+def test_a_thousand_workers_fit_and_the_full_one_comes_first(scene, page):
+    """The answer is a real one, with its worker copied."""
+
+    def multiply(route):
+        view = route.fetch().json()
+        for worker in view["cluster"]["workers"][:1]:
+            copies = [worker | {"address": f"192.0.2.1:{port}", "is_leader": False} for port in range(1000)]
+            copies[617]["room"] = 0
+            view["cluster"]["workers"] = copies
+        route.fulfill(json=view)
+
+    scene.submit(
+        "tick", {"clock": {"kind": "count", "rate": 10}, "out": {"kind": "sink"}}, [("clock", "out")]
+    )
+    page.route("**/api/view*", multiply)
+    page.goto(scene.address(scene.worker("--http=0")))
+    expect(page.locator("#worker-map i")).to_have_count(1000)
+    expect(page.locator("#worker-map .full")).to_have_count(1)
+    expect(page.locator("#worker-table td").first).to_have_text("192.0.2.1:617")
+    assert page.locator("#worker-map").bounding_box()["height"] < 250
+    page.unroute_all(behavior="ignoreErrors")
