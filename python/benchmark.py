@@ -17,7 +17,7 @@ import numpy as np
 
 import kahn
 from kahn.radio import Observation, plots
-from kahn.radio.filterbank import write_filterbank
+from kahn.radio.filterbank import write_filterbanks
 from kahn.radio.uvh5 import write_uvh5
 
 
@@ -70,9 +70,8 @@ def products(scratch: Path, store: str) -> None:
             observation.job.export(scratch / "raw", [f"{pattern}*"])
         shutil.rmtree(scratch / "raw")
         if pattern == "beam_":
-            with timed("write_filterbank", size):
-                for beam in range(len(observation.manifest.beams)):
-                    write_filterbank(observation, beam, scratch / f"beam_{beam}.fil")
+            with timed("write_filterbanks", size):
+                write_filterbanks(observation, scratch)
     with timed("write_uvh5", size):
         write_uvh5(observation, scratch / "out.uvh5")
     print(f"    the file has {(scratch / 'out.uvh5').stat().st_size / 1e6:.1f} MB")

@@ -5,14 +5,14 @@ import pytest
 from astropy.time import Time
 from your import Your
 
-from kahn.radio.filterbank import sexagesimal, write_filterbank
+from kahn.radio.filterbank import sexagesimal, write_filterbanks
 
 START_MJD = Time("2024-01-05T14:00:00").mjd
 
 
 def written(night, directory, beam, *arguments):
-    write_filterbank(night.observation, beam, directory / "beam.fil", *arguments)
-    reader = Your(str(directory / "beam.fil"))
+    (path,) = write_filterbanks(night.observation, directory, *arguments, beams=[beam])
+    reader = Your(str(path))
     return reader, reader.get_data(0, reader.your_header.nspectra)
 
 

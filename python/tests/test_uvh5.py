@@ -144,3 +144,13 @@ def test_real_delays_are_undone_in_every_channel_while_the_job_runs_and_after(cl
     means = phased_to(data, 350.85, 58.82).data_array[:, 1:]
     assert np.abs(np.angle(means)).max() < 0.1
     assert np.abs(means).mean() == pytest.approx(1, abs=0.05)
+
+
+def test_a_stopped_observation_ends_in_a_short_integration(cluster, tmp_path):
+    job = cluster.submit(observation_network(cluster, antennas=3, seconds=3600, pace=1))
+    next(job.stream("weights_0", follow=True))
+    job.stop()
+    job.wait()
+    blocks, data = len(job.read("verdicts")), written(Observation(job), tmp_path)
+    assert data.Ntimes == -(-blocks // 96)
+    assert data.integration_time[:: data.Nbls].sum() == pytest.approx(blocks * BLOCK_SECONDS)

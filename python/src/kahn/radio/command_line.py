@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ..cluster import Cluster
 from ..errors import BadInput, KahnError
-from .filterbank import write_filterbank
+from .filterbank import write_filterbanks
 from .observation import Observation
 from .uvh5 import write_uvh5
 
@@ -72,11 +72,11 @@ def _seconds(text: str) -> float:
 
 def _overlapping(arguments: argparse.Namespace, row_seconds: float) -> tuple[int, int | None]:
     """The rows that overlap the chosen time."""
-    if arguments.stop is None:
-        return int(arguments.start / row_seconds), None
-    if arguments.stop <= arguments.start:
+    if arguments.stop is not None and arguments.stop <= arguments.start:
         raise BadInput("--stop must be after --start")
-    return int(arguments.start / row_seconds), math.ceil(arguments.stop / row_seconds)
+    # A time that is meant to be on a boundary must not take in the neighbour by a rounding error.
+    start = math.floor(round(arguments.start / row_seconds, 6))
+    return start, None if arguments.stop is None else math.ceil(round(arguments.stop / row_seconds, 6))
 
 
 def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
@@ -89,9 +89,8 @@ def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
 def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None:
     manifest = observation.manifest
     start, stop = _overlapping(arguments, manifest.value_seconds)
-    for beam in arguments.beam or range(len(manifest.beams)):
-        path = arguments.output / f"beam_{beam}.fil"
-        count = write_filterbank(observation, beam, path, start, stop)
+    written = write_filterbanks(observation, arguments.output, start, stop, beams=arguments.beam)
+    for path, count in written.items():
         print(f"{path}: {count} samples, {count * manifest.value_seconds:.2f} s")
 
 

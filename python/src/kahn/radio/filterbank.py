@@ -1,7 +1,11 @@
-"""A beam as a SIGPROC filterbank file."""
+"""Beams as SIGPROC filterbank files, which have the highest channel first."""
 
 import math
 import struct
+import threading
+from collections.abc import Iterable
+from concurrent.futures import CancelledError
+from pathlib import Path
 
 import numpy as np
 
@@ -10,27 +14,44 @@ from ..errors import BadInput
 from . import astrometry
 from .files import replacing
 from .observation import Observation
+from .threads import copying_threads
 
 CHUNK_VALUES = 1024
 LONGEST_TEXT = 79
 
 
-def write_filterbank(
-    observation: Observation, beam: int, path: PathLike, start: int = 0, stop: int | None = None
-) -> int:
-    """Writes a beam's values `start:stop`, highest channel first, and returns how many."""
-    values = observation.beam_values(beam)[start:stop]
-    if not values:
-        seconds = len(observation.beam_values(beam)) * observation.manifest.value_seconds
-        raise BadInput(f"beam {beam} has nothing in that range: {seconds:.2f} s of it are saved")
-    chunks = observation.job.stream(
-        f"beam_{beam}", observation.beam_row, values.start, values.stop, rows=CHUNK_VALUES
-    )
-    with replacing(path) as partial, partial.open("wb") as file:
-        file.write(_header(observation, beam, values.start))
-        for chunk in chunks:
-            file.write(np.ascontiguousarray(chunk[:, ::-1]).data)
-    return len(values)
+def write_filterbanks(
+    observation: Observation,
+    directory: PathLike,
+    start: int = 0,
+    stop: int | None = None,
+    *,
+    beams: Iterable[int] | None = None,
+) -> dict[Path, int]:
+    """Writes values `start:stop` of these beams, or of all, as `beam_N.fil`. Returns each file's length."""
+    beams = range(len(observation.manifest.beams)) if beams is None else beams
+    chosen = {beam: observation.beam_values(beam)[start:stop] for beam in beams}
+    for beam, values in chosen.items():
+        if not values:
+            seconds = len(observation.beam_values(beam)) * observation.manifest.value_seconds
+            raise BadInput(f"beam {beam} has nothing in that range: {seconds:.2f} s of it are saved")
+    paths, abandoned = {beam: Path(directory, f"beam_{beam}.fil") for beam in chosen}, threading.Event()
+
+    def write(beam: int, values: range) -> None:
+        sink, row = f"beam_{beam}", observation.beam_row
+        with replacing(paths[beam]) as partial, partial.open("wb") as file:
+            file.write(_header(observation, beam, values.start))
+            for chunk in observation.job.stream(sink, row, values.start, values.stop, rows=CHUNK_VALUES):
+                if abandoned.is_set():
+                    raise CancelledError
+                file.write(np.ascontiguousarray(chunk[:, ::-1]).data)
+
+    with copying_threads() as pool:
+        try:
+            list(pool.map(write, chosen, chosen.values()))
+        finally:
+            abandoned.set()
+    return {paths[beam]: len(values) for beam, values in chosen.items()}
 
 
 def _header(observation: Observation, beam: int, first_value: int) -> bytes:

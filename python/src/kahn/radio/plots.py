@@ -13,6 +13,8 @@ from .files import replacing
 from .imaging import sky_image, waterfall
 from .observation import Observation
 
+MOST_DOTS = 256
+
 
 def draw(observation: Observation, *, integration: int | None = None, candidate: int | None = None) -> Figure:
     """Draws an integration, by default the last whole one, and a candidate, by default the strongest pulse."""
@@ -53,9 +55,13 @@ def _draw_sky(figure: SubFigure, observation: Observation, integration: int) -> 
     axes = figure.subplots()
     manifest, seconds = observation.manifest, observation.middle_of(integration)
     image = sky_image(observation, integration)
+    # A large array's sources are smaller than the picture's dots, and averaging would lose them.
+    flux = image.flux
+    if len(flux) > MOST_DOTS:
+        flux = flux.reshape(MOST_DOTS, len(flux) // MOST_DOTS, MOST_DOTS, -1).max(axis=(1, 3))
     half_pixel = (image.cosines[1] - image.cosines[0]) / 2
     low, high = image.cosines[0] - half_pixel, image.cosines[-1] + half_pixel
-    shown = axes.imshow(image.flux, origin="lower", extent=(low, high, low, high), cmap="inferno", vmin=0)
+    shown = axes.imshow(flux, origin="lower", extent=(low, high, low, high), cmap="inferno", vmin=0)
     figure.colorbar(shown, ax=axes, label="flux, as a fraction of an antenna's noise", shrink=0.85)
     axes.add_patch(Circle((0, 0), 1, fill=False, color="grey"))
     for directions, marker, size, label in [

@@ -1,12 +1,14 @@
 """Visibilities as a UVH5 file, a slab of baselines at a time."""
 
 import os
+import tempfile
 from collections.abc import Iterator
+from concurrent.futures import Executor
 from contextlib import ExitStack
-from pathlib import Path
 
 import h5py
 import numpy as np
+from numpy.typing import NDArray
 
 from ..binary import PathLike
 from ..errors import BadInput
@@ -14,12 +16,13 @@ from . import uvh5_header
 from .files import replacing
 from .manifest import Manifest
 from .observation import VISIBILITY, Observation
+from .threads import copying_threads
 from .weighting import Coverage
 
 BATCH_BYTES = 256 << 20
 """Integrations are fetched together up to this size, to share the cost of starting a command."""
 
-SLAB_BASELINES = 2048
+SLAB_BASELINES = 4096
 
 
 def write_uvh5(
@@ -37,12 +40,47 @@ def write_uvh5(
     weight_bytes = manifest.integration_blocks * manifest.antennas
     integration_bytes = (manifest.baselines * VISIBILITY.itemsize + weight_bytes) * manifest.channels
     step = max(1, BATCH_BYTES // integration_bytes)
-    with replacing(path) as partial, h5py.File(partial, "w") as file:
+    batches = [integrations[first : first + step] for first in range(0, len(integrations), step)]
+    with (
+        replacing(path) as partial,
+        h5py.File(partial, "w") as file,
+        tempfile.TemporaryDirectory(prefix="kahn-", dir=partial.parent) as scratch,
+        copying_threads() as pool,
+    ):
+        # Each batch is fetched while the one before it is written.
+        fetching = pool.submit(_Batch, observation, batches[0], scratch)
         uvh5_header.write(file.create_group("Header"), observation, integrations, telescope)
         writer = _Writer(file, observation, integrations)
-        for first in range(0, len(integrations), step):
-            writer.write(integrations[first : first + step], partial.parent)
+        for following in [*batches[1:], None]:
+            batch = fetching.result()
+            if following:
+                fetching = pool.submit(_Batch, observation, following, scratch)
+            writer.write(batch, pool)
+            batch.close()
     return len(integrations)
+
+
+class _Batch:
+    """Some integrations' weights and gains, and their visibilities in temporary files."""
+
+    def __init__(self, observation: Observation, integrations: range, scratch: PathLike) -> None:
+        self.integrations, self.blocks = integrations, _blocks_of(observation, integrations)
+        self.weights = observation.weights(self.blocks.start, self.blocks.stop)
+        self.gains = observation.applied_gains(integrations.start, integrations.stop)
+        self._first_row = integrations.start * observation.manifest.baselines
+        self._cleanup, channels = ExitStack(), range(observation.manifest.channels)
+        paths = self._cleanup.enter_context(observation.visibility_files(integrations, channels, scratch))
+        self._files = [self._cleanup.enter_context(path.open("rb", buffering=0)) for path in paths]
+
+    def sums(self, rows: range) -> NDArray[np.complex64]:
+        """`[channel][row]`, where rows count baselines from the observation's first integration."""
+        sums = np.empty((len(self._files), len(rows)), VISIBILITY)
+        for file, channel in zip(self._files, sums, strict=True):
+            os.preadv(file.fileno(), [channel.data], (rows.start - self._first_row) * VISIBILITY.itemsize)
+        return sums
+
+    def close(self) -> None:
+        self._cleanup.close()
 
 
 class _Writer:
@@ -62,37 +100,26 @@ class _Writer:
         )
         file["Kahn"].attrs["version"] = 1
 
-    def write(self, batch: range, scratch: Path) -> None:
-        observation = self._observation
-        blocks = _blocks_of(observation, batch)
-        weights = observation.weights(blocks.start, blocks.stop)
-        self._weights[_within(blocks, self._first_block)] = weights
-        self._gains[_within(batch, self._first_integration)] = observation.applied_gains(
-            batch.start, batch.stop
-        )
-        with ExitStack() as stack:
-            channels = range(self._manifest.channels)
-            paths = stack.enter_context(observation.visibility_files(batch, channels, scratch))
-            files = [stack.enter_context(path.open("rb", buffering=0)).fileno() for path in paths]
-            for integration in batch:
-                coverage = Coverage(weights[_within(observation.blocks_of(integration), blocks.start)])
-                for antennas in _slabs(self._manifest):
-                    self._write_slab(files, batch, integration, antennas, coverage)
+    def write(self, batch: _Batch, pool: Executor) -> None:
+        self._weights[_within(batch.blocks, self._first_block)] = batch.weights
+        self._gains[_within(batch.integrations, self._first_integration)] = batch.gains
+        for integration in batch.integrations:
+            blocks = self._observation.blocks_of(integration)
+            coverage = Coverage(batch.weights[_within(blocks, batch.blocks.start)])
+            slabs = _slabs(self._manifest)
+            for task in [pool.submit(self._write_slab, batch, integration, coverage, slab) for slab in slabs]:
+                task.result()
 
-    def _write_slab(
-        self, files: list[int], batch: range, integration: int, antennas: range, coverage: Coverage
-    ) -> None:
-        manifest, counts = self._manifest, coverage.counts(antennas)
+    def _write_slab(self, batch: _Batch, integration: int, coverage: Coverage, antennas: range) -> None:
+        manifest, counts = self._manifest, coverage.counts(antennas)[..., None]
         first = integration * manifest.baselines + antennas.start * (antennas.start + 1) // 2
-        sums = np.empty((manifest.channels, len(counts)), VISIBILITY)
-        for file, row in zip(files, sums, strict=True):
-            os.preadv(file, [row.data], (first - batch.start * manifest.baselines) * VISIBILITY.itemsize)
-        # A sum of no blocks is 0, and stays so.
-        divisors = np.maximum(counts, 1) * np.float32(manifest.block_flux)
-        rows = _within(range(first, first + len(counts)), self._first_integration * manifest.baselines)
-        self._means[rows] = (sums.T / divisors)[..., None]
-        self._flags[rows] = (counts == 0)[..., None]
-        self._fractions[rows] = (counts / np.float32(coverage.blocks))[..., None]
+        rows = range(first, first + len(counts))
+        # A sum of no blocks is 0, and stays so. Multiplying complex numbers is quicker than dividing them.
+        scales = np.float32(1 / manifest.block_flux) / np.maximum(counts, 1)
+        place = _within(rows, self._first_integration * manifest.baselines)
+        self._means[place] = np.multiply(batch.sums(rows).T[..., None], scales, order="C")
+        self._flags[place] = counts == 0
+        self._fractions[place] = counts / np.float32(coverage.blocks)
 
 
 def _slabs(manifest: Manifest) -> Iterator[range]:
