@@ -6,7 +6,7 @@ use kahn_core::control::Control;
 use kahn_core::io::{Input, Link};
 use kahn_core::plan::Contact;
 use kahn_transport::{Credentials, Stream};
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::wire::{self, Greeting};
@@ -34,9 +34,8 @@ pub(crate) async fn serve(
     mut outgoing: UnboundedReceiver<Control>,
     inputs: Inputs,
 ) {
-    let (reader, mut writer) = tokio::io::split(stream);
+    let (mut reader, mut writer) = tokio::io::split(stream);
     let receive = async {
-        let mut reader = BufReader::with_capacity(4096, reader);
         while let Ok(message) = wire::read(&mut reader).await {
             inputs.give(Input::Received(link, message));
         }

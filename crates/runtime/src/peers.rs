@@ -1,60 +1,122 @@
 //! Connections that carry shards' messages between workers.
 //!
-//! A worker opens one to each worker that it has something for, and only sends on it. A lane writes to the
-//! socket itself, while its tokens are in cache and without waking a thread; a task takes over when the
-//! socket is full. Credit bounds what waits here, so a receiver always drains its socket.
+//! A worker sends on whichever connection it has to the other, and opens one if there is none. If both open
+//! one at once there are two, which does no harm. A lane writes to the socket itself, while its tokens are in
+//! cache and without waking a thread; a task takes over when the socket is full. Credit bounds what waits
+//! here, so a receiver always drains its socket.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use kahn_core::io::Input;
-use kahn_core::ledger::RunId;
+use kahn_core::ledger::{RunId, WorkerId};
 use kahn_core::plan::Contact;
 use kahn_core::shard::Message;
 use kahn_process::Buffer;
 use kahn_transport::{Credentials, Stream};
-use tokio::io::{AsyncReadExt, AsyncWrite, BufReader, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
 
 use crate::lane::{Lanes, Mail, lock};
 use crate::wire::{self, Greeting};
 use crate::worker::Inputs;
 
-const READ_BUFFER_BYTES: usize = 64 << 10;
 /// Messages are encoded, and handed to lanes, in lumps of about this size.
 const LUMP_BYTES: usize = 256 << 10;
 const CHUNKS_IN_A_WRITE: usize = 64;
+/// How long a path may be dead before its run ends. The leader finds dead workers sooner, so this is only for
+/// a fault between two. A large run has far more paths that may falter, and more to lose by a rollback.
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_PER_WORKER: Duration = Duration::from_millis(40);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Peers {
-    connections: Mutex<HashMap<Contact, Connection>>,
+    id: WorkerId,
+    connections: Mutex<HashMap<WorkerId, Connection>>,
     credentials: Credentials,
     runtime: Handle,
     inputs: Inputs,
+    lanes: Weak<Lanes>,
 }
 
 impl Peers {
-    pub fn new(credentials: Credentials, inputs: Inputs) -> Self {
-        Self { connections: Mutex::default(), credentials, runtime: Handle::current(), inputs }
+    pub fn new(id: WorkerId, credentials: Credentials, inputs: Inputs, lanes: Weak<Lanes>) -> Arc<Self> {
+        let (connections, runtime) = (Mutex::default(), Handle::current());
+        Arc::new(Self { id, connections, credentials, runtime, inputs, lanes })
     }
 
     /// The way to the worker with this index in a run. A run keeps the one that it first got: after a break
     /// it must not carry on over a new connection, since messages may have been lost in between.
-    pub fn connection(&self, to: Contact, run: RunId, index: u32) -> Connection {
-        let mut connections = lock(&self.connections);
-        if let Some(open) = connections.get(&to).filter(|open| open.enrol(run, index)) {
+    pub fn connection(self: &Arc<Self>, run: RunId, workers: &[Contact], index: u32) -> Connection {
+        let (mut connections, to) = (lock(&self.connections), workers[index as usize]);
+        if let Some(open) = connections.get(&to.id).filter(|open| open.enrol(run, index)) {
             return open.clone();
         }
-        connections.retain(|_, connection| lock(&connection.0).users.is_some());
-        let users = Some(BTreeMap::from([(run, index)]));
-        let connection = Connection(Arc::new(Mutex::new(Outgoing { users, ..Outgoing::default() })));
-        self.runtime.spawn(connection.clone().serve(to, self.credentials.clone(), self.inputs.clone()));
-        connections.insert(to, connection.clone());
+        let (peers, connection) = (self.clone(), Connection::new());
+        connection.enrol(run, index);
+        connections.insert(to.id, connection.clone());
+        let patience = LEAST_PATIENCE.max(PATIENCE_PER_WORKER * workers.len() as u32);
+        let served = connection.clone();
+        self.runtime.spawn(async move {
+            let stream = peers.dial(to, patience).await;
+            peers.serve(to.id, served, stream).await;
+        });
         connection
+    }
+
+    /// Serves a connection that another worker has opened, until it fails.
+    pub async fn accept(&self, mut stream: Stream, from: WorkerId, to: WorkerId, patience: Duration) {
+        if wire::write(&mut stream, &self.id).await.is_ok() && to == self.id {
+            // The other may have opened it because the last one broke, which this side has yet to notice.
+            let connection = Connection::new();
+            lock(&self.connections).insert(from, connection.clone());
+            self.serve(from, connection, stream.set_patience(patience).map(|()| stream)).await;
+        }
+    }
+
+    /// No message is sent until the other has answered, so until then a failure loses nothing.
+    async fn dial(&self, to: Contact, patience: Duration) -> io::Result<Stream> {
+        let began = Instant::now();
+        loop {
+            let attempt = async {
+                let greeting = Greeting::Shards { from: self.id, to: to.id, patience };
+                let mut stream = wire::connect(to, &self.credentials, greeting).await?;
+                stream.set_patience(patience)?;
+                let is_meant = wire::read::<WorkerId>(&mut stream).await? == to.id;
+                if is_meant { Ok(stream) } else { Err(io::Error::from(io::ErrorKind::ConnectionRefused)) }
+            };
+            match attempt.await {
+                Err(error)
+                    if error.kind() != io::ErrorKind::ConnectionRefused && began.elapsed() < patience / 2 =>
+                {
+                    tokio::time::sleep(REDIAL_AFTER).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn serve(&self, peer: WorkerId, connection: Connection, stream: io::Result<Stream>) {
+        let carrying = async {
+            let lanes = self.lanes.upgrade().expect("lanes last as long as their worker");
+            let (reader, writer) = tokio::io::split(stream?);
+            tokio::select! { failure = connection.drain(writer) => failure, end = receive(reader, &lanes) => end }
+        };
+        let Err(error) = carrying.await;
+        tracing::debug!("the connection with worker {peer:x} failed: {error}");
+        let users = std::mem::take(&mut *lock(&connection.0)).users;
+        users.into_iter().flatten().for_each(|(run, worker)| self.inputs.give(Input::PeerLost(run, worker)));
+        let mut connections = lock(&self.connections);
+        if connections.get(&peer).is_some_and(|known| Arc::ptr_eq(&known.0, &connection.0)) {
+            connections.remove(&peer);
+        }
     }
 }
 
@@ -72,6 +134,10 @@ struct Outgoing {
 }
 
 impl Connection {
+    fn new() -> Self {
+        Self(Arc::new(Mutex::new(Outgoing { users: Some(BTreeMap::new()), ..Outgoing::default() })))
+    }
+
     /// Returns false if the connection has broken.
     fn enrol(&self, run: RunId, index: u32) -> bool {
         lock(&self.0).users.as_mut().map(|users| users.insert(run, index)).is_some()
@@ -101,29 +167,20 @@ impl Connection {
         }
     }
 
-    async fn serve(self, to: Contact, credentials: Credentials, inputs: Inputs) {
-        let sending = async {
-            let (mut reader, writer) =
-                tokio::io::split(wire::connect(to, &credentials, Greeting::Shards(to.id)).await?);
-            let mut writer = Some(writer);
-            let failure = poll_fn(|context| {
-                let mut outgoing = lock(&self.0);
-                if let Some(writer) = writer.take() {
-                    outgoing.open = Some((writer, context.waker().clone()));
-                }
-                match outgoing.error.take().map_or_else(|| outgoing.write(), |error| Poll::Ready(Err(error)))
-                {
-                    Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
-                    _ => Poll::Pending,
-                }
-            });
-            tokio::select! { failure = failure => failure, closed = reader.read_u8() => closed }
-        };
-        if let Err(error) = sending.await {
-            tracing::debug!("the connection to {} failed: {error}", to.address);
-        }
-        let users = std::mem::take(&mut *lock(&self.0)).users;
-        users.into_iter().flatten().for_each(|(run, worker)| inputs.give(Input::PeerLost(run, worker)));
+    /// Lends the socket to the lanes, and writes what they leave, until that fails.
+    async fn drain(&self, writer: WriteHalf<Stream>) -> io::Result<Infallible> {
+        let mut writer = Some(writer);
+        poll_fn(|context| {
+            let mut outgoing = lock(&self.0);
+            if let Some(writer) = writer.take() {
+                outgoing.open = Some((writer, context.waker().clone()));
+            }
+            match outgoing.error.take().map_or_else(|| outgoing.write(), |error| Poll::Ready(Err(error))) {
+                Poll::Ready(Err(error)) => Poll::Ready(Err(error)),
+                _ => Poll::Pending,
+            }
+        })
+        .await
     }
 }
 
@@ -149,25 +206,34 @@ impl Outgoing {
 }
 
 /// Hands what another worker sends to the lanes, until the connection fails.
-pub(crate) async fn receive(stream: Stream, lanes: Arc<Lanes>) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+async fn receive(mut reader: ReadHalf<Stream>, lanes: &Lanes) -> io::Result<Infallible> {
     let (mut lump, mut lump_bytes) = (vec![], 0);
     loop {
-        let (run, thread, mut message): (RunId, u32, Message) = wire::read(&mut reader).await?;
-        if let Some(batch) = message.batch_mut() {
-            let mut tokens: Vec<Buffer> = batch.long_token_lengths().map(Buffer::zeroed).collect();
-            for token in &mut tokens {
-                reader.read_exact(token.make_mut()).await?;
+        let mut reading = pin!(read_message(&mut reader));
+        let delivering = poll_fn(|context| {
+            let read = reading.as_mut().poll(context);
+            if !matches!(read, Poll::Ready(Ok(_))) || lump_bytes >= LUMP_BYTES {
+                lanes.deliver(std::mem::take(&mut lump));
+                lump_bytes = 0;
             }
-            if !batch.attach(tokens) {
-                return Err(io::Error::other("a batch of tokens is malformed"));
-            }
-            lump_bytes += batch.payload_bytes() as usize;
-        }
+            read
+        });
+        let (run, thread, mut message) = delivering.await?;
+        lump_bytes += size_of::<Mail>() + message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
         lump.push((thread, Mail::Message(run, message)));
-        if reader.buffer().is_empty() || lump_bytes >= LUMP_BYTES {
-            lanes.deliver(std::mem::take(&mut lump));
-            lump_bytes = 0;
+    }
+}
+
+async fn read_message(reader: &mut ReadHalf<Stream>) -> io::Result<(RunId, u32, Message)> {
+    let (run, thread, mut message): (RunId, u32, Message) = wire::read(reader).await?;
+    if let Some(batch) = message.batch_mut() {
+        let mut tokens: Vec<Buffer> = batch.long_token_lengths().map(Buffer::zeroed).collect();
+        for token in &mut tokens {
+            reader.read_exact(token.make_mut()).await?;
+        }
+        if !batch.attach(tokens) {
+            return Err(io::Error::other("a batch of tokens is malformed"));
         }
     }
+    Ok((run, thread, message))
 }

@@ -1,6 +1,7 @@
 //! Frames on a connection: a 4-byte length and a postcard value. The first is a [`Greeting`].
 
 use std::io;
+use std::time::Duration;
 
 use kahn_core::ledger::WorkerId;
 use kahn_core::plan::Contact;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Workers talk only to builds with the same number. Raise it whenever a message changes.
-const PROTOCOL: u32 = 2;
+const PROTOCOL: u32 = 3;
 /// A worker's plan for the largest network is the longest frame.
 const LONGEST_FRAME: u32 = 1 << 30;
 
@@ -19,8 +20,8 @@ const LONGEST_FRAME: u32 = 1 << 30;
 pub(crate) enum Greeting {
     /// Messages to and from the leader.
     Control,
-    /// Messages for the shards of the worker with this id, one way.
-    Shards(WorkerId),
+    /// Messages between shards. The worker that was reached answers with its id, and then either may send.
+    Shards { from: WorkerId, to: WorkerId, patience: Duration },
 }
 
 pub(crate) async fn connect(

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use kahn_core::budget::Budget;
 use kahn_core::control::Control;
 use kahn_core::io::{Action, Input, Link, Ticket};
-use kahn_core::ledger::{RunId, WorkerId};
+use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
 use kahn_core::{Node, NodeConfig};
 use kahn_process::Registry;
@@ -22,7 +22,7 @@ use tokio::task::AbortHandle;
 
 use crate::clock::RealClock;
 use crate::lane::{Lanes, Mail};
-use crate::peers::{self, Peers};
+use crate::peers::Peers;
 use crate::requests::Storage;
 use crate::wire::{self, Greeting};
 use crate::{links, memory, timings};
@@ -79,10 +79,10 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallib
 
     let (sender, mut events) = mpsc::unbounded_channel();
     let (inputs, clock) = (Inputs(sender), RealClock::start());
-    let peers = Peers::new(credentials.clone(), inputs.clone());
+    let peers = |lanes| Peers::new(id, credentials.clone(), inputs.clone(), lanes);
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     let (runs, has_runs) = watch::channel(HashMap::new());
-    tokio::spawn(accept(listener, id, lanes.clone(), inputs.clone()));
+    tokio::spawn(accept(listener, lanes.peers.clone(), inputs.clone()));
 
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
     tokio::spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
@@ -128,7 +128,7 @@ async fn open_patiently(location: &str) -> Result<Store> {
     }
 }
 
-async fn accept(listener: Listener, id: WorkerId, lanes: Arc<Lanes>, inputs: Inputs) {
+async fn accept(listener: Listener, peers: Arc<Peers>, inputs: Inputs) {
     loop {
         let mut stream = match listener.accept().await {
             Ok(stream) => stream,
@@ -138,12 +138,11 @@ async fn accept(listener: Listener, id: WorkerId, lanes: Arc<Lanes>, inputs: Inp
                 continue;
             }
         };
-        let (lanes, inputs) = (lanes.clone(), inputs.clone());
+        let (peers, inputs) = (peers.clone(), inputs.clone());
         tokio::spawn(async move {
             match wire::read_greeting(&mut stream).await {
                 Ok(Greeting::Control) => _ = inputs.0.send(Event::Accepted(stream)),
-                Ok(Greeting::Shards(meant)) if meant == id => _ = peers::receive(stream, lanes).await,
-                Ok(Greeting::Shards(_)) => {}
+                Ok(Greeting::Shards { from, to, patience }) => peers.accept(stream, from, to, patience).await,
                 Err(error) => tracing::info!("a connection was dropped: {error}"),
             }
         });

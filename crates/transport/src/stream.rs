@@ -20,22 +20,26 @@ use crate::wire::Wire;
 const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
+/// Often enough that routers and tunnels don't forget the path.
+const LONG_IDLE: Duration = Duration::from_secs(20);
 
 /// A connection to a member of the cluster. It fails about five seconds after its path dies.
 ///
-/// Flush it after writing: TLS may hold the last bytes back.
+/// Reads are buffered. Flush it after writing: TLS may hold the last bytes back.
 #[derive(Debug)]
 pub struct Stream(Kind);
 
 #[derive(Debug)]
 enum Kind {
-    Plain(TcpStream),
+    Plain(Wire),
     Encrypted(Box<TlsStream<Wire>>),
 }
 
 impl Stream {
     pub(crate) fn plain(socket: TcpStream) -> Self {
-        Self(Kind::Plain(socket))
+        let mut wire = Wire::new(socket);
+        wire.trust();
+        Self(Kind::Plain(wire))
     }
 
     pub(crate) fn encrypted(mut session: TlsStream<Wire>) -> Self {
@@ -50,19 +54,34 @@ impl Stream {
 
     /// The address of the other end.
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        self.socket().peer_addr()
+    }
+
+    /// Lets bytes go unacknowledged this long before it fails. While idle it is then probed only three times a
+    /// minute, which suits a member that has hundreds of connections.
+    pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        // A lost probe is fatal as soon as the next is due, so they are as far apart as the patience.
+        set_timeouts(self.socket(), patience, &TcpKeepalive::new().with_time(LONG_IDLE).with_interval(patience))
+    }
+
+    fn socket(&self) -> &TcpStream {
         match &self.0 {
-            Kind::Plain(socket) => socket.peer_addr(),
-            Kind::Encrypted(session) => session.get_ref().0.socket.peer_addr(),
+            Kind::Plain(wire) => &wire.socket,
+            Kind::Encrypted(session) => &session.get_ref().0.socket,
         }
     }
 }
 
 pub(crate) fn configure(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    set_timeouts(socket, DEAD_PATH_TIMEOUT, &KEEPALIVE)
+}
+
+fn set_timeouts(socket: &TcpStream, patience: Duration, keepalive: &TcpKeepalive) -> io::Result<()> {
     let options = SockRef::from(socket);
-    options.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    options.set_tcp_user_timeout(Some(DEAD_PATH_TIMEOUT))?;
-    options.set_tcp_keepalive(&KEEPALIVE)
+    options.set_tcp_user_timeout(Some(patience))?;
+    options.set_tcp_keepalive(keepalive)
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Unpin {}
@@ -71,7 +90,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Duplex for T {}
 impl Stream {
     fn inner(self: Pin<&mut Self>) -> Pin<&mut dyn Duplex> {
         Pin::new(match &mut self.get_mut().0 {
-            Kind::Plain(socket) => socket,
+            Kind::Plain(wire) => wire,
             Kind::Encrypted(session) => session,
         })
     }

@@ -1,29 +1,39 @@
-//! The socket under a TLS session.
+//! The socket under a stream.
 
 use std::{
+    cell::Cell,
     io,
-    pin::Pin,
+    pin::{Pin, pin},
     task::{Context, Poll, ready},
 };
 
 use tokio::{
-    io::{AsyncRead, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, ReadBuf},
     net::TcpStream,
 };
 
 /// A member's handshake is under 1 KiB, whereas rustls would buffer 64 KiB for anybody.
 const HANDSHAKE_BYTES: usize = 4096;
+/// rustls asks for 4 KiB at a time, and each would be a system call.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
-/// Reads only a little from a peer until it is trusted.
+thread_local! {
+    /// A connection has a buffer only while there are bytes in it, so a thousand quiet ones cost nothing.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// Reads only a little from a peer until it is trusted, and then reads ahead.
 #[derive(Debug)]
 pub struct Wire {
     pub socket: TcpStream,
     allowance: Option<usize>,
+    ahead: Vec<u8>,
+    taken: usize,
 }
 
 impl Wire {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, allowance: Some(HANDSHAKE_BYTES) }
+        Self { socket, allowance: Some(HANDSHAKE_BYTES), ahead: Vec::new(), taken: 0 }
     }
 
     pub fn trust(&mut self) {
@@ -32,6 +42,27 @@ impl Wire {
 
     pub fn inner(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
         Pin::new(&mut self.get_mut().socket)
+    }
+
+    fn poll_read_ahead(&mut self, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let mut outcome = Poll::Ready(Ok(()));
+        if self.ahead.is_empty() {
+            if into.remaining() >= READ_AHEAD_BYTES {
+                return Pin::new(&mut self.socket).poll_read(context, into);
+            }
+            self.ahead = SPARE_BUFFER.take();
+            self.ahead.reserve_exact(READ_AHEAD_BYTES);
+            outcome = pin!(self.socket.read_buf(&mut self.ahead)).poll(context).map_ok(drop);
+        }
+        let length = into.remaining().min(self.ahead.len() - self.taken);
+        into.put_slice(&self.ahead[self.taken..][..length]);
+        self.taken += length;
+        if self.taken == self.ahead.len() {
+            self.ahead.clear();
+            self.taken = 0;
+            SPARE_BUFFER.set(std::mem::take(&mut self.ahead));
+        }
+        outcome
     }
 }
 
@@ -42,7 +73,7 @@ impl AsyncRead for Wire {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         match self.allowance {
-            None => self.inner().poll_read(context, into),
+            None => self.poll_read_ahead(context, into),
             // Not an error: the handshake may be complete, with data hard on its heels. If not, it times out.
             Some(0) => Poll::Pending,
             Some(allowance) => {

@@ -85,7 +85,7 @@ impl Lanes {
             }
             let connection = connections
                 .entry(worker)
-                .or_insert_with(|| self.peers.connection(workers[worker as usize], run, worker));
+                .or_insert_with(|| self.peers.connection(run, workers, worker));
             connection.send(run, messages);
         }
         outbox.reports.drain(..).for_each(|report| self.inputs.give(Input::Report(run, thread, report)));

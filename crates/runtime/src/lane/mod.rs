@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::Thread;
 
 use kahn_core::io::Input;
@@ -69,7 +69,7 @@ struct Lane {
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     registry: Arc<Registry>,
-    peers: Peers,
+    pub peers: Arc<Peers>,
     inputs: Inputs,
     clock: RealClock,
 }
@@ -92,14 +92,14 @@ impl Lanes {
     pub fn start(
         threads: u32,
         registry: Arc<Registry>,
-        peers: Peers,
+        peers: impl FnOnce(Weak<Lanes>) -> Arc<Peers>,
         inputs: Inputs,
         clock: RealClock,
     ) -> std::io::Result<Arc<Self>> {
-        let lanes = Arc::new(Self {
+        let lanes = Arc::new_cyclic(|lanes| Self {
             lanes: (0..threads).map(|_| Lane::default()).collect(),
             registry,
-            peers,
+            peers: peers(lanes.clone()),
             inputs,
             clock,
         });
