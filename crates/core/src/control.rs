@@ -6,6 +6,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::PieceEntry;
 use crate::ledger::{Extent, Job, Ledger, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
 use crate::plan::{Contact, WorkerPlan};
 use crate::shard::{Directive, Notice, Usage};
@@ -15,6 +16,14 @@ use crate::time::{MILLISECOND, SECOND, Time};
 pub(crate) const BEAT: Time = 500 * MILLISECOND;
 /// A worker or leader that is silent this long is given up.
 pub(crate) const SILENCE: Time = 3 * SECOND;
+/// So many workers look at the log as soon as the leader is in doubt, and the rest one by one, this far apart.
+const HEIRS: u32 = 4;
+const DELAY_PER_RANK: Time = 40 * MILLISECOND;
+
+/// How much longer than an heir a worker waits before it looks for another leader, and between looks.
+pub(crate) fn reticence(rank: u32) -> Time {
+    Time::from((rank + 1).saturating_sub(HEIRS)) * DELAY_PER_RANK
+}
 
 /// A message on a [`Link`](crate::io::Link).
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,11 +43,13 @@ pub enum Control {
     News(RunId, News),
     /// To a worker: the leader is alive.
     Beat {
-        /// How many workers it has.
-        workers: u32,
+        /// This worker's place in the line of those that would take over.
+        rank: u32,
         /// Whether the log and the store answer it. If not, a worker that they do answer should take over.
         is_able: bool,
     },
+    /// To a worker that may not know yet: this one has taken the lead, with the log record of this index.
+    Summons(Contact, u64),
     /// To a worker or client: the node that it reached, with this id, does not lead.
     NotLeader(WorkerId),
     /// To a worker: build and restore its part of a run.
@@ -120,6 +131,8 @@ pub struct Part {
     pub wave: u64,
     /// Where its pieces are listed.
     pub manifest: Extent,
+    /// That list.
+    pub pieces: Vec<PieceEntry>,
     /// The objects that hold them.
     pub objects: Vec<String>,
     /// Bytes written for it.

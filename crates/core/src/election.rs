@@ -3,8 +3,11 @@
 //! Any worker may append a `Lead` record at any time: the log fences the last leader, so safety needs no
 //! clock. The rules here only keep the lead from flapping. A worker takes over at once if the leader's
 //! process is surely dead. If the leader is merely out of reach, it waits until the log is silent too.
+//!
+//! A thousand workers that all read the log would silence it, and so depose a healthy leader. So the leader
+//! ranks them: a few heirs look at once, the others ever later, and whoever wins summons the rest.
 
-use crate::control::{Control, Profile, SILENCE};
+use crate::control::{Control, Profile, SILENCE, reticence};
 use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
 use crate::ledger::{self, Change, Ledger, Record};
 use crate::plan::Contact;
@@ -18,8 +21,11 @@ const LOG_SILENCE: Time = 1800 * MILLISECOND;
 const LOG_SILENCE_IF_REFUSED: Time = SECOND;
 /// A worker that lacks some job's kinds leaves the others time to claim first.
 const LOG_SILENCE_IF_UNFIT: Time = 5 * SECOND;
-/// Workers take turns to claim, about this far apart.
-const STAGGER: Time = 2 * MILLISECOND;
+/// Heirs claim at random times within this.
+const STAGGER: Time = 16 * MILLISECOND;
+/// Workers that start together have no ranks yet, so they read less often when the log is slow.
+const LONGEST_NEWCOMERS_REST: Time = 2 * SECOND;
+const REDIAL_AFTER: Time = SECOND;
 
 pub(crate) enum Outcome {
     Unchanged,
@@ -35,8 +41,11 @@ enum Purpose {
 
 pub(crate) struct Election {
     profile: Profile,
-    /// The leader, by the last reading of the log.
+    /// The leader, by the last reading of the log or the last summons.
     target: Option<Contact>,
+    /// How far the log had got then.
+    known_index: u64,
+    dial_at: Time,
     link: Option<Link>,
     is_welcome: bool,
     heard_at: Time,
@@ -45,7 +54,7 @@ pub(crate) struct Election {
     /// started. To any other it may be a firewall, and taking over would start a tug of war.
     trusts_refusal: bool,
     has_joined: bool,
-    workers: u32,
+    reticence: Time,
     is_leader_able: bool,
     search: Option<Search>,
     requests: Requests<Purpose>,
@@ -65,13 +74,15 @@ impl Election {
         Self {
             profile,
             target: None,
+            known_index: 0,
+            dial_at: NEVER,
             link: None,
             is_welcome: false,
             heard_at: now,
             is_refused: false,
             trusts_refusal: true,
             has_joined: false,
-            workers: 8,
+            reticence: 0,
             is_leader_able: true,
             search: None,
             requests: Requests::default(),
@@ -97,19 +108,43 @@ impl Election {
             Control::NotLeader(id) => {
                 return self.drop_link(io, self.target.is_some_and(|target| target.id != id));
             }
-            Control::Beat { workers, is_able } => (self.workers, self.is_leader_able) = (workers, is_able),
+            Control::Beat { rank, is_able } => {
+                (self.reticence, self.is_leader_able) = (reticence(rank), is_able)
+            }
             _ => {}
         }
         (self.heard_at, self.is_welcome, self.has_joined, self.is_refused) = (io.now, true, true, false);
+        if self.is_leader_able {
+            self.end_search(io);
+        }
+        Outcome::Unchanged
+    }
+
+    pub fn summon(&mut self, io: &mut Io, leader: Contact, index: u64) -> Outcome {
+        if index <= self.known_index || Some(leader) == self.target {
+            return Outcome::Unchanged;
+        }
+        self.known_index = index;
+        self.end_search(io);
+        self.turn_to(io, leader)
+    }
+
+    fn turn_to(&mut self, io: &mut Io, leader: Contact) -> Outcome {
+        let outcome = self.drop_link(io, false);
+        (self.target, self.heard_at, self.trusts_refusal) = (Some(leader), io.now, !self.has_joined);
+        self.is_leader_able = true;
+        self.dial(io);
+        outcome
+    }
+
+    fn end_search(&mut self, io: &mut Io) {
         // A claim under way may yet succeed, and must be seen through.
         if self.search.is_some()
-            && self.is_leader_able
             && !self.requests.pending().any(|(purpose, ..)| matches!(purpose, Purpose::Claim(_)))
         {
             self.requests.cancel(io, |_| true);
             self.search = None;
         }
-        Outcome::Unchanged
     }
 
     pub fn closed(&mut self, io: &mut Io, link: Link, refused: bool) -> Outcome {
@@ -127,8 +162,9 @@ impl Election {
 
     fn drop_link(&mut self, io: &mut Io, refused: bool) -> Outcome {
         self.link.take().into_iter().for_each(|link| io.act(Action::HangUp(link)));
-        let turn =
-            scramble(self.profile.contact.id ^ io.now) % (STAGGER * Time::from(self.workers.clamp(1, 250)));
+        let turn = self.reticence + scramble(self.profile.contact.id ^ io.now) % STAGGER;
+        // Each look at the log is followed by a dial, but a reticent worker seldom looks.
+        self.dial_at = if refused || self.reticence < REDIAL_AFTER { NEVER } else { io.now + REDIAL_AFTER };
         if let Some(search) =
             self.search.as_mut().filter(|search| refused && !self.is_refused && search.read_at != NEVER)
         {
@@ -139,6 +175,7 @@ impl Election {
     }
 
     fn dial(&mut self, io: &mut Io) {
+        self.dial_at = NEVER;
         if let (Some(target), None) = (self.target, self.link) {
             let link = Link::Dialed(io.number());
             io.act(Action::Dial(link, target));
@@ -150,7 +187,10 @@ impl Election {
     pub fn advance(&mut self, io: &mut Io) -> Outcome {
         let silence = io.now.saturating_sub(self.heard_at);
         let mut outcome = Outcome::Unchanged;
-        if self.is_welcome && silence >= SILENCE {
+        if io.now >= self.dial_at {
+            self.dial(io);
+        }
+        if self.is_welcome && silence >= SILENCE + self.reticence {
             self.trusts_refusal = false;
             outcome = self.drop_link(io, false);
         }
@@ -160,7 +200,7 @@ impl Election {
             let search = self.search.get_or_insert_with(|| Search {
                 ledger: Ledger::default(),
                 beat_seen_at: io.now,
-                read_at,
+                read_at: read_at + self.reticence,
             });
             if io.now >= search.read_at {
                 search.read_at = NEVER;
@@ -177,7 +217,7 @@ impl Election {
 
     pub fn next_due(&self) -> Time {
         let doubt = if self.search.is_none() { self.heard_at + DOUBT } else { NEVER };
-        let give_up = if self.is_welcome { self.heard_at + SILENCE } else { NEVER };
+        let give_up = if self.is_welcome { self.heard_at + SILENCE + self.reticence } else { self.dial_at };
         self.search.as_ref().map_or(NEVER, |search| search.read_at).min(doubt).min(give_up).min(self.retry_at)
     }
 
@@ -186,9 +226,12 @@ impl Election {
         else {
             return Outcome::Unchanged;
         };
-        search.read_at = io.now + READ_PERIOD;
+        search.read_at = io.now + READ_PERIOD.max(self.reticence);
         match answer {
             (Purpose::Read { asked_at }, Reply::Tail(tail)) => {
+                if !self.has_joined {
+                    search.read_at += (4 * (io.now - asked_at)).min(LONGEST_NEWCOMERS_REST);
+                }
                 let beat = search.ledger.beat;
                 if let Err(error) = search.ledger.catch_up(&tail) {
                     tracing::error!("{error:#}");
@@ -198,6 +241,10 @@ impl Election {
                 if search.ledger.beat != beat {
                     search.beat_seen_at = io.now;
                 }
+                if search.ledger.index < self.known_index {
+                    return Outcome::Unchanged;
+                }
+                self.known_index = search.ledger.index;
                 let (leader, log_silence) =
                     (search.ledger.leader, asked_at.saturating_sub(search.beat_seen_at));
                 self.consider(io, leader, log_silence)
@@ -222,12 +269,8 @@ impl Election {
 
     fn consider(&mut self, io: &mut Io, leader: Option<Contact>, log_silence: Time) -> Outcome {
         let leader = leader.filter(|leader| leader.id != self.profile.contact.id);
-        if leader.is_some() && leader != self.target {
-            let outcome = self.drop_link(io, false);
-            (self.target, self.heard_at, self.trusts_refusal) = (leader, io.now, !self.has_joined);
-            self.is_leader_able = true;
-            self.dial(io);
-            return outcome;
+        if let Some(leader) = leader.filter(|&leader| Some(leader) != self.target) {
+            return self.turn_to(io, leader);
         }
         let is_dead = self.is_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED);
         let is_silent =

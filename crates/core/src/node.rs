@@ -1,6 +1,6 @@
 //! One worker's control plane: its election, its runs, and the leader if it leads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kahn_process::Registry;
@@ -10,6 +10,7 @@ use crate::control::{BEAT, Control, News, Profile, Timings};
 use crate::election::{Election, Outcome};
 use crate::io::{Action, Input, Io, Link};
 use crate::leader::Leader;
+use crate::ledger::Ledger;
 use crate::plan::Contact;
 use crate::time::{Moment, SECOND, Time};
 use crate::worker::Worker;
@@ -86,6 +87,13 @@ impl Node {
                 }
             }
             Input::Received(Link::Dialed(_), _) => {}
+            Input::Received(link, Control::Summons(leader, index)) => {
+                io.act(Action::HangUp(link));
+                if self.leader.is_none() {
+                    let outcome = self.election.summon(io, leader, index);
+                    self.follow(outcome);
+                }
+            }
             Input::Received(link, message) => match &mut self.leader {
                 Some(leader) => leader.receive(io, link, message),
                 None => {
@@ -150,9 +158,21 @@ impl Node {
         }
         if let Outcome::Won(ledger) = outcome {
             tracing::info!("this worker leads");
+            self.summon_workers(&ledger);
             let mut leader = Leader::new(self.profile.contact, *ledger, self.registry.clone(), &mut self.io);
             leader.receive(&mut self.io, Link::Own, Control::Hello(self.profile.clone().into()));
             self.leader = Some(leader);
+        }
+    }
+
+    fn summon_workers(&mut self, ledger: &Ledger) {
+        let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
+        let workers: BTreeSet<Contact> = live.flat_map(|job| &job.workers).copied().collect();
+        for worker in workers.into_iter().filter(|&worker| worker != self.profile.contact) {
+            let link = Link::Dialed(self.io.number());
+            self.io.act(Action::Dial(link, worker));
+            self.io.send(link, Control::Summons(self.profile.contact, ledger.index));
+            self.io.act(Action::HangUp(link));
         }
     }
 

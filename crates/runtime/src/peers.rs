@@ -219,7 +219,8 @@ async fn receive(mut reader: ReadHalf<Stream>, lanes: &Lanes) -> io::Result<Infa
             read
         });
         let (run, thread, mut message) = delivering.await?;
-        lump_bytes += size_of::<Mail>() + message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
+        lump_bytes +=
+            size_of::<Mail>() + message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
         lump.push((thread, Mail::Message(run, message)));
     }
 }

@@ -61,7 +61,11 @@ impl Stream {
     /// minute, which suits a member that has hundreds of connections.
     pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
         // A lost probe is fatal as soon as the next is due, so they are as far apart as the patience.
-        set_timeouts(self.socket(), patience, &TcpKeepalive::new().with_time(LONG_IDLE).with_interval(patience))
+        set_timeouts(
+            self.socket(),
+            patience,
+            &TcpKeepalive::new().with_time(LONG_IDLE).with_interval(patience),
+        )
     }
 
     fn socket(&self) -> &TcpStream {

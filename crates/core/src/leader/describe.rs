@@ -55,6 +55,7 @@ impl Describer<'_> {
             ChainEnd::Cycle(start) => {
                 format!("the waits come round to `{}`", self.name(chain.hops[start as usize].process))
             }
+            ChainEnd::Unexplored => "a process that waits for a token".into(),
             ChainEnd::Unknown => "a worker that it depends on cannot be reached or doesn't answer".into(),
             ChainEnd::Process(process, activity, time) => {
                 let (name, seconds) = (self.name(process), time as f64 / SECOND as f64);

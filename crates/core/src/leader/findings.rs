@@ -10,6 +10,7 @@ use kahn_process::Role;
 use super::describe::Describer;
 use super::job::{Context, Driver, Phase};
 use super::launch::CROWDED_OUT;
+use super::stalls::Stalls;
 use super::writer::Sequel;
 use crate::control::{Answer, Control, Why};
 use crate::io::{Io, Link};
@@ -49,6 +50,7 @@ pub(super) struct Findings {
     reported_parked: BTreeSet<ProcessId>,
     stuck: BTreeSet<ProcessId>,
     questions: BTreeMap<u64, Link>,
+    pub stalls: Stalls,
 }
 
 fn least_process(cycle: &[Hop]) -> ProcessId {
@@ -67,6 +69,7 @@ impl Findings {
             reported_parked: BTreeSet::new(),
             stuck: BTreeSet::new(),
             questions: BTreeMap::new(),
+            stalls: Stalls::default(),
         }
     }
 
@@ -179,7 +182,8 @@ impl Driver {
                 if names.is_empty() {
                     names.push(describe.name(sink));
                 }
-                events.push(EventKind::Stall { chain: names, cause, waits: describe.waits(&chain.hops) });
+                let stall = EventKind::Stall { chain: names, cause, waits: describe.waits(&chain.hops) };
+                events.extend(findings.stalls.admit(now, stall));
             }
             Finding::Why(number, chain) => {
                 let why = Why { waits: describe.waits(&chain.hops), end: describe.end(&chain) };
@@ -209,6 +213,11 @@ impl Driver {
     }
 
     pub fn review_findings(&mut self, context: &mut Context) {
+        if let Phase::Placed(placed) = &mut self.phase
+            && let Some(stall) = placed.findings.stalls.take_folded(context.io.now)
+        {
+            self.record(context, stall);
+        }
         let (Phase::Placed(placed), Some(loaded)) = (&mut self.phase, &self.loaded) else { return };
         let now = context.io.now;
         if now >= placed.findings.prune_at && placed.unready.is_empty() {

@@ -83,6 +83,9 @@ pub(super) struct Driver {
     pub audit: Option<Audit>,
     /// It ran out of memory on these workers, because other jobs held it.
     pub crowded_out_of: Vec<Contact>,
+    /// The run and number of the last checkpoint that it gathered, and its pieces. They spare a recovery the
+    /// reading of a manifest for each worker.
+    pub known_pieces: ((RunId, u64), Vec<PieceEntry>),
     last_usage: Usage,
 }
 
@@ -108,6 +111,7 @@ impl Driver {
             too_few_workers: 0,
             audit: None,
             crowded_out_of: vec![],
+            known_pieces: Default::default(),
             last_usage: Usage::default(),
         };
         driver.fetch(context, network, Fetching::Network);
@@ -221,8 +225,14 @@ impl Driver {
                 // A job whose sinks have all ended needs no checkpoint, and may have lost it already.
                 let checkpoint =
                     job.checkpoint.as_ref().filter(|_| job.sinks.values().any(|sink| sink.ending.is_none()));
-                let manifests = checkpoint.map_or(vec![], |checkpoint| checkpoint.manifests.clone());
-                self.phase = Phase::Gathering { manifests: manifests.len(), pieces: vec![], tried_at: None };
+                let (manifests, pieces) = match checkpoint {
+                    Some(last) if (last.run, last.wave) == self.known_pieces.0 => {
+                        (vec![], self.known_pieces.1.clone())
+                    }
+                    Some(last) => (last.manifests.clone(), vec![]),
+                    None => (vec![], vec![]),
+                };
+                self.phase = Phase::Gathering { manifests: manifests.len(), pieces, tried_at: None };
                 manifests.into_iter().for_each(|manifest| self.fetch(context, manifest, Fetching::Manifest));
             }
             (Sequel::Stick(processes), Phase::Placed(placed)) => {

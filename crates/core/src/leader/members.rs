@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::control::{BEAT, Control, Profile, SILENCE};
+use crate::control::{BEAT, Control, Profile, SILENCE, reticence};
 use crate::io::{Io, Link};
 use crate::ledger::WorkerId;
 use crate::plan::Contact;
@@ -12,10 +12,17 @@ use crate::time::{SECOND, Time};
 const BLAME_MEMORY: Time = 60 * SECOND;
 /// For this long at first, and twice as long each time after.
 const FIRST_SHUNNING: Time = 15 * SECOND;
+/// A worker that would be slow to doubt the leader needs fewer beats, but one in this many.
+const MOST_BEATS_APART: u64 = 4;
+/// If more than this part of the workers, and than this many, fall silent at once, the leader may be the one
+/// who is hard of hearing.
+const CROWD: (usize, usize) = (8, 16);
 
 pub(super) struct Member {
     pub profile: Profile,
     heard_at: Time,
+    /// As it was last told.
+    rank: u32,
     pub room: u64,
     pub resident: u64,
     /// By job.
@@ -61,6 +68,10 @@ impl Members {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.by_link.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&Link, &Member)> {
         self.by_link.iter()
     }
@@ -70,6 +81,7 @@ impl Members {
     }
 
     pub fn join(&mut self, io: &mut Io, link: Link, profile: Profile) {
+        let rank = self.count().saturating_sub(1) as u32;
         self.by_link.insert(
             link,
             Member {
@@ -77,12 +89,13 @@ impl Members {
                 resident: 0,
                 profile,
                 heard_at: io.now,
+                rank,
                 reserved: BTreeMap::new(),
                 queued: BTreeMap::new(),
             },
         );
         self.changed_at = io.now;
-        io.send(link, Control::Beat { workers: self.by_link.len() as u32, is_able: true });
+        io.send(link, Control::Beat { rank, is_able: true });
     }
 
     pub fn remove(&mut self, link: Link) -> Option<Contact> {
@@ -128,13 +141,30 @@ impl Members {
         let is_beat_due = (self.beat_at / BEAT) != (io.now / BEAT);
         self.beat_at = io.now;
         if is_beat_due {
-            let workers = self.by_link.len() as u32;
-            self.by_link.keys().for_each(|&link| io.send(link, Control::Beat { workers, is_able }));
+            self.send_beats(io, is_able);
             self.blame.retain(|_, blame| io.now < blame.last_at.max(blame.shunned_until) + 10 * BLAME_MEMORY);
         }
-        let is_silent =
-            |&(&link, member): &(&Link, &Member)| link != Link::Own && io.now >= member.heard_at + SILENCE;
-        self.by_link.iter().filter(is_silent).map(|(&link, _)| link).collect()
+        let now = io.now;
+        let silent_for = |span: Time| {
+            let is_silent =
+                move |link: Link, member: &Member| link != Link::Own && now >= member.heard_at + span;
+            self.by_link.iter().filter(move |(link, member)| is_silent(**link, member)).map(|(&link, _)| link)
+        };
+        let is_crowd = silent_for(SILENCE / 2).count() > (self.count() / CROWD.0).max(CROWD.1);
+        silent_for(if is_crowd { 3 * SILENCE } else { SILENCE }).collect()
+    }
+
+    /// Spares rank first, having a core to lead with. Ids are random, so heirs seldom fail together.
+    fn send_beats(&mut self, io: &mut Io, is_able: bool) {
+        let mut line: Vec<_> = self.by_link.iter_mut().filter(|(link, _)| **link != Link::Own).collect();
+        line.sort_by_key(|(_, member)| (!member.reserved.is_empty(), member.profile.contact.id));
+        for (rank, (&link, member)) in (0..).zip(line) {
+            let apart = (1 + reticence(rank.min(member.rank)) / SECOND).min(MOST_BEATS_APART);
+            if (io.now / BEAT + Time::from(rank)).is_multiple_of(apart) {
+                member.rank = rank;
+                io.send(link, Control::Beat { rank, is_able });
+            }
+        }
     }
 
     /// Notes a fault that lies with one of some workers, such as a link that fails between two. When the

@@ -12,6 +12,7 @@ mod launch;
 mod members;
 mod news;
 mod speeds;
+mod stalls;
 mod stopping;
 mod waves;
 mod writer;
@@ -203,7 +204,8 @@ impl Leader {
         // A leader that can run nothing lets its beat lapse, so that workers cut off from it can try.
         let is_idle =
             self.drivers.values().any(Driver::is_held) && !self.drivers.values().any(Driver::is_placed);
-        let due = self.writer.advance(io, is_able && !is_idle).min(self.requests.retry(io));
+        let due =
+            self.writer.advance(io, is_able && !is_idle, self.members.count()).min(self.requests.retry(io));
         let is_resting = self.drivers.is_empty()
             && io.now >= self.members.released_at.max(self.members.changed_at) + REST_AFTER;
         if is_resting { io.now + RESTING_TICK } else { due.min(io.now + TICK) }

@@ -22,6 +22,8 @@ use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds};
 const LINK_GRACE: Time = 150 * MILLISECOND;
 /// A worker that the store has failed for this long, while it serves others, is blamed.
 const STORE_GRACE: Time = 7 * SECOND;
+/// Among many, some worker's put is often slow, and a rollback would not speed it.
+const GRACE_PER_WORKER: Time = 50 * MILLISECOND;
 const START_PATIENCE: Time = 4 * SECOND;
 const REPLAY_REPORT_GAP: Time = 10 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
@@ -102,7 +104,8 @@ impl Driver {
                 });
             }
             News::Part(part) => {
-                if let Some((checkpoint, objects)) = placed.waves.take_part(self.run, part) {
+                if let Some((checkpoint, objects, pieces)) = placed.waves.take_part(self.run, part) {
+                    self.known_pieces = ((self.run, checkpoint.wave), pieces);
                     let sequel = Sequel::Checkpointed(checkpoint.wave, objects);
                     self.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(sequel));
                 }
@@ -157,8 +160,12 @@ impl Driver {
                 let cause = format!("worker {} cannot reach the store: {error}", worker.address);
                 if since == now {
                     let chain = sinks.into_iter().take(1).map(name).collect();
-                    self.record(context, EventKind::Stall { chain, cause, waits: vec![] });
-                } else if is_alone && now >= since + STORE_GRACE {
+                    let stall =
+                        placed.findings.stalls.admit(now, EventKind::Stall { chain, cause, waits: vec![] });
+                    stall.into_iter().for_each(|stall| self.record(context, stall));
+                } else if is_alone
+                    && now >= since + STORE_GRACE.max(placed.links.len() as Time * GRACE_PER_WORKER)
+                {
                     (0..2).for_each(|_| context.members.blame(now, &[worker.id]));
                     self.restart(context, cause);
                 }

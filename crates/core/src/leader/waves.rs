@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::checkpoint::PieceEntry;
 use crate::control::Part;
 use crate::ledger::{Checkpoint, RunId};
 use crate::shard::Directive;
@@ -9,10 +10,9 @@ use crate::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 /// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
 const LEAST_REST: Time = 250 * MILLISECOND;
-const REST_PER_WORKER: Time = 20 * MILLISECOND;
-/// A failure replays the rest, so many workers lengthen it only this far.
-const MOST_REST_FOR_WORKERS: Time = 3 * SECOND;
 const REST_PER_PROCESS: Time = 200 * MICROSECOND;
+/// From the start of one to the start of the next, for each worker: a store takes about 100 puts a second.
+const PERIOD_PER_WORKER: Time = 10 * MILLISECOND;
 /// Each worker writes checkpoints at no more than this, on average.
 const BYTES_PER_SECOND: u64 = 20 << 20;
 /// While a job saves no output it is probably idle, and the rest doubles up to this.
@@ -35,8 +35,7 @@ pub(super) struct Waves {
 
 impl Waves {
     pub fn new(workers: usize, processes: usize) -> Self {
-        let for_workers = (workers as Time * REST_PER_WORKER).min(MOST_REST_FOR_WORKERS);
-        let least_rest = LEAST_REST.max(for_workers).max(processes as Time * REST_PER_PROCESS);
+        let least_rest = LEAST_REST.max(processes as Time * REST_PER_PROCESS);
         Self {
             workers,
             least_rest,
@@ -52,7 +51,12 @@ impl Waves {
     }
 
     pub fn start(&mut self, now: Time) {
-        self.due = now + self.rest;
+        self.began = now;
+        self.rest_from(now, self.rest);
+    }
+
+    fn rest_from(&mut self, now: Time, rest: Time) {
+        self.due = (now + rest).max(self.began + self.workers as Time * PERIOD_PER_WORKER);
     }
 
     pub fn note_output(&mut self) {
@@ -71,33 +75,40 @@ impl Waves {
         })
     }
 
-    /// Returns the checkpoint and the objects that it needs, once every part is in.
-    pub fn take_part(&mut self, run: RunId, part: Part) -> Option<(Checkpoint, BTreeSet<String>)> {
+    /// Returns the checkpoint, the objects that it needs and its pieces, once every part is in.
+    pub fn take_part(
+        &mut self,
+        run: RunId,
+        part: Part,
+    ) -> Option<(Checkpoint, BTreeSet<String>, Vec<PieceEntry>)> {
         self.parts.as_mut().filter(|_| part.wave == self.number)?.push(part);
         let parts = self.parts.take_if(|parts| parts.len() == self.workers)?;
         self.most_bytes = parts.iter().map(|part| part.bytes).max().unwrap_or(0);
         let (mut checkpoint, mut objects) =
             (Checkpoint { run, wave: self.number, manifests: vec![], fed: vec![] }, BTreeSet::new());
+        let mut pieces = vec![];
         for part in parts {
             checkpoint.manifests.push(part.manifest);
             checkpoint.fed.extend(part.fed);
             objects.extend(part.objects);
+            pieces.extend(part.pieces);
         }
-        Some((checkpoint, objects))
+        Some((checkpoint, objects, pieces))
     }
 
     pub fn note_commit(&mut self, now: Time, wave: u64) {
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
         self.rest =
             self.least_rest.max(idle_rest).max(self.most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND);
-        (self.committed, self.due) = (wave, now + self.rest);
+        self.committed = wave;
+        self.rest_from(now, self.rest);
     }
 
     /// Returns whether that checkpoint was the one under way.
     pub fn abandon(&mut self, now: Time, wave: u64) -> bool {
         let was_under_way = wave == self.number && self.parts.take().is_some();
         if was_under_way {
-            self.due = now + self.least_rest;
+            self.rest_from(now, self.least_rest);
         }
         was_under_way
     }

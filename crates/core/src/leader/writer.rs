@@ -9,14 +9,19 @@ use crate::control::BEAT;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunId};
 use crate::plan::Contact;
-use crate::time::{MILLISECOND, NEVER, Time};
+use crate::time::{MICROSECOND, MILLISECOND, NEVER, Time};
 
 /// The least time between appends, and between looks for what clients have appended.
 const APPEND_GAP: Time = 5 * MILLISECOND;
 const READ_GAP: Time = 25 * MILLISECOND;
+/// In a large cluster, changes that nothing waits for are gathered for longer.
+const GAP_PER_WORKER: Time = 250 * MICROSECOND;
+const LONGEST_GAP: Time = 100 * MILLISECOND;
+/// A longer record would go to the object store, whose stalls would then look like the leader's death.
+const RECORD_BYTES: usize = 192 << 10;
 /// The log is compacted after this many records or bytes.
 const COMPACT_RECORDS: u64 = 256;
-const COMPACT_BYTES: usize = 4 << 20;
+const COMPACT_BYTES: usize = 2 << 20;
 /// A chapter is closed once it has this many segments and names, or fewer if its job has stopped.
 const CHAPTER_ITEMS: usize = 4000;
 const LAST_CHAPTER_ITEMS: usize = 50;
@@ -45,6 +50,8 @@ pub(super) struct Writer {
     requests: Requests<Purpose>,
     /// An append or a read is under way.
     is_busy: bool,
+    /// The last record had no room for all the changes.
+    is_behind: bool,
     must_read: bool,
     is_broken: bool,
     appended_at: Time,
@@ -65,6 +72,7 @@ impl Writer {
             sequels: vec![],
             requests: Requests::default(),
             is_busy: false,
+            is_behind: false,
             must_read: true,
             is_broken: false,
             appended_at: io.now.saturating_sub(APPEND_GAP),
@@ -105,31 +113,46 @@ impl Writer {
     }
 
     /// Returns when it next has something to do.
-    pub fn advance(&mut self, io: &mut Io, beats: bool) -> Time {
+    pub fn advance(&mut self, io: &mut Io, beats: bool, workers: usize) -> Time {
         let retry_at = self.requests.retry(io);
         if self.is_busy || self.is_deposed() {
             return retry_at;
         }
         let has_changes = !self.changes.is_empty() || !self.sequels.is_empty();
+        let gap = (workers as Time * GAP_PER_WORKER).min(LONGEST_GAP);
+        let read_at = self.read_at + READ_GAP.max(2 * gap);
         let append_at = match (has_changes, beats) {
+            (true, _) if self.sequels.is_empty() && !self.is_behind => self.appended_at + APPEND_GAP.max(gap),
             (true, _) => self.appended_at + APPEND_GAP,
             (false, true) => self.appended_at + BEAT,
             (false, false) => NEVER,
         };
         let index = self.ledger.index + 1;
         if !self.must_read && io.now >= append_at {
-            let record =
-                Record { author: self.contact.id, time: io.unix, changes: std::mem::take(&mut self.changes) };
+            let record = Record { author: self.contact.id, time: io.unix, changes: self.take_changes() };
             let bytes = ledger::encode(&record);
             self.bytes_since_compaction += bytes.len();
-            let purpose = Purpose::Append(record, std::mem::take(&mut self.sequels));
+            let sequels = if self.is_behind { vec![] } else { std::mem::take(&mut self.sequels) };
+            let purpose = Purpose::Append(record, sequels);
             self.requests.ask(io, Request::Append { index, record: bytes }, purpose);
             (self.is_busy, self.appended_at) = (true, io.now);
-        } else if self.must_read || io.now >= self.read_at + READ_GAP {
+        } else if self.must_read || io.now >= read_at {
             self.requests.ask(io, Request::ReadLog { from: index }, Purpose::Read);
             (self.is_busy, self.must_read) = (true, false);
         }
-        if self.is_busy { retry_at } else { append_at.min(self.read_at + READ_GAP).min(retry_at) }
+        if self.is_busy { retry_at } else { append_at.min(read_at).min(retry_at) }
+    }
+
+    /// As many as fit in a record, and at least one.
+    fn take_changes(&mut self) -> Vec<Change> {
+        let mut bytes = 0;
+        let overflow = self.changes.iter().position(|change| {
+            bytes += ledger::encode(change).len();
+            bytes > RECORD_BYTES
+        });
+        let taken = self.changes.drain(..overflow.map_or(self.changes.len(), |count| count.max(1))).collect();
+        self.is_behind = !self.changes.is_empty();
+        taken
     }
 
     /// Returns the sequels that are now due.

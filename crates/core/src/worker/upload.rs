@@ -22,6 +22,10 @@ use crate::time::{MILLISECOND, NEVER, Time};
 
 const LARGEST_OBJECT: u64 = 16 << 20;
 const MOST_IN_FLIGHT: usize = 4;
+/// A store takes only about 100 puts a second, whatever the number of workers. But output must be on its way
+/// within a second.
+const GAP_PER_WORKER: Time = 10 * MILLISECOND;
+const LONGEST_GAP: Time = 750 * MILLISECOND;
 
 /// An object on its way to the store.
 pub(super) struct Sent {
@@ -75,8 +79,7 @@ impl Uploads {
             worker: plan.index,
             shards: plan.shards.len(),
             object_bytes: (staging_limit / MOST_IN_FLIGHT as u64).min(LARGEST_OBJECT),
-            // A store takes only so many puts a second, whatever the number of workers.
-            output_gap: (plan.workers.len() as Time * 4).clamp(20, 700) * MILLISECOND,
+            output_gap: (plan.workers.len().max(2) as Time * GAP_PER_WORKER).min(LONGEST_GAP),
             output: BTreeMap::new(),
             output_charged: 0,
             ended: vec![],
@@ -223,10 +226,11 @@ impl Uploads {
             let objects =
                 BTreeSet::from_iter(extents.map(|extent| &extent.object)).into_iter().cloned().collect();
             self.finished =
-                (wave.number, wave.entries.drain(..).filter(|entry| entry.tokens.is_some()).collect());
+                (wave.number, wave.entries.iter().filter(|entry| entry.tokens.is_some()).cloned().collect());
             News::Part(Part {
                 wave: wave.number,
                 manifest,
+                pieces: std::mem::take(&mut wave.entries),
                 objects,
                 bytes: wave.bytes,
                 fed: std::mem::take(&mut wave.fed),

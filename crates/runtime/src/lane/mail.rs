@@ -83,9 +83,8 @@ impl Lanes {
                 }
                 continue;
             }
-            let connection = connections
-                .entry(worker)
-                .or_insert_with(|| self.peers.connection(run, workers, worker));
+            let connection =
+                connections.entry(worker).or_insert_with(|| self.peers.connection(run, workers, worker));
             connection.send(run, messages);
         }
         outbox.reports.drain(..).for_each(|report| self.inputs.give(Input::Report(run, thread, report)));

@@ -46,6 +46,8 @@ pub(super) struct SinkWatch {
 struct Findings {
     asked_at: Option<Time>,
     answered_at: Time,
+    /// When something on its chain last moved, as far as it knows.
+    moved_at: Time,
     /// The full queues in the last answer, with how much had been read from each.
     full: Vec<(ChannelId, u64)>,
     is_behind_parked: bool,
@@ -55,6 +57,20 @@ struct Findings {
     signature: u64,
     lacks_memory: bool,
     has_reported_stall: bool,
+}
+
+impl SinkWatch {
+    fn manner(&self, now: Time) -> Manner {
+        let findings = &self.current;
+        let may_be_stalled = !findings.has_reported_stall && now >= findings.moved_at + STALL_AFTER - PERIOD;
+        if findings.is_behind_parked || findings.lacks_memory {
+            Manner::Alarmed
+        } else if may_be_stalled || now < self.starving_until {
+            Manner::Thorough
+        } else {
+            Manner::Routine
+        }
+    }
 }
 
 /// Of the waits on full queues that have stopped moving.
@@ -81,23 +97,24 @@ impl Shard {
     }
 
     pub(super) fn inquire(&mut self, index: usize) {
-        let (now, wait_number) = (self.now, self.slots[index].wait_number);
+        let (now, wait_number, since) = (self.now, self.slots[index].wait_number, self.slots[index].since);
         let sink = self.sink(index);
         if std::mem::replace(&mut sink.wait_number, wait_number) != wait_number {
-            sink.current = Findings { answered_at: now, ..Findings::default() };
+            sink.current = Findings { answered_at: now, moved_at: since, ..Findings::default() };
         }
         sink.current.asked_at = Some(now);
+        let manner = sink.manner(now);
         if now >= sink.current.answered_at + STALL_AFTER - SECOND {
             self.report_stall(index, Chain { hops: vec![], end: ChainEnd::Unknown });
         }
         let asker = Asker { place: self.place(index), wait_number, question: None };
-        self.walk(index, Errand::Inquiry { asker, hops: vec![] });
+        self.walk(index, Errand::Inquiry { asker, manner, hops: vec![] });
     }
 
     pub(in crate::shard) fn explain(&mut self, process: ProcessId, question: u64) {
         if let Some(slot) = self.slot_of(process) {
             let asker = Asker { place: self.place(slot), wait_number: 0, question: Some(question) };
-            self.walk(slot, Errand::Inquiry { asker, hops: vec![] });
+            self.walk(slot, Errand::Inquiry { asker, manner: Manner::Thorough, hops: vec![] });
         }
     }
 
@@ -139,7 +156,10 @@ impl Shard {
         let now = self.now;
         let findings = &mut self.sink(slot).current;
         findings.answered_at = now;
+        let end_age = if let ChainEnd::Process(.., idle) = chain.end { idle } else { NEVER };
+        findings.moved_at = now.saturating_sub(chain.hops.iter().map(|hop| hop.age).fold(end_age, Time::min));
         let way = match chain.end {
+            ChainEnd::Unexplored => return,
             ChainEnd::Cycle(start) => &chain.hops[..start as usize],
             ChainEnd::Process(..) => &chain.hops[..],
             ChainEnd::InFlight | ChainEnd::Unknown => chain.hops.split_last().map_or(&[][..], |(_, way)| way),
@@ -175,7 +195,7 @@ impl Shard {
                     || (idle >= STALL_AFTER - PERIOD
                         && !matches!(activity, Activity::Running | Activity::Over))
             }
-            ChainEnd::InFlight | ChainEnd::Unknown => {
+            ChainEnd::InFlight | ChainEnd::Unexplored | ChainEnd::Unknown => {
                 if let Some(last) = chain.hops.last() {
                     self.relieve_starvation(slot, way, last.process, false);
                 }

@@ -46,7 +46,18 @@ pub(super) enum Evidence {
 pub(super) enum Errand {
     Scout(Scout),
     Proof(Proof),
-    Inquiry { asker: Asker, hops: Vec<Hop> },
+    Inquiry { asker: Asker, manner: Manner, hops: Vec<Hop> },
+}
+
+/// How far an inquiry goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Manner {
+    /// Until it meets a process that has just moved, or one that another sink is asking about.
+    Routine,
+    /// To the end.
+    Thorough,
+    /// To the end, where memory is lacking. Every sink must find that for itself.
+    Alarmed,
 }
 
 /// The first lap, which looks for a cycle and has a fixed size.
@@ -183,6 +194,8 @@ pub enum ChainEnd {
     Cycle(u32),
     /// A process that doesn't wait on a channel: what it does instead, and for how long it has.
     Process(ProcessId, Activity, Time),
+    /// A reader beyond which there was no need to look.
+    Unexplored,
     /// No answer came.
     Unknown,
 }

@@ -7,10 +7,11 @@
 //! 2. `probe`: a scout that comes round starts a *proof*, a second lap that must find the very same waits.
 //! 3. `growth`: one member decides for each proven set of waits, and `policy` says which queue grows.
 //! 4. `inquiry`: a sink that waits long asks where its chain ends. That finds true deadlocks, starved
-//!    queues and stalls, and shows which cycles matter.
+//!    queues and stalls, and shows which cycles matter. `merging` keeps a thousand sinks from asking the same.
 
 mod growth;
 mod inquiry;
+mod merging;
 mod message;
 mod policy;
 mod probe;

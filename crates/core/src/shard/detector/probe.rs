@@ -73,7 +73,9 @@ impl Shard {
             let passed = match errand {
                 Errand::Scout(scout) => self.pass_scout(slot, index, scout),
                 Errand::Proof(proof) => self.pass_proof(slot, index, proof),
-                Errand::Inquiry { asker, hops } => self.pass_inquiry(slot, index, asker, hops),
+                Errand::Inquiry { asker, manner, hops } => {
+                    self.pass_inquiry(slot, index, asker, manner, hops)
+                }
             };
             let Some(passed) = passed else { return };
             errand = passed;
@@ -90,7 +92,7 @@ impl Shard {
     /// A sink whose inquiry has come by reads alone cannot move until this end is written, so any cycle
     /// that the writer joins before then matters, with no need for another inquiry.
     fn note_demand(&mut self, end: usize, errand: &Errand) {
-        if let (Errand::Inquiry { asker, hops }, Some(writer)) = (errand, self.ends[end].writer)
+        if let (Errand::Inquiry { asker, hops, .. }, Some(writer)) = (errand, self.ends[end].writer)
             && asker.question.is_none()
             && hops.iter().all(|hop| hop.full.is_none())
         {
@@ -142,7 +144,14 @@ impl Shard {
         None
     }
 
-    fn pass_inquiry(&mut self, slot: usize, end: usize, asker: Asker, mut hops: Vec<Hop>) -> Option<Errand> {
+    fn pass_inquiry(
+        &mut self,
+        slot: usize,
+        end: usize,
+        asker: Asker,
+        manner: Manner,
+        mut hops: Vec<Hop>,
+    ) -> Option<Errand> {
         // Comparing with one earlier hop, at a power of two, finds any cycle within three laps.
         let anchor = hops.len().checked_ilog2().map(|power| (1 << power) - 1);
         let process = self.slots[slot].id;
@@ -152,15 +161,21 @@ impl Shard {
                 .find(|&start| hops[start].process == hops[start + length].process)
                 .unwrap_or(anchor);
             hops.truncate(start + length);
-            self.stop(Errand::Inquiry { asker, hops }, ChainEnd::Cycle(start as u32));
+            self.stop(Errand::Inquiry { asker, manner, hops }, ChainEnd::Cycle(start as u32));
             return None;
         }
+        let is_last = asker.question.is_none() && self.cuts_short(slot, manner, &hops);
         hops.push(self.hop(slot, end));
-        Some(Errand::Inquiry { asker, hops })
+        let errand = Errand::Inquiry { asker, manner, hops };
+        if is_last {
+            self.stop(errand, ChainEnd::Unexplored);
+            return None;
+        }
+        Some(errand)
     }
 
     fn stop(&mut self, errand: Errand, end: ChainEnd) {
-        if let Errand::Inquiry { asker, hops } = errand {
+        if let Errand::Inquiry { asker, hops, .. } = errand {
             self.tell(asker.place.seat, Body::Answer { asker, chain: Chain { hops, end } });
         }
     }

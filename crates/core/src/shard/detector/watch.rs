@@ -9,6 +9,7 @@
 
 use super::growth::Decision;
 use super::inquiry::SinkWatch;
+use super::merging::Spokesman;
 use crate::shard::{Alarm, Shard, Wait};
 use crate::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time, scramble};
 
@@ -33,6 +34,8 @@ pub(in crate::shard) struct Watch {
     pub(super) wanted_until: Time,
     /// A sink waits for its next write to this end, which had this many tokens then.
     pub(super) awaited: Option<(usize, u64)>,
+    /// The sink that asks, for all of them, where this wait leads.
+    pub(super) spokesman: Option<Spokesman>,
     pub(super) decision: Option<Box<Decision>>,
     pub(super) sink: Option<Box<SinkWatch>>,
 }
@@ -47,6 +50,7 @@ impl Watch {
             eager_until: 0,
             wanted_until: 0,
             awaited: None,
+            spokesman: None,
             decision: None,
             sink,
         }
@@ -114,7 +118,7 @@ impl Shard {
     #[inline]
     pub(in crate::shard) fn watch(&mut self, slot: usize) {
         let watch = &mut self.slots[slot].watch;
-        (watch.scouted_at, watch.decision) = (None, None);
+        (watch.scouted_at, watch.spokesman, watch.decision) = (None, None, None);
         self.set_watch(slot);
     }
 
