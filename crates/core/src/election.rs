@@ -11,7 +11,7 @@ use crate::control::{Control, Profile, SILENCE, reticence};
 use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
 use crate::ledger::{self, Change, Ledger, Record};
 use crate::plan::Contact;
-use crate::time::{MILLISECOND, NEVER, SECOND, Time, scramble};
+use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds, scramble};
 
 /// After this much silence a follower starts to watch the log.
 const DOUBT: Time = SECOND;
@@ -280,7 +280,14 @@ impl Election {
                 if (leader.is_none() || is_dead || is_silent)
                     && (self.profile.can_lead(&search.ledger) || log_silence >= LOG_SILENCE_IF_UNFIT) =>
             {
-                let contact = self.profile.contact;
+                let (contact, silence) = (self.profile.contact, io.now.saturating_sub(self.heard_at));
+                tracing::info!(
+                    refused = self.is_refused,
+                    able = self.is_leader_able,
+                    silent_ms = milliseconds(silence),
+                    silent_in_log_ms = milliseconds(log_silence),
+                    "claiming the lead"
+                );
                 let record =
                     Record { author: contact.id, time: io.unix, changes: vec![Change::Lead(contact)] };
                 let append =

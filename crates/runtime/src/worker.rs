@@ -213,7 +213,9 @@ impl Driver {
                 self.links.insert(link, sender);
                 tokio::spawn(links::dial(link, to, self.credentials.clone(), outgoing, self.inputs.clone()));
             }
-            Action::Send(link, message) => _ = self.links.get(&link).map(|sender| sender.send(message)),
+            Action::Send(link, message) => {
+                _ = self.links.get(&link).map(|sender| sender.send(message).is_ok())
+            }
             Action::HangUp(link) => drop(self.links.remove(&link)),
             Action::StartRun(run, workers) => {
                 self.runs.send_modify(|runs| drop(runs.insert(run, workers.into())))

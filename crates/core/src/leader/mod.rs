@@ -38,6 +38,8 @@ const REST_AFTER: Time = 2000 * MILLISECOND;
 const RESTING_TICK: Time = 200 * MILLISECOND;
 /// A leader that has waited this long for the log, or for a network or a manifest, invites others to lead.
 const LOG_PATIENCE: Time = SECOND;
+/// A log that is slow for all would be no quicker for another, and a large cluster loses much by finding out.
+const LOG_PATIENCE_PER_WORKER: Time = 20 * MILLISECOND;
 const STORE_PATIENCE: Time = 5 * SECOND;
 
 pub(crate) struct Leader {
@@ -195,7 +197,8 @@ impl Leader {
             },
         );
         // A new leader rolls every job back, and may fare no better with the store.
-        let is_able = self.writer.waiting_since().is_none_or(|since| io.now < since + LOG_PATIENCE)
+        let log_patience = LOG_PATIENCE.max(self.members.count() as Time * LOG_PATIENCE_PER_WORKER);
+        let is_able = self.writer.waiting_since().is_none_or(|since| io.now < since + log_patience)
             && (unread.is_empty() || self.drivers.values().any(Driver::is_placed));
         for link in self.members.beat(io, is_able) {
             self.lose(io, link, "was silent for 3 s");

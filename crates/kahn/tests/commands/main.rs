@@ -7,6 +7,7 @@ mod nights;
 mod observation;
 mod offline;
 mod recovery;
+mod scale;
 mod scene;
 mod servers;
 mod stalls;

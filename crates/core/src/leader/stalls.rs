@@ -1,0 +1,58 @@
+//! Folding reports of stalls, when one cause holds up a thousand sinks.
+
+use crate::ledger::EventKind;
+use crate::time::{SECOND, Time};
+
+/// So many are recorded one by one, until there has been none for a while.
+const SEPARATE: u32 = 24;
+const CALM: Time = 10 * SECOND;
+/// The rest are recorded as one event, this often.
+const FOLD: Time = SECOND;
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    count: u32,
+    last_at: Time,
+    /// The first that has been held back, when it came, and how many have since.
+    folded: Option<(EventKind, Time, u32)>,
+}
+
+impl Stalls {
+    /// Returns the stall if it is to be recorded now.
+    pub fn admit(&mut self, now: Time, stall: EventKind) -> Option<EventKind> {
+        self.count = if now < self.last_at + CALM { self.count + 1 } else { 1 };
+        self.last_at = now;
+        match &mut self.folded {
+            _ if self.count <= SEPARATE => return Some(stall),
+            Some((.., others)) => *others += 1,
+            None => self.folded = Some((stall, now, 0)),
+        }
+        None
+    }
+
+    /// The event that stands for those held back, once it is due.
+    pub fn take_folded(&mut self, now: Time) -> Option<EventKind> {
+        let (mut stall, _, others) = self.folded.take_if(|(_, since, _)| now >= *since + FOLD)?;
+        if let (EventKind::Stall { cause, .. }, 1..) = (&mut stall, others) {
+            *cause += &format!(" (and {others} more stalls in the same second)");
+        }
+        Some(stall)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_folded_and_counted_and_a_later_stall_is_not() {
+        let stall = || EventKind::Stall { chain: vec![], cause: "quiet".into(), waits: vec![] };
+        let mut stalls = Stalls::default();
+        assert_eq!((0..1000).filter_map(|now| stalls.admit(now, stall())).count(), 24);
+        assert!(stalls.take_folded(SECOND / 2).is_none());
+        let folded = stalls.take_folded(2 * SECOND).unwrap().to_string();
+        assert_eq!(folded, "stall: quiet (and 975 more stalls in the same second)");
+        assert!(stalls.take_folded(4 * SECOND).is_none());
+        assert!(stalls.admit(20 * SECOND, stall()).is_some());
+    }
+}
