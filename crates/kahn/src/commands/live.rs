@@ -47,8 +47,9 @@ impl Feed {
         let folder = job.submission.folder.clone();
         // A pipe's usual 64 KiB costs a hand-over between threads for each.
         rustix::pipe::fcntl_setpipe_size(std::io::stdin(), 1 << 20).ok();
-        let (mut output, mut printed) = (Output::open()?, None);
-        let acknowledge = |Progress { durable, .. }| {
+        let (mut output, mut printed, mut has_gaps) = (Output::open()?, None, false);
+        let acknowledge = |Progress { durable, gap_bytes, .. }| {
+            has_gaps = gap_bytes > 0;
             if self.acks && printed.replace(durable) != Some(durable) {
                 // Samples matter more than whoever was listening.
                 output.line(durable).ok();
@@ -68,7 +69,8 @@ impl Feed {
             fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
             Some(news) = told => bail!(news),
         };
-        if fed.as_ref().is_err_and(|error| error.is::<Refused>())
+        // Bytes for which a stop has put a gap are skipped like any that the source has, but are not durable.
+        if fed.as_ref().map_or_else(|error| error.is::<Refused>(), |()| has_gaps)
             && let Some(news) = news_of_stop(&mut client, &journal, name, source).await
         {
             bail!(news);
@@ -82,10 +84,12 @@ async fn news_of_stop(client: &mut Client, journal: &Journal, name: &str, source
     client.refresh().await.ok()?;
     let job = client.job(name).ok().filter(|job| job.stopping.is_some())?;
     let progress = journal.progress(&job.submission.folder).await.ok()?;
-    let length = progress.get(source).filter(|progress| progress.ended)?.durable;
+    let Progress { durable: length, gap_bytes, .. } =
+        *progress.get(source).filter(|progress| progress.ended)?;
     let position = job.stop_positions().and_then(|positions| positions.get(source)?.bytes);
     let used = position.map_or(length, |position| position.min(length));
-    Some(format!("job `{name}` was stopped: `{source}` ends after {used} bytes, and takes no more"))
+    let gaps = if gap_bytes > 0 { format!(" ({gap_bytes} of them in gaps)") } else { String::new() };
+    Some(format!("job `{name}` was stopped: `{source}` ends after {used} bytes{gaps}, and takes no more"))
 }
 
 /// The antennas that a capture takes, or that are imitated.

@@ -1,9 +1,11 @@
 //! `stop`: ending a job's sources, so that it finishes with what it has.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use clap::Args;
 use kahn_client::NO_WORKER;
-use kahn_client::ledger::Job;
+use kahn_client::ledger::{Job, JobState};
 use kahn_network::{ByteSize, stage_of};
 
 use super::JobArgument;
@@ -25,6 +27,9 @@ impl Stop {
             return exit::of_job(&client, name, &Default::default()).await;
         }
         client.ask_to_stop(name).await?;
+        if client.leader().is_some() && matches!(state, JobState::Waiting | JobState::Paused) {
+            note(format!("job `{name}` is {}, and stops once it runs", state_name(state)));
+        }
         for (source, bytes) in client.end_live_streams(name).await? {
             note(format!("nothing feeds `{source}`, so its last {} are a gap", ByteSize(bytes)));
         }
@@ -47,15 +52,16 @@ impl Stop {
     }
 }
 
-/// A line for each run of sources of one stage that ended alike.
+/// A line for each stage of sources.
 fn positions(job: &Job) -> String {
-    let positions: Vec<_> = job.stop_positions().into_iter().flatten().collect();
-    let alike =
-        positions.chunk_by(|(a, at_a), (b, at_b)| at_a.tokens == at_b.tokens && stage_of(a) == stage_of(b));
-    let line = |alike: &[(&String, &kahn_client::ledger::StopPosition)]| {
-        let (name, position) = alike[0];
-        let name = if alike.len() == 1 { name.clone() } else { stage_of(name) };
-        format!("\n  {name} wrote at most {}", counted(position.tokens, "token"))
+    let mut stages = BTreeMap::<_, Vec<_>>::new();
+    for (name, position) in job.stop_positions().into_iter().flatten() {
+        stages.entry(stage_of(name)).or_default().push((position.tokens, name));
+    }
+    let line = |(stage, sources): (String, Vec<(u64, &String)>)| {
+        let &(tokens, name) = sources.iter().max().expect("a stage has a source");
+        let name = if sources.len() == 1 { name } else { &stage };
+        format!("\n  {name} wrote at most {}", counted(tokens, "token"))
     };
-    alike.map(line).collect()
+    stages.into_iter().map(line).collect()
 }

@@ -127,6 +127,9 @@ fn feeds_in_lockstep_end_together_with_gaps_for_what_never_comes() {
     for (feeder, _pipe) in feeders {
         feeder.expect(1).complains_of(&["was stopped", "4000 bytes"]);
     }
+    Running::start(scene.command("feed night feed_1 --offset 1500").stdin(Stdio::null()))
+        .expect(1)
+        .complains_of(&["2500 of them in gaps"]);
     assert_eq!(scene.expect(0, "cat night out_0").out, [7; 4000]);
     assert_eq!(scene.expect(0, "cat night out_1").out, [[7; 1500].as_slice(), &[0; 2500]].concat());
 }
