@@ -11,7 +11,7 @@ from astropy.time import Time
 from pyuvdata import UVData
 
 import kahn
-from kahn.radio import Observation, observation_network, uvh5
+from kahn.radio import Observation, observation_network, plots, uvh5
 
 pytestmark = pytest.mark.filterwarnings("error::UserWarning")
 
@@ -140,6 +140,7 @@ def test_real_delays_are_undone_in_every_channel_while_the_job_runs_and_after(cl
     job.wait()
     data = written(Observation(job), tmp_path)
     assert np.allclose(data.integration_time[:: data.Nbls] / BLOCK_SECONDS, [2, 2, 1])
+    assert "No image" in plots.draw(Observation(job)).subfigs[0].texts[0].get_text()
     # The band's edge channel holds both edges' frequencies.
     means = phased_to(data, 350.85, 58.82).data_array[:, 1:]
     assert np.abs(np.angle(means)).max() < 0.1

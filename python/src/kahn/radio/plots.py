@@ -52,9 +52,14 @@ def save(figure: Figure, path: PathLike) -> None:
 
 
 def _draw_sky(figure: SubFigure, observation: Observation, integration: int) -> None:
-    axes = figure.subplots()
     manifest, seconds = observation.manifest, observation.middle_of(integration)
-    image = sky_image(observation, integration)
+    try:
+        image = sky_image(observation, integration)
+    except BadInput as refusal:
+        # An array with only long baselines still has pulses to show.
+        figure.text(0.5, 0.5, f"No image: {refusal}", ha="center")
+        return
+    axes = figure.subplots()
     # A large array's sources are smaller than the picture's dots, and averaging would lose them.
     flux = image.flux
     if len(flux) > MOST_DOTS:
