@@ -1,0 +1,81 @@
+#!/usr/bin/env bash
+# Plays a run on one machine, as root, with a network namespace for each of its machines.
+#
+#   rehearse.sh REPORT WORKERS FAULTS [flags of fleet.measure]
+#
+# FAULTS is `none`, or some of kill,destroy,pause,leader,ten,partition, which come GAP seconds apart (default 25).
+set -euo pipefail
+if [[ -z ${IS_UNSHARED:-} ]]; then
+    # The servers end with the namespace, and only then can their data go.
+    data=$(mktemp -d)
+    trap 'rm -rf "$data"' EXIT
+    IS_UNSHARED=1 data=$data unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
+    exit
+fi
+report=$(realpath -m "$1") workers=$2 faults=$3
+shift 3
+cd "$(dirname "$0")/.."
+export KAHN=${KAHN:-$PWD/../target/release/kahn} KAHN_STORE=s3://kahn/rehearsal
+export AWS_ACCESS_KEY_ID=kahn AWS_SECRET_ACCESS_KEY=rehearsal
+
+address() { echo "10.99.$(($1 / 250)).$(($1 % 250 + 1))"; }
+addresses() { for machine in "$@"; do address "$machine"; done | paste -sd,; }
+on() { nsenter --net="/run/netns/m$1" "${@:2}"; }
+keep() { on "$1" python3 -m fleet.keep "$report/m$1" "$2" --period 2 -- "${@:3}" & }
+signal() { for machine in "${@:2}"; do kill "-$1" "$(<"$report/m$machine/worker.pid")"; done; }
+leader() (cd "$report" && grep -H 'worker leads' m*/worker.log | sort -t: -k2 | sed -En '$s|^m([0-9]+).*|\1|p')
+links() { for machine in "${@:2}"; do ip route "$1" blackhole "$(address "$machine")" metric 1; done; }
+
+# Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and the rest are workers. All are routed through here,
+# with fixed neighbours, since the kernel's table of learned ones is shared and small.
+last=$((7 + workers)) hardware=02:00:00:00:00:01
+mount -t tmpfs run /run
+sysctl -qw net.ipv4.ip_forward=1
+for machine in $(seq 0 $last); do
+    mkdir -p "$report/m$machine"
+    ip netns add "m$machine"
+    ip -batch - <<BATCH
+link add name v$machine address $hardware up type veth peer name eth0 address $hardware netns m$machine
+route add $(address "$machine") dev v$machine metric 2
+neighbour add $(address "$machine") lladdr $hardware dev v$machine
+BATCH
+    on "$machine" ip -batch - <<BATCH
+link set lo up
+link set eth0 up
+address add $(address "$machine")/32 dev eth0
+neighbour add 10.98.0.1 lladdr $hardware dev eth0
+route add default via 10.98.0.1 dev eth0 onlink
+BATCH
+done
+
+export AWS_ENDPOINT_URL=$(addresses 4 5 6 7 | sed -E 's|[^,]+|http://&:9000|g')
+for machine in 1 2 3; do
+    keep $machine etcd fleet/store.sh etcd "$data/$machine" "$(address $machine)" "$(addresses 1 2 3)"
+done
+mkdir /run/data
+for machine in 4 5 6 7; do
+    mkdir "$data/$machine"
+    keep $machine s3 unshare --mount sh -c "mount --bind $data/$machine /run/data &&
+        exec fleet/store.sh s3 /run/data $(address $machine) $(addresses 4 5 6 7)"
+done
+on 0 fleet/store.sh init "$(addresses 1 2 3)"
+for machine in $(seq 8 $last); do
+    KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1
+done
+
+on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "$@" >/dev/null &
+measuring=$!
+for fault in ${faults//,/ }; do
+    sleep "${GAP:-25}"
+    echo "$(date +%s.%2N) $fault"
+    case $fault in
+    kill) signal KILL $((last - 1)) ;;
+    destroy) links add $last && signal KILL $last ;;
+    pause) signal STOP $((last - 2)) && sleep 10 && signal CONT $((last - 2)) ;;
+    leader) signal KILL "$(leader)" ;;
+    ten) signal KILL $(seq $((last - 12)) $((last - 3))) ;;
+    partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;
+    esac
+done
+wait $measuring
+python3 -m fleet.report "$report/m0/run.json" "$report"
