@@ -1,18 +1,29 @@
-//! Deleting checkpoints that nothing can be restored from any more, and the journal behind them.
+//! Deleting checkpoints that nothing can be restored from any more, the journal behind them, and output that was
+//! never committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::job::{Context, Driver, Fetching};
+use super::job::{Context, Driver, Fetching, Phase};
 use crate::io::{Reply, Request};
-use crate::ledger::RunId;
+use crate::ledger::{RunChange, RunId, output_folder};
+use crate::time::{SECOND, Time};
+
+/// A store may hang on an old object for minutes. What is left then stays until the job is removed.
+const TIDYING_PATIENCE: Time = 3 * SECOND;
 
 /// Which of a job's checkpoint objects go.
 pub(super) enum Collection {
     /// Those of earlier checkpoints than this committed one, but for the ones that it keeps. Later
     /// checkpoints keep no others, so this is safe however late it happens.
     Before(RunId, u64, BTreeSet<String>),
-    /// All: every sink has ended. The job stops once they are gone.
+    /// All: every sink has ended.
     All,
+}
+
+/// A dead run's strays, and the folders in which they have yet to be looked for.
+pub(super) struct Sweep {
+    run: RunId,
+    waves: Vec<u64>,
 }
 
 impl Collection {
@@ -27,10 +38,9 @@ impl Collection {
 
 impl Driver {
     pub fn collect(&self, context: &mut Context, collection: Collection) {
-        let is_collecting = |(name, fetching): &(String, Fetching)| {
-            *name == self.name && matches!(fetching, Fetching::Trim(_) | Fetching::Collection(_))
-        };
-        if context.requests.pending().any(|(purpose, ..)| is_collecting(purpose)) {
+        if self
+            .is_fetching(context, |fetching| matches!(fetching, Fetching::Trim(_) | Fetching::Collection(_)))
+        {
             return;
         }
         let job = self.job(context);
@@ -52,7 +62,7 @@ impl Driver {
         context.requests.ask(context.io, request, (self.name.clone(), Fetching::Collection(collection)));
     }
 
-    pub fn go_on_collecting(&mut self, context: &mut Context, collection: Collection, reply: Reply) {
+    pub fn go_on_collecting(&self, context: &mut Context, collection: Collection, reply: Reply) {
         let mut names = if let Reply::Names(names) = reply { names } else { vec![] };
         names.retain(|name| collection.includes(name));
         if !names.is_empty() {
@@ -61,8 +71,46 @@ impl Driver {
                 Request::Delete { names },
                 (self.name.clone(), Fetching::Collection(collection)),
             );
-        } else if matches!(collection, Collection::All) {
+        }
+    }
+
+    pub fn sweep(&self, context: &mut Context) {
+        if self.is_fetching(context, |fetching| matches!(fetching, Fetching::Strays(_))) {
+            return;
+        }
+        let dead = self.job(context).strays.range(..self.run);
+        let sweeps: Vec<_> = dead.map(|(&run, strays)| Sweep { run, waves: strays.waves.clone() }).collect();
+        sweeps.into_iter().for_each(|sweep| self.go_on_sweeping(context, sweep, Reply::Done));
+    }
+
+    pub fn go_on_sweeping(&self, context: &mut Context, mut sweep: Sweep, reply: Reply) {
+        let Some(strays) = self.job(context).strays.get(&sweep.run) else { return };
+        let mut names = if let Reply::Names(names) = reply { names } else { vec![] };
+        names.retain(|name| strays.includes(name));
+        let request = if !names.is_empty() {
+            Request::Delete { names }
+        } else if let Some(wave) = sweep.waves.pop() {
+            Request::List { prefix: output_folder(&self.folder, sweep.run, wave) }
+        } else {
+            return self.commit(context, RunChange::Swept(sweep.run));
+        };
+        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Strays(sweep)));
+    }
+
+    /// Ends a job whose sinks have all ended.
+    pub fn tidy_up(&mut self, context: &mut Context) {
+        let Phase::Tidying(deadline) = self.phase else {
+            self.retire(context);
+            self.phase = Phase::Tidying(context.io.now + TIDYING_PATIENCE);
+            self.collect(context, Collection::All);
+            return self.sweep(context);
+        };
+        if context.io.now >= deadline || !self.is_fetching(context, |_| true) {
             self.conclude(context);
         }
+    }
+
+    fn is_fetching(&self, context: &Context, is_meant: impl Fn(&Fetching) -> bool) -> bool {
+        context.requests.pending().any(|((name, fetching), ..)| *name == self.name && is_meant(fetching))
     }
 }

@@ -8,7 +8,7 @@ use kahn_network::{Graph, Network, ProcessId, Stages};
 use kahn_process::Registry;
 use kahn_process::engine::Ending;
 
-use super::collect::Collection;
+use super::collect::{Collection, Sweep};
 use super::members::Members;
 use super::news::{Audit, Placed};
 use super::writer::{Sequel, Writer};
@@ -35,6 +35,7 @@ pub(super) enum Fetching {
     Manifest(Extent),
     Trim(Collection),
     Collection(Collection),
+    Strays(Sweep),
 }
 
 /// The job's network.
@@ -54,6 +55,8 @@ pub(super) enum Phase {
         tried_at: Option<Time>,
     },
     Placed(Box<Placed>),
+    /// Every sink has ended. The job stops once what it no longer needs is deleted, or at this time.
+    Tidying(Time),
     /// The job is about to stop.
     Stopping,
 }
@@ -243,6 +246,7 @@ impl Driver {
             (Sequel::Checkpointed(wave, objects), Phase::Placed(placed)) => {
                 placed.waves.note_commit(context.io.now, *wave);
                 self.collect(context, Collection::Before(self.run, *wave, objects.clone()));
+                self.sweep(context);
                 self.use_new_workers(context);
             }
             _ => {}
@@ -259,6 +263,7 @@ impl Driver {
             }
             Fetching::Trim(collection) => return self.list_checkpoints(context, collection),
             Fetching::Collection(collection) => return self.go_on_collecting(context, collection, reply),
+            Fetching::Strays(sweep) => return self.go_on_sweeping(context, sweep, reply),
         };
         if let Err(error) = result {
             self.stop(context, JobState::Failed, Some(format!("{error:#}")));

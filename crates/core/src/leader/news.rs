@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
 
-use super::collect::Collection;
 use super::findings::Findings;
 use super::job::{Context, Driver, Pause, Phase};
 use super::stopping::Surveys;
@@ -26,6 +25,7 @@ const STORE_GRACE: Time = 7 * SECOND;
 const GRACE_PER_WORKER: Time = 50 * MILLISECOND;
 const START_PATIENCE: Time = 4 * SECOND;
 const REPLAY_REPORT_GAP: Time = 10 * SECOND;
+const AGE_GAP: Time = SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
 
 /// A run that has been sent to its workers.
@@ -38,6 +38,9 @@ pub(super) struct Placed {
     /// When to report that some are still unready.
     overdue_at: Time,
     replay_report_at: Time,
+    /// The job's age when the run started, and when that was.
+    started: (Time, Time),
+    aged_at: Time,
     pub waves: Waves,
     pub surveys: Surveys,
     pub findings: Findings,
@@ -59,6 +62,8 @@ impl Placed {
         Self {
             overdue_at: now + START_PATIENCE,
             replay_report_at: now,
+            started: (0, now),
+            aged_at: now,
             waves: Waves::new(links.len(), places.len()),
             surveys: Surveys::default(),
             findings: Findings::new(places.len()),
@@ -98,6 +103,11 @@ impl Driver {
             News::Output(..) | News::Part(_) if self.audit.is_some() => {}
             News::Output(output, ended) => {
                 placed.waves.note_output();
+                if now >= placed.aged_at + AGE_GAP {
+                    placed.aged_at = now;
+                    let age = placed.started.0 + (now - placed.started.1);
+                    self.commit(context, RunChange::Aged(age as f64 / 1e9));
+                }
                 output.into_iter().for_each(|output| self.commit(context, RunChange::Save(output)));
                 ended.into_iter().for_each(|(sink, at, ending)| {
                     self.commit_after_survey(RunChange::EndSink { sink, at, ending }, None)
@@ -179,7 +189,9 @@ impl Driver {
         let (origin, before) = (job.origin.unwrap_or(unix), job.workers.clone());
         let (Phase::Placed(placed), Some(loaded)) = (&mut self.phase, &self.loaded) else { return };
         placed.tell_stop_positions(context.io, self.run, job, &loaded.graph);
-        placed.direct(context.io, self.run, &Directive::Go(((unix - origin).max(0.0) * 1e9) as Time));
+        // A date that is behind would have paced sources wait until it reached them again.
+        placed.started = (((unix - origin).max(job.least_age) * 1e9) as Time, now);
+        placed.direct(context.io, self.run, &Directive::Go(placed.started.0));
         placed.waves.start(now);
         let workers = placed.workers.clone();
         self.commit(context, RunChange::Running { workers, origin });
@@ -197,8 +209,7 @@ impl Driver {
             return;
         }
         if self.job(context).sinks.values().all(|sink| sink.ending.is_some()) {
-            self.retire(context);
-            return self.collect(context, Collection::All);
+            return self.tidy_up(context);
         }
         if let Some(Audit { divergence, .. }) =
             self.audit.as_ref().filter(|audit| context.io.now >= audit.until)

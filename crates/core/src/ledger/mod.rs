@@ -4,6 +4,7 @@
 
 mod event;
 mod record;
+mod strays;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::event::*;
 pub use self::record::*;
+pub use self::strays::Strays;
+pub(crate) use self::strays::{output_folder, output_object};
 use crate::plan::Contact;
 use crate::shard::Usage;
 
@@ -71,6 +74,9 @@ pub struct Job {
     pub most_workers: u32,
     /// When it first started, in Unix seconds.
     pub origin: Option<f64>,
+    /// The least time that has passed since then, in seconds, whatever a leader's date says.
+    #[serde(default)]
+    pub least_age: f64,
     /// When it stopped, in Unix seconds.
     pub stopped_at: Option<f64>,
     /// Its sinks.
@@ -83,6 +89,9 @@ pub struct Job {
     /// Set once a user has asked for its sources to end.
     #[serde(default)]
     pub stopping: Option<Stopping>,
+    /// The runs that may have left output in the store that is not saved.
+    #[serde(default)]
+    pub strays: BTreeMap<RunId, Strays>,
     /// Its saved output and events since the last chapter was closed.
     pub recent: Chapter,
     /// Its last run's counters, once it has stopped.
@@ -206,6 +215,8 @@ impl Job {
             workers: vec![],
             most_workers: 0,
             origin: None,
+            least_age: 0.0,
+            strays: BTreeMap::new(),
             stopped_at: None,
             checkpoint: None,
             reached: BTreeMap::new(),
@@ -263,7 +274,10 @@ impl Job {
                 (self.state, self.cause, self.origin) = (JobState::Running, None, Some(*origin));
                 self.most_workers = self.most_workers.max(workers.len() as u32);
                 self.workers = workers.clone();
+                self.strays.entry(self.run).or_default();
             }
+            RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
+            RunChange::Swept(run) => drop(self.strays.remove(run)),
             RunChange::Hold(cause) => self.cause = Some(cause.clone()),
             RunChange::Save(output) => {
                 let follows = |segment: &Segment| {
@@ -273,6 +287,7 @@ impl Job {
                     for segment in &output.segments {
                         self.sinks.entry(segment.sink).and_modify(|sink| sink.position = segment.to);
                     }
+                    self.strays.entry(self.run).or_default().note_saved(&output.object);
                     self.recent.outputs.push(output.clone());
                 }
             }
@@ -281,7 +296,10 @@ impl Job {
                     sink.ending.get_or_insert(*ending);
                 }
             }
-            RunChange::Checkpoint(checkpoint) => self.checkpoint = Some(checkpoint.clone()),
+            RunChange::Checkpoint(checkpoint) => {
+                self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.wave);
+                self.checkpoint = Some(checkpoint.clone());
+            }
             RunChange::Reached(reached) => {
                 for &(source, position) in reached {
                     let furthest = self.reached.entry(source).or_default();

@@ -82,6 +82,10 @@ pub enum RunChange {
     },
     /// It cannot start yet, for this reason.
     Hold(String),
+    /// The job is at least this many seconds old.
+    Aged(f64),
+    /// The output that this earlier run never committed is deleted.
+    Swept(RunId),
     /// More output is saved.
     Save(SavedObject),
     /// A sink has saved all that it ever will.

@@ -15,7 +15,7 @@ use crate::budget::Staged;
 use crate::checkpoint::{self, Piece, PieceEntry, TokenSpan};
 use crate::control::{News, Part};
 use crate::io::{Io, Request};
-use crate::ledger::{Extent, RunId, SavedObject, Segment, SinkPosition};
+use crate::ledger::{Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object};
 use crate::plan::WorkerPlan;
 use crate::shard::Output;
 use crate::time::{MILLISECOND, NEVER, Time};
@@ -54,6 +54,7 @@ struct Wave {
 
 pub(super) struct Uploads {
     folder: String,
+    output_folder: String,
     run: RunId,
     worker: u32,
     shards: usize,
@@ -75,6 +76,7 @@ impl Uploads {
     pub fn new(plan: &WorkerPlan, staging_limit: u64) -> Self {
         Self {
             folder: plan.folder.clone(),
+            output_folder: output_folder(&plan.folder, plan.run, 0),
             run: plan.run,
             worker: plan.index,
             shards: plan.shards.len(),
@@ -113,6 +115,7 @@ impl Uploads {
     }
 
     pub fn begin_wave(&mut self, number: u64, committed: u64) {
+        self.output_folder = output_folder(&self.folder, self.run, committed);
         if self.finished.0 == committed {
             self.committed.clear();
             for entry in std::mem::take(&mut self.finished).1 {
@@ -211,7 +214,7 @@ impl Uploads {
             pack.append(bytes);
         }
         (self.output_charged, self.output_due) = (0, io.now + self.output_gap);
-        let object = format!("{}/output/{}-{}-{}", self.folder, self.run, self.worker, io.number());
+        let object = output_object(&self.output_folder, self.worker, io.number());
         let output = (!segments.is_empty()).then(|| SavedObject { object: object.clone(), segments });
         let news = News::Output(output, std::mem::take(&mut self.ended));
         self.put(io, run, requests, (object, pack), Some(news));

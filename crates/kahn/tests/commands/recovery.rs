@@ -16,6 +16,26 @@ fn run_carries_on_without_a_killed_worker() {
 }
 
 #[test]
+fn output_that_a_dead_run_never_committed_is_deleted() {
+    let scene = paced_scene();
+    let run = scene.start(RUN);
+    scene.await_saved("uneven", "out", 0);
+    run.workers().into_iter().for_each(|worker| signal(worker, Signal::KILL));
+    run.expect(1);
+    let objects = || {
+        let entries = walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().flatten();
+        let is_output = |entry: &walkdir::DirEntry| entry.path().iter().any(|part| part == "output");
+        entries.filter(|entry| entry.file_type().is_file() && is_output(entry)).map(|entry| entry.into_path())
+    };
+    let modified = |path: &std::path::PathBuf| path.metadata().unwrap().modified().unwrap();
+    let stray = objects().max_by_key(modified).unwrap().with_file_name("0-999999999");
+    std::fs::write(&stray, "never committed").unwrap();
+    scene.expect(0, RUN);
+    assert!(!stray.exists());
+    scene.assert_right("uneven");
+}
+
+#[test]
 fn run_fails_once_every_worker_has_died() {
     let scene = paced_scene();
     let run = scene.start(RUN);

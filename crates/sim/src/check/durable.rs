@@ -108,7 +108,8 @@ impl Checker<'_> {
                 self.tally.add("stops that cut output short", (right.outputs != self.right.outputs).into());
                 self.right = right;
             }
-            RunChange::Hold(_) | RunChange::Reached(_) => {}
+            RunChange::Swept(_) => self.tally.add("runs swept", 1),
+            RunChange::Hold(_) | RunChange::Reached(_) | RunChange::Aged(_) => {}
         }
     }
 

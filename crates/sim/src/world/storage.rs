@@ -114,6 +114,7 @@ impl World<'_> {
                 return objects.get(&name).map_or(Reply::Missing, |bytes| Reply::Bytes(bytes.slice(range)));
             }
             Request::List { prefix } => {
+                let prefix = format!("{prefix}/");
                 let names = objects.range(prefix.clone()..).map(|(name, _)| name);
                 return Reply::Names(names.take_while(|name| name.starts_with(&prefix)).cloned().collect());
             }
