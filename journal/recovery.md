@@ -46,3 +46,10 @@ turn, leaders included; 1.2 s with all killed and started again 1 s later; 2.7 s
 Initial tokens were put in the reader's queue, while a writer on another worker still counted from 0. The reader took
 its first tokens for replays and dropped them, and a ring of 40 workers reported a true deadlock. `hamming` passed all
 the same; `tokens_in_flight_are_no_deadlock` caught it.
+
+A job's age, which paces its sources, was the leader's date less the job's first start. The history check set a leader's
+date back, and the sources of a job relaunched then stayed quiet for as long as the job had run. The log now has the age too,
+from a monotonic clock, once a second while output flows.
+
+A job finished only once its checkpoints were deleted, so that `kahn run` would leave none behind. After a MinIO power cut
+those deletes hung on the dead server's locks, and a job with everything saved stayed `running` for a minute. It now waits 3 s.

@@ -21,6 +21,8 @@ pub struct Client {
     pub(crate) patience: Patience,
     ledger: Ledger,
     changed_at: Instant,
+    /// When the leader was last seen to write.
+    pub(crate) beat_seen_at: Option<Instant>,
 }
 
 impl Client {
@@ -36,8 +38,13 @@ impl Client {
 
     async fn opened(store: kahn_store::Result<Store>) -> Result<Self> {
         let store = store.map_err(opening_error)?;
-        let mut client =
-            Self { store, patience: Patience::BRIEF, ledger: Ledger::default(), changed_at: Instant::now() };
+        let mut client = Self {
+            store,
+            patience: Patience::BRIEF,
+            ledger: Ledger::default(),
+            changed_at: Instant::now(),
+            beat_seen_at: None,
+        };
         client.refresh().await?;
         Ok(client)
     }
@@ -63,11 +70,14 @@ impl Client {
 
     /// Reads what is new in the log.
     pub async fn refresh(&mut self) -> Result<()> {
-        let (log, index) = (self.store.log(), self.ledger.index);
+        let (log, index, beat) = (self.store.log(), self.ledger.index, self.ledger.beat);
         let tail = self.patience.retry(|| log.read(index + 1)).await?;
         self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
         if self.ledger.index != index {
             self.changed_at = Instant::now();
+        }
+        if index > 0 && self.ledger.beat != beat {
+            self.beat_seen_at = Some(Instant::now());
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kahn_core::ledger::{JobState, StopPosition};
@@ -15,6 +16,7 @@ use crate::client::unix_time;
 
 /// A leader writes to the log more often than this, even when idle.
 const LONGEST_SILENCE_SECONDS: f64 = 10.0;
+const TWO_BEATS: Duration = Duration::from_secs(1);
 
 /// What it means when there is no [`Client::leader`].
 pub const NO_WORKER: &str = "no worker is up";
@@ -74,7 +76,21 @@ impl Status<'_> {
 impl Client {
     /// The leader, unless it has been silent for too long to be alive.
     pub fn leader(&self) -> Option<Contact> {
-        self.ledger().leader.filter(|_| unix_time() - self.ledger().beat < LONGEST_SILENCE_SECONDS)
+        let by_date = unix_time() - self.ledger().beat;
+        let silence = self.beat_seen_at.map_or(by_date, |seen| seen.elapsed().as_secs_f64());
+        self.ledger().leader.filter(|_| silence < LONGEST_SILENCE_SECONDS)
+    }
+
+    /// If a running job's leader seems dead, watches for a beat: its date may only be behind this machine's.
+    pub async fn look_for_leader(mut self) -> Result<Self> {
+        let deadline = Instant::now() + TWO_BEATS;
+        let is_running =
+            |client: &Self| client.ledger().jobs.values().any(|job| job.state == JobState::Running);
+        while self.leader().is_none() && is_running(&self) && Instant::now() < deadline {
+            tokio::time::sleep(TWO_BEATS / 20).await;
+            self.refresh().await?;
+        }
+        Ok(self)
     }
 
     /// A job's status, as last read.

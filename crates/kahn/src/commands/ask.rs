@@ -34,7 +34,7 @@ pub struct Workers {
 
 impl Workers {
     pub async fn run(self) -> Result<()> {
-        let client = self.store.open().await?;
+        let client = self.store.open().await?.look_for_leader().await?;
         let overview = kahn_runtime::overview(client.store(), client.leader().context(NO_WORKER)?).await?;
         if self.json {
             return print_json(&overview);

@@ -34,7 +34,7 @@ struct FullStatus<'a> {
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let client = self.job.store.open().await?;
+        let client = self.job.store.open().await?.look_for_leader().await?;
         let status = client.status(&self.job.name)?;
         let job = client.job(&self.job.name)?;
         let (journal, usage) = tokio::join!(JournalStatus::of(&client, job), usage_now(&client, &status));
@@ -100,7 +100,7 @@ pub struct Jobs {
 
 impl Jobs {
     pub async fn run(self) -> Result<()> {
-        let client = self.store.open().await?;
+        let client = self.store.open().await?.look_for_leader().await?;
         let jobs: Vec<_> =
             client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
         if self.json {
