@@ -35,9 +35,13 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def thread_seconds(process: int, threads: object = "*") -> float:
-    files = Path(f"/proc/{process}/task").glob(f"{threads}/schedstat")
-    return sum(int(file.read_text().split()[0]) for file in files) / 1e9
+def first_thread_seconds(process: int) -> float:
+    return int(Path(f"/proc/{process}/schedstat").read_text().split()[0]) / 1e9
+
+
+def process_seconds(process: int) -> float:
+    """Reads the clock that `clock_getcpuclockid` would give."""
+    return time.clock_gettime(~process << 3 | 2)
 
 
 def fetch(address: str) -> tuple[float, int]:
@@ -62,14 +66,14 @@ def view(options: argparse.Namespace) -> list[tuple[float, int]]:
 
 def measure(options: argparse.Namespace, workers: Cluster, server: int) -> None:
     # A worker's first thread leads and beats. The leader's is by far the busiest.
-    leader = max((worker.pid for worker in workers.workers), key=lambda pid: thread_seconds(pid, pid))
+    leader = max((worker.pid for worker in workers.workers), key=first_thread_seconds)
 
     def clocks() -> dict[str, float]:
         return {
             "elapsed": time.monotonic(),
             "workers": sum(workers.cpu_seconds()),
-            "leader": thread_seconds(leader, leader),
-            "server": thread_seconds(server),
+            "leader": first_thread_seconds(leader),
+            "server": process_seconds(server),
         }
 
     spent = {name: defaultdict[str, float](float) for name in ["unwatched", "watched"]}

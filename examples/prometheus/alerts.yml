@@ -29,9 +29,9 @@ groups:
         annotations: { summary: "{{ $labels.kahn_job }} is not recovering" }
 
       - alert: KahnPartlyDeadlocked
-        expr: sum by (kahn_job) (kahn_stage_waiting_processes{cause="deadlock"}) > 0
+        expr: sum by (kahn_job) (kahn_stage_stuck_sinks) > 0
         labels: { severity: critical }
-        annotations: { summary: "A deadlock has stopped {{ $value }} processes of {{ $labels.kahn_job }}" }
+        annotations: { summary: "A deadlock has stopped {{ $value }} of the sinks of {{ $labels.kahn_job }}" }
 
       - alert: KahnNothingSaved
         expr: >

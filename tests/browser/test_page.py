@@ -44,6 +44,9 @@ def test_an_observation_and_its_recovery(scene, page):
     expect(page.locator("#episodes .recovery")).to_have_count(1)
     expect(page.locator("#worker-map i")).to_have_count(2)
     expect(page.locator("#timeline rect.recovery")).to_have_count(1)
+    # `instrument` is stopped, as its sink has ended. That must not look like a deadlock.
+    expect(stage(page, "antenna_*")).to_contain_text(SOME_RATE)
+    assert not page.locator("#alerts .bad").count()
     assert all(request.method == "GET" and request.url.startswith(address) for request in requests)
 
 
@@ -68,6 +71,32 @@ def test_a_long_cycle_is_abridged(scene, page):
     page.goto(scene.watch())
     expect(page.locator(".cycle")).to_contain_text("301 processes")
     expect(page.locator(".cycle .skipped text")).to_have_text("298 more")
+
+
+def test_a_deadlock_of_one_part_is_shown_while_the_rest_runs(scene, page):
+    processes = {"clock": {"kind": "count", "rate": 10}, "split": {"kind": "fork"}}
+    processes |= {"times": {"kind": "sink"}, "starved": {"kind": "sink"}}
+    scene.submit("part", processes, [("clock", "times"), ("split.0", "split"), ("split.1", "starved")])
+    worker = scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#alerts")).to_contain_text("A deadlock has stopped 1 sink")
+    expect(page.locator(".cycle .hop text")).to_have_text(["split"])
+    expect(page.locator("#state")).to_have_text("running")
+
+    worker.send_signal(signal.SIGSTOP)
+    expect(page.locator("#alerts")).to_contain_text(re.compile("leader cannot be asked|no worker is up"))
+
+
+def test_a_lack_of_memory_shows_the_queue_that_cannot_grow(scene, page):
+    processes = {"numbers": {"kind": "count", "size": 65536}, "late": {"kind": "slice", "skip": 10**9}}
+    processes |= {"split": {"kind": "fork"}, "join": {"kind": "zip"}, "out": {"kind": "sink"}}
+    channels = [("numbers", "split"), ("split.0", "join.0"), ("split.1", "late"), ("late", "join.1")]
+    scene.submit("greedy", processes, [*channels, ("join", "out")])
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("out of memory")
+    expect(page.locator(".cycle .hop.full text")).to_have_text("split")
+    expect(page.locator(".chain")).to_contain_text("waits for room in split.0->join.0")
 
 
 def test_a_growth_shows_the_deadlock_that_it_broke(scene, page):

@@ -38,17 +38,11 @@ export const fill = ({ usage }) =>
   usage?.capacity_bytes ? Math.min(usage.queued_bytes / usage.capacity_bytes, 1) : 0;
 
 // How many of a stage's processes are doing what.
-export function activities({ usage, processes }) {
-  if (!usage) return {};
-  const { reading, writing, saving, stuck, ended } = usage;
-  return {
-    active: processes - sum([reading, writing, saving, stuck, ended]),
-    writing,
-    saving,
-    stuck,
-    reading,
-    ended,
-  };
+export function activities({ usage, processes, stuck }) {
+  if (!usage) return { stuck };
+  const { reading, writing, saving, ended } = usage;
+  const active = processes - sum([reading, writing, saving, ended]);
+  return { active, writing, saving, stuck, reading, ended: ended - stuck };
 }
 
 function box(stage, { x, y }, { selected, marked }, onclick) {
@@ -78,7 +72,7 @@ function box(stage, { x, y }, { selected, marked }, onclick) {
     },
     tip(stage.name, `${counted(stage.processes, "process", "processes")} of kind ${stage.kind}`),
     svg("rect", { class: "frame", width, height, rx: 6 }),
-    svg("text", { class: "name", x: 8, y: 16 }, clipped(stage.name, 21 - count.length)),
+    svg("text", { class: "name", x: 8, y: 16 }, clipped(stage.name, 22 - count.length)),
     svg("text", { class: "note", x: width - 8, y: 16, "text-anchor": "end" }, count),
     svg("text", { class: "note", x: 8, y: 30 }, isSink ? `${bytes(stage.saved_bytes)} saved` : flow),
     svg("text", { class: "note", x: width - 8, y: 30, "text-anchor": "end" }, remark(stage)),

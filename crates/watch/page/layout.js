@@ -1,6 +1,6 @@
 // Lays stages out in rows, with tokens flowing down. A link that skips rows has a waypoint in each.
 
-export const BOX = { width: 168, height: 42 };
+export const BOX = { width: 184, height: 42 };
 const ROW = 64;
 const GAP = 16;
 const WAYPOINT = 6;

@@ -57,7 +57,7 @@ function showAlerts() {
   const isLive = job && job.stopped_at == null;
   const isRecentStall = ({ sort, last }) => sort === "stall" && last > cluster.time - RECENT_STALL_SECONDS;
   const stall = job?.state === "running" && job.history.episodes.findLast(isRecentStall);
-  const stuck = isLive ? sum(job.stages.map((stage) => stage.usage?.stuck ?? 0)) : 0;
+  const stuck = isLive ? sum(job.stages.map((stage) => stage.stuck)) : 0;
   const level = ["waiting", "cancelled"].includes(job?.state) ? "warning" : "bad";
   show(
     "alerts",
@@ -68,8 +68,7 @@ function showAlerts() {
     trouble && alert("bad", trouble),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
     job?.cause && alert(level, `The job is ${words(job.state)}: ${job.cause}`),
-    stuck > 0 &&
-      alert("bad", `A deadlock has stopped ${counted(stuck, "process", "processes")}; the rest go on.`),
+    stuck > 0 && alert("bad", `A deadlock has stopped ${counted(stuck, "sink")}; the rest go on.`),
     stall && alert("warning", `Stall at ${clock(stall.last)}: ${stall.subject}`),
   );
 }

@@ -26,7 +26,7 @@ export function showHeaviest(job) {
     ...queueCells(link),
   ]);
   const cores = sum(job?.stages.map((stage) => stage.cores ?? 0) ?? []);
-  const stages = top(job?.stages, (stage) => stage.cores).map((stage) => [
+  const stages = top(job?.stages, (stage) => (stage.cores >= 0.005 ? stage.cores : 0)).map((stage) => [
     stage.name,
     stage.cores.toFixed(2),
     percent(stage.cores / cores),

@@ -80,11 +80,13 @@ function abridged(hops) {
   return drawn;
 }
 
-function sentence({ process, skipped, channel, full, position, worker, waited_ms }) {
+function sentence({ process, skipped, channel, full, position, worker, waited_ms }, index, hops) {
   if (skipped) return html("li", { class: "muted" }, `${number(skipped.length)} more`);
   const wait = full
     ? ` waits for room in ${channel}, which holds ${bytes(full.fill)} of ${bytes(full.capacity)}`
-    : channel && ` waits for token ${number(position)} of ${channel}`;
+    : channel
+      ? ` waits for token ${number(position)} of ${channel}`
+      : index + 1 < hops.length && " waits on";
   const where = channel && html("span", { class: "muted" }, ` · ${duration(waited_ms / 1000)} on ${worker}`);
   return html("li", { class: full ? "writing" : null }, html("b", {}, process), wait, where);
 }

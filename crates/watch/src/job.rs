@@ -57,6 +57,9 @@ pub struct StageView {
     pub usage: Option<StageUsage>,
     /// Set for sinks.
     pub saved_bytes: Option<u64>,
+    /// How many of its sinks wait on a true deadlock. Only sinks tell: a process that nobody reads any more
+    /// stops in the same way as one on a deadlock.
+    pub stuck: usize,
     /// Bytes written, or saved.
     rate: Option<f64>,
     /// How many threads its firings keep busy.
@@ -156,7 +159,9 @@ impl JobWatch {
         let is_running = usage.is_some();
         // A job's last counters are up to a second old, which misleads unless it had come to a stand.
         let shown = usage.or(job.usage.as_ref().filter(|_| job.state == JobState::OutOfMemory));
-        let (stages, links) = (self.stages(shown, &saved, is_running), self.links(shown));
+        let (mut stages, links) = (self.stages(shown, &saved, is_running), self.links(shown));
+        let stuck = status.sinks.iter().filter(|(_, sink)| sink.stuck);
+        stuck.filter_map(|(name, _)| self.outline.stage(name)).for_each(|stage| stages[stage].stuck += 1);
         if is_running {
             let sources = stages.iter().filter(|view| view.stage.is_source);
             self.trend.push_back(Moment {
@@ -207,6 +212,7 @@ impl JobWatch {
                 stage: stage.clone(),
                 usage: usage.and_then(|usage| usage.stages.get(&id)).cloned(),
                 saved_bytes: saved[index],
+                stuck: 0,
                 rate,
                 cores: rate_of(|stage| stage.nanoseconds).map(|rate| rate / 1e9),
             }

@@ -82,7 +82,9 @@ impl Metrics {
             "kahn_spool_free_bytes", "What more they can take": spools.free_bytes;
         });
         if let Some(seconds) = spools.seconds_left {
-            series!(self, [], { "kahn_spool_left_seconds", "How long that lasts if the pipeline stands still": seconds; });
+            series!(self, [], {
+                "kahn_spool_left_seconds", "How long that lasts if the pipeline stands still": seconds;
+            });
         }
     }
 
@@ -124,7 +126,10 @@ impl Metrics {
         let labels = [(JOB, &*job.name), ("stage", &view.stage.name)];
         series!(self, labels, { "kahn_stage_processes", "Processes in the stage": view.stage.processes; });
         if let Some(bytes) = view.saved_bytes {
-            series!(self, labels, { "kahn_stage_saved_bytes_total", "Bytes that these sinks have saved": bytes; });
+            series!(self, labels, {
+                "kahn_stage_saved_bytes_total", "Bytes that these sinks have saved": bytes;
+                "kahn_stage_stuck_sinks", "How many of them wait on a true deadlock": view.stuck;
+            });
         }
         let Some(usage) = &view.usage else { return };
         series!(self, labels, {
@@ -132,14 +137,11 @@ impl Metrics {
             "kahn_stage_busy_seconds_total", "Time spent in firings": seconds(usage.nanoseconds);
         });
         if let Some(lag) = usage.lag_nanoseconds {
-            series!(self, labels, { "kahn_stage_lag_seconds", "How far its latest source is behind the clock": seconds(lag); });
+            series!(self, labels, {
+                "kahn_stage_lag_seconds", "How far its latest source is behind the clock": seconds(lag);
+            });
         }
-        let waits = [
-            ("input", usage.reading),
-            ("room", usage.writing),
-            ("store", usage.saving),
-            ("deadlock", usage.stuck),
-        ];
+        let waits = [("input", usage.reading), ("room", usage.writing), ("store", usage.saving)];
         for (cause, count) in waits {
             series!(self, [labels[0], labels[1], ("cause", cause)], {
                 "kahn_stage_waiting_processes", "Processes that wait": count;

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
 use super::channel::Far;
@@ -65,10 +64,8 @@ pub struct StageUsage {
     pub writing: u32,
     /// How many wait for the store.
     pub saving: u32,
-    /// How many have ended.
+    /// How many will never fire again.
     pub ended: u32,
-    /// How many are on a true deadlock, or behind one.
-    pub stuck: u32,
     /// How far the latest of them is behind its clock, if any is paced.
     pub lag_nanoseconds: Option<Time>,
     /// How much of their journals they have read since the job first started, if they are live sources.
@@ -138,7 +135,6 @@ impl StageUsage {
         self.writing += other.writing;
         self.saving += other.saving;
         self.ended += other.ended;
-        self.stuck += other.stuck;
         self.lag_nanoseconds = self.lag_nanoseconds.max(other.lag_nanoseconds);
         if let Some(bytes) = other.fed_bytes {
             *self.fed_bytes.get_or_insert(0) += bytes;
@@ -196,7 +192,6 @@ impl Shard {
                     stage.outputs.entry(self.ends[end].stages.1).or_default().full += 1;
                 }
                 Wait::Write(_) | Wait::Saving => stage.saving += 1,
-                Wait::Over(Ending::Stuck) => stage.stuck += 1,
                 Wait::Over(_) => stage.ended += 1,
                 Wait::Ready | Wait::Firing | Wait::Timer => {}
             }
