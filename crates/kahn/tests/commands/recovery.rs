@@ -25,7 +25,9 @@ fn output_that_a_dead_run_never_committed_is_deleted() {
     let objects = || {
         let entries = walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().flatten();
         let is_output = |entry: &walkdir::DirEntry| entry.path().iter().any(|part| part == "output");
-        entries.filter(|entry| entry.file_type().is_file() && is_output(entry)).map(|entry| entry.into_path())
+        entries
+            .filter(move |entry| entry.file_type().is_file() && is_output(entry))
+            .map(|entry| entry.into_path())
     };
     let modified = |path: &std::path::PathBuf| path.metadata().unwrap().modified().unwrap();
     let stray = objects().max_by_key(modified).unwrap().with_file_name("0-999999999");
