@@ -168,6 +168,21 @@ fn steady_signals_of_every_small_size_are_exact() {
     }
 }
 
+/// A short burst has little energy, so only its size can keep it from a method whose products would saturate.
+#[test]
+fn short_bursts_of_every_size_are_exact() {
+    let mut noise = Noise(6);
+    for size in 40..=127 {
+        for times in [&[0, 1, 4, 5][..], &[2, 6], &[14, 15], &[1023]] {
+            let steady = corners(&mut noise, 35, [size, size / 4], SPECTRA);
+            let sample = |antenna: usize| bytemuck::cast(steady[antenna][0]);
+            let burst =
+                block(35, |antenna, time| if times.contains(&time) { sample(antenna) } else { [0; 2] });
+            check_correlator(&format!("{size} at {times:?}"), &burst, 1);
+        }
+    }
+}
+
 #[test]
 fn a_long_integration_at_full_scale_is_exact() {
     let mut noise = Noise(5);

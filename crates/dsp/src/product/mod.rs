@@ -12,6 +12,7 @@
 //! by size (see [`Terms`]) and each kernel takes the fastest route that is exact for each class.
 
 mod avx2;
+mod avx2_paired;
 mod avx512;
 mod matrix;
 
@@ -83,10 +84,19 @@ impl<Place: Fn(usize, usize) -> usize> Product<'_, Place> {
         unsafe {
             match isa.0 {
                 Level::Avx512 => self.run(&avx512::Plan::new(terms), tiles, packed),
+                Level::Avx2 if let Some(plan) = self.paired(&terms) => self.run(&plan, tiles, packed),
                 Level::Avx2 => self.run(&avx2::Plan::new(terms, self.rows, self.columns), tiles, packed),
                 Level::Portable => unreachable!("the portable paths pack nothing"),
             }
         }
+    }
+
+    /// The paired kernel's plan, if it has one that beats the plain kernel, where other terms cost twice the small.
+    #[target_feature(enable = "avx2")]
+    fn paired(&self, terms: &Terms) -> Option<avx2_paired::Plan> {
+        let plain = terms.small.len() + 2 * (terms.medium.len() + terms.large.len());
+        let plan = std::ptr::eq(self.rows, self.columns).then(|| avx2_paired::Plan::new(self.rows))??;
+        (7 * plan.steps() <= 4 * plain).then_some(plan)
     }
 
     /// # Safety
