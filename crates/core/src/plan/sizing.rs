@@ -52,7 +52,12 @@ impl Planner<'_> {
         };
         let mut left = discretionary(room);
         for stated in [false, true] {
-            let allowed = if stated { left / 4 * 3 } else { (left / 2).min(room / 8) };
+            let allowed = match (stated, self.job.options.detect) {
+                (false, _) => (left / 2).min(room / 8),
+                (true, true) => left / 4 * 3,
+                // Nothing would restore a capacity that was cut down.
+                (true, false) => room / 4 * 3,
+            };
             let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
             let mut ends: Vec<_> =
                 ends.filter_map(|end| Some((wish(end).filter(|wish| wish.0 == stated)?.1, end))).collect();
@@ -63,7 +68,7 @@ impl Planner<'_> {
             };
             let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(1 << 50);
             let level = largest_where(highest, |level| cost(level) <= allowed);
-            left -= cost(level);
+            left = left.saturating_sub(cost(level));
             ends.iter_mut().for_each(|(wish, end)| end.share = level.min(*wish));
         }
     }

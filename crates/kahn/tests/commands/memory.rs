@@ -143,6 +143,16 @@ fn a_stated_capacity_and_a_useless_loop_leave_the_needed_half() {
 }
 
 #[test]
+fn without_detection_a_large_stated_capacity_is_given_at_the_start() {
+    let scene =
+        scene(&(standing(65_536, 48 * MIB, 0.0).replace("to = 'p9.2'", "to = 'p9.2'\ncapacity = '50MiB'")));
+    scene.expect(0, "reference network.toml right");
+    let worker = Worker::start(&scene, 128);
+    scene.expect(0, "submit network.toml --workers 1 --no-detection");
+    worker.finish(&scene, "job");
+}
+
+#[test]
 fn a_standing_backlog_is_saved_once_and_restored_within_the_cap() {
     let (scene, worker) = submitted(&standing(1032, 30 * MIB, 12.0), 64);
     eventually("a checkpoint", || (worker.counter("io", "wchar") > 29 * MIB).then_some(()));
