@@ -65,6 +65,7 @@ done
 
 on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "$@" >/dev/null &
 measuring=$!
+[[ $faults != none ]] || faults=
 for fault in ${faults//,/ }; do
     sleep "${GAP:-25}"
     echo "$(date +%s.%2N) $fault"
