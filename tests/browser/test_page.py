@@ -84,7 +84,7 @@ def test_a_deadlock_of_one_part_is_shown_while_the_rest_runs(scene, page):
     expect(page.locator("#state")).to_have_text("running")
 
     worker.send_signal(signal.SIGSTOP)
-    expect(page.locator("#alerts")).to_contain_text(re.compile("leader cannot be asked|no worker is up"))
+    expect(page.locator("#alerts")).to_contain_text(re.compile("no counters|no worker is up"))
 
 
 def test_a_lack_of_memory_shows_the_queue_that_cannot_grow(scene, page):

@@ -63,7 +63,7 @@ function showAlerts() {
     "alerts",
     cluster.store_trouble && alert("bad", `The store cannot be read: ${cluster.store_trouble}`),
     isLive && cluster.leader_trouble && cluster.leader_trouble !== job.cause
-      ? alert("bad", `The leader cannot be asked: ${cluster.leader_trouble}`)
+      ? alert("bad", `There are no counters: ${cluster.leader_trouble}`)
       : null,
     trouble && alert("bad", trouble),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
@@ -77,7 +77,7 @@ function draw() {
   const { cluster, job } = view;
   showHeader(cluster, job);
   showTiles(cluster, job);
-  showWorkers(cluster.workers, job?.name);
+  showWorkers(cluster, job?.name);
   showStage(job, chosen.stage);
   showHeaviest(job);
   showWaits(chosen.waits);

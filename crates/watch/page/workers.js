@@ -15,7 +15,7 @@ const MEASURES = {
   busy: (worker) => worker.busy ?? 0,
 };
 
-export function showWorkers(workers, jobName) {
+export function showWorkers({ workers, leader_trouble }, jobName) {
   const measure = MEASURES[byId("measure").value];
   const spares = workers.filter((worker) => !worker.jobs.length).length;
   const cell = (worker) =>
@@ -39,8 +39,13 @@ export function showWorkers(workers, jobName) {
   ];
   const worst = workers.toSorted((left, right) => measure(right) - measure(left)).slice(0, MOST_LISTED);
   const size = Math.max(Math.min(Math.floor(Math.sqrt(MAP_AREA / workers.length)) - 1, LARGEST_CELL), 4);
+  byId("measure").hidden = !workers.length;
   byId("worker-map").style.setProperty("--cell", `${size}px`);
-  show("workers-title", counted(workers.length, "worker"), spares > 0 && `, ${number(spares)} idle`);
+  show(
+    "workers-title",
+    leader_trouble ? `Workers: ${leader_trouble}` : counted(workers.length, "worker"),
+    spares > 0 && `, ${number(spares)} idle`,
+  );
   show("worker-map", workers.map(cell));
   show(
     "worker-table",
