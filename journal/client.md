@@ -33,3 +33,22 @@ arrive together. The event is committed first, so the cycle was printed twice. T
 **Found by killing a worker of a tight cluster.** `run` printed some 3,000 lines, a stall for each sink, and then waited
 for ever for a worker that it would never start. It now shows two events of a burst, and fails once the leader has been
 unable to place the job on the survivors for 5 s.
+
+## A long history
+
+`bench/interfaces.py` showed every command near the speed of the store, except on a job with a long history. With 4,000
+sinks that had saved for 60 s, the last 8 bytes of one took 2.1 s: the client followed the chain of chapters back one at a
+time, read each again on the way forward, and fetched ahead only within one chapter.
+
+Now a chapter names the 32 before it, so they are fetched and parsed together. The client keeps what it picked from them, up to
+64 MiB, fetches output ahead across chapters, and stops walking once it has the start of the range.
+
+| 4,000 sinks, 60 s | directory, before | after | S3, before | after |
+| --- | --- | --- | --- | --- |
+| `cat` of a sink | 2,782 ms | 638 ms | 5,941 ms | 2,040 ms |
+| its last 8 bytes | 2,084 ms | 26 ms | 5,546 ms | 39 ms |
+| its first 8 bytes | 2,312 ms | 541 ms | 4,601 ms | 1,160 ms |
+| `export` | 4,894 ms | 2,215 ms | 12,106 ms | 6,070 ms |
+
+Both ran on six cores of a machine that was otherwise busy, minutes apart. An early range still costs a walk over the whole
+history; an index by sink would end that, and was not built.
