@@ -76,6 +76,8 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(random: &mut Rng) -> Self {
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
+        // Only in so large a cluster do workers rely on a summons, and have fewer beats.
+        let machines = if random.u32(..100) == 0 { 48 } else { machines };
         let (sizes, scale): (&[u64], u64) = match random.u32(..50) {
             0 => (&[8, 8, 1024, 20_000, 40_000], 6),
             _ if is_tight => (&[8, 512, 1024, 4096, 4096], 1),
