@@ -195,7 +195,7 @@ async fn export_writes_a_file_for_each_of_many_sinks() -> Result<()> {
 
 #[tokio::test]
 async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
-    let (_directory, mut client) = with_job(1).await?;
+    let (directory, mut client) = with_job(1).await?;
     let leader = Contact { id: 1, address: "127.0.0.1:1".parse()? };
     commit(&mut client, JobChange::InRun(0, RunChange::Running { workers: vec![leader], origin: 0.0 }))
         .await?;
@@ -205,7 +205,8 @@ async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
         let record =
             Record { author: 1, time: crate::client::unix_time() - age, changes: vec![Change::Lead(leader)] };
         client.store().log().append(client.ledger().index + 1, encode(&record)).await?;
-        client.refresh().await?;
+        // A client that has just seen a beat arrive believes that, whatever its date.
+        client = open(&directory).await?;
         assert_eq!((client.status(JOB)?.state, client.status(JOB)?.cause), (state, cause));
     }
     Ok(())
