@@ -14,12 +14,12 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use kahn_core::io::Input;
 use kahn_core::ledger::{RunId, WorkerId};
 use kahn_core::plan::Contact;
 use kahn_core::shard::Message;
-use kahn_process::Buffer;
+use kahn_process::Filling;
 use kahn_transport::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
@@ -228,9 +228,14 @@ async fn receive(mut reader: ReadHalf<Stream>, lanes: &Lanes) -> io::Result<Infa
 async fn read_message(reader: &mut ReadHalf<Stream>) -> io::Result<(RunId, u32, Message)> {
     let (run, thread, mut message): (RunId, u32, Message) = wire::read(reader).await?;
     if let Some(batch) = message.batch_mut() {
-        let mut tokens: Vec<Buffer> = batch.long_token_lengths().map(Buffer::zeroed).collect();
-        for token in &mut tokens {
-            reader.read_exact(token.make_mut()).await?;
+        let mut tokens = vec![];
+        for mut token in batch.long_token_lengths().map(Filling::new).collect::<Vec<_>>() {
+            while token.has_remaining_mut() {
+                if reader.read_buf(&mut token).await? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            tokens.push(token.finish());
         }
         if !batch.attach(tokens) {
             return Err(io::Error::other("a batch of tokens is malformed"));
