@@ -1,6 +1,7 @@
 //! Messages between the leader and its workers and clients.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
@@ -39,6 +40,10 @@ pub enum Control {
         /// Its runs' counters.
         usages: Vec<(RunId, Usage)>,
     },
+    /// From a worker: it wants no more runs, and exits once it has none.
+    Leaving,
+    /// From a client to any worker: leave. The link closes when it has.
+    Drain,
     /// From a worker: news of a run.
     News(RunId, News),
     /// To a worker: the leader is alive.
@@ -146,6 +151,8 @@ pub struct Part {
 pub enum Question {
     /// How the cluster is doing.
     Overview,
+    /// Whether the jobs could go on without the worker at this address.
+    MayLeave(SocketAddr),
     /// What a process waits on now.
     Why {
         /// The job's name.
@@ -160,6 +167,8 @@ pub enum Question {
 pub enum Answer {
     /// To [`Question::Overview`].
     Overview(Overview),
+    /// To [`Question::MayLeave`]: they could. `None` if there is no such worker.
+    MayLeave(Option<Contact>),
     /// To [`Question::Why`].
     Why(Why),
 }

@@ -92,6 +92,8 @@ pub enum Action {
     Order(RunId, u32, Order),
     /// Drop a run's shards, and any message for it from now on.
     StopRun(RunId),
+    /// The worker is drained: end it.
+    Exit,
 }
 
 /// Something that has happened.
@@ -114,6 +116,8 @@ pub enum Input {
     PeerLost(RunId, u32),
     /// This process has kept its shard for seconds without returning.
     Hung(RunId, ProcessId),
+    /// The worker is to hand its work over, and exit.
+    Drain,
 }
 
 /// The time, and the actions so far, as the parts of a node share them.

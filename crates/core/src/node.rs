@@ -39,6 +39,7 @@ pub struct Node {
     leader: Option<Leader>,
     worker: Worker,
     status_at: Time,
+    is_leaving: bool,
     actions: VecDeque<Action>,
 }
 
@@ -58,6 +59,7 @@ impl Node {
             leader: None,
             worker: Worker::new(budget),
             status_at: 0,
+            is_leaving: false,
             actions: Default::default(),
         }
     }
@@ -93,6 +95,10 @@ impl Node {
                     let outcome = self.election.summon(io, leader, index);
                     self.follow(outcome);
                 }
+            }
+            Input::Drain | Input::Received(_, Control::Drain) => {
+                self.is_leaving = true;
+                self.worker.announce_leaving();
             }
             Input::Received(link, message) => match &mut self.leader {
                 Some(leader) => leader.receive(io, link, message),
@@ -132,6 +138,11 @@ impl Node {
                 self.election = Election::deposed(self.profile.clone(), self.io.now);
                 self.worker.stop_all(&mut self.io);
             } else if !self.deliver_own() {
+                if self.is_leaving
+                    && self.leader.as_ref().map_or(self.worker.is_idle(), Leader::has_handed_over)
+                {
+                    self.actions.push_back(Action::Exit);
+                }
                 return next;
             }
         }

@@ -1,5 +1,7 @@
 //! A client's questions to the leader.
 
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -24,6 +26,27 @@ pub async fn why(store: &Store, leader: Contact, job: &str, process: &str) -> Re
     let question = Question::Why { job: job.to_owned(), process: process.to_owned() };
     let Answer::Why(why) = ask(store, leader, question).await? else { bail!("the wrong answer came") };
     Ok(why)
+}
+
+/// The worker at this address, or an error if some job could not go on without it.
+pub async fn may_leave(store: &Store, leader: Contact, address: SocketAddr) -> Result<Option<Contact>> {
+    let Answer::MayLeave(worker) = ask(store, leader, Question::MayLeave(address)).await? else {
+        bail!("the wrong answer came")
+    };
+    Ok(worker)
+}
+
+/// Has a worker hand its work over, and waits until it has exited.
+pub async fn drain(store: &Store, worker: Contact) -> Result<()> {
+    let exchange = async {
+        let mut stream = wire::connect(worker, &store.credentials(), Greeting::Control).await?;
+        wire::write(&mut stream, &Control::Drain).await?;
+        match wire::read::<Control>(&mut stream).await {
+            Err(error) if error.kind() == ErrorKind::TimedOut => Err(error),
+            _ => Ok(()),
+        }
+    };
+    exchange.await.with_context(|| format!("the worker at {} cannot be reached", worker.address))
 }
 
 async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answer> {

@@ -17,7 +17,7 @@ mod timings;
 mod wire;
 mod worker;
 
-pub use ask::{overview, why};
+pub use ask::{drain, may_leave, overview, why};
 pub use kahn_core::control::{Overview, Why, WorkerView};
 pub use kahn_core::shard::Usage;
 pub use worker::{WorkerConfig, run_worker};

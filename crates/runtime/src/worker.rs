@@ -1,7 +1,7 @@
 //! A worker: the loop around its node, and what that starts.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use kahn_core::{Node, NodeConfig};
 use kahn_process::Registry;
 use kahn_store::Store;
 use kahn_transport::{Credentials, Listener, Stream};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -31,6 +32,8 @@ use crate::{links, memory, timings};
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
 /// A worker that has had no runs for this long gives back all the memory that it can.
 const REST_AFTER: Duration = Duration::from_millis(1500);
+/// Under the 30 s after which service managers commonly kill.
+const TERMINATION_GRACE: Duration = Duration::from_secs(25);
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]
@@ -48,6 +51,7 @@ pub struct WorkerConfig {
 enum Event {
     Input(Input),
     Accepted(Stream),
+    Exit,
 }
 
 /// The way to the node, from any thread.
@@ -60,15 +64,18 @@ impl Inputs {
     }
 }
 
-/// Runs a worker on this thread and some of its own. It returns only if it cannot start.
-pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<Infallible> {
+/// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
+/// should then exit.
+pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     memory::configure(config.memory);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(config.threads.div_ceil(2) as usize).max_blocking_threads(16).thread_name("io");
-    runtime.on_thread_park(memory::tidy).enable_all().build()?.block_on(serve(config, Arc::new(registry)))
+    let runtime = runtime.on_thread_park(memory::tidy).enable_all().build()?;
+    // Its sockets stay open until the process ends, so that their closing tells that it has.
+    ManuallyDrop::new(runtime).block_on(serve(config, Arc::new(registry)))
 }
 
-async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallible> {
+async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<()> {
     let store = open_patiently(&config.store).await?;
     let credentials = store.credentials();
     let listener = Listener::bind(config.listen, credentials.clone()).await;
@@ -86,6 +93,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallib
 
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
     tokio::spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
+    tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
     let timings = timings::take(&registry);
     let mut node =
         Node::new(NodeConfig { contact, threads: config.threads, budget, registry, timings }, clock.moment());
@@ -104,17 +112,31 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<Infallib
     loop {
         memory::tidy();
         let due = node.advance(clock.moment());
-        std::iter::from_fn(|| node.action()).for_each(|action| driver.carry_out(action));
+        for action in std::iter::from_fn(|| node.action()) {
+            if matches!(action, Action::Exit) {
+                return Ok(());
+            }
+            driver.carry_out(action);
+        }
         _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)).await;
         let moment = clock.moment();
         for event in arrived.drain(..) {
             match event {
+                Event::Exit => return Ok(()),
                 Event::Accepted(stream) => driver.take_link(stream),
                 Event::Input(input) if driver.is_wanted(&input) => node.handle(moment, input),
                 Event::Input(_) => {}
             }
         }
     }
+}
+
+/// A second signal, or a checkpoint that takes too long, ends the worker as a crash would.
+async fn drain_when_terminated(mut signals: Signal, inputs: Inputs) {
+    signals.recv().await;
+    inputs.give(Input::Drain);
+    _ = tokio::time::timeout(TERMINATION_GRACE, signals.recv()).await;
+    _ = inputs.0.send(Event::Exit);
 }
 
 /// A worker may be started before its store, or while that is down.
@@ -225,6 +247,7 @@ impl Driver {
                 self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
             }
             Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
+            Action::Exit => {}
             Action::StopRun(run) => {
                 self.runs.send_modify(|runs| drop(runs.remove(&run)));
                 (0..self.lanes.count()).for_each(|thread| self.lanes.post(thread, [Mail::Stop(run)]));

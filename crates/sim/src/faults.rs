@@ -35,6 +35,8 @@ pub enum Fault {
     /// The machine goes silent.
     PowerCut,
     CrashAll,
+    /// The worker is asked to leave, and a new one joins later.
+    Drain,
     Pause,
     /// One of the worker's threads stands still.
     Freeze,
@@ -86,7 +88,8 @@ impl Trap {
             .chain([(Start, 6), (Restore, 10), (Over, 4)])
             .collect::<Vec<_>>(),
         );
-        let deaths = [Crash, Crash, Crash, PowerCut, CrashAll, Pause, Pause, Freeze, ClockJump, Cancel];
+        let deaths =
+            [Crash, Crash, Crash, PowerCut, CrashAll, Drain, Drain, Pause, Pause, Freeze, ClockJump, Cancel];
         let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SlowMessages];
         Self {
             occasion,
@@ -105,6 +108,7 @@ impl Fault {
     pub fn name(self) -> &'static str {
         match self {
             Self::Crash | Self::PowerCut => "faults: one worker dies",
+            Self::Drain => "faults: a worker is drained",
             Self::CrashAll => "faults: every worker dies",
             Self::Pause | Self::Freeze => "faults: pause",
             Self::Reset => "faults: broken connection",

@@ -102,7 +102,9 @@ impl Episode {
                 let without_sink = cause.split_once("` waits: ").map_or(&**cause, |(_, rest)| rest);
                 (Sort::Stall, without_sink.into(), 0.0, 0)
             }
-            EventKind::Recovery { cause, paused_ms, .. } => (Sort::Recovery, cause.clone(), *paused_ms, 0),
+            EventKind::Recovery { cause, paused_ms, .. } | EventKind::Move { cause, paused_ms } => {
+                (Sort::Recovery, cause.clone(), *paused_ms, 0)
+            }
             EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
             EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),
         };

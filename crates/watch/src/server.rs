@@ -175,7 +175,7 @@ async fn episode(
         | EventKind::Deadlock { cycle, .. }
         | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
         EventKind::Stall { chain, .. } => chain,
-        EventKind::Recovery { .. } => &[],
+        EventKind::Recovery { .. } | EventKind::Move { .. } => &[],
     };
     Ok(Json(json!({ "event": event, "stages": stages(&job, names) })).into_response())
 }

@@ -1,14 +1,18 @@
 //! Answering clients, from what the workers have already reported.
 
+use std::net::SocketAddr;
+
 use super::Leader;
 use super::members::Member;
 use crate::control::{Answer, Control, Overview, Question, WorkerView};
 use crate::io::{Io, Link};
+use crate::plan::Contact;
 
 impl Leader {
     pub(super) fn answer(&mut self, io: &mut Io, link: Link, question: Question) {
         let answer = match question {
             Question::Overview => Ok(Answer::Overview(self.overview())),
+            Question::MayLeave(address) => self.may_leave(io, address).map(Answer::MayLeave),
             Question::Why { job, process } => {
                 let driver = self.drivers.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
                 match driver.and_then(|driver| driver.ask_why(io, link, &process)) {
@@ -18,6 +22,21 @@ impl Leader {
             }
         };
         io.send(link, Control::Answer(answer));
+    }
+
+    fn may_leave(&mut self, io: &mut Io, address: SocketAddr) -> Result<Option<Contact>, String> {
+        let mut contacts = self.members.iter().map(|(&link, member)| (link, member.profile.contact));
+        let Some((link, contact)) = contacts.find(|(_, contact)| contact.address == address) else {
+            return Ok(None);
+        };
+        drop(contacts);
+        let mut refusal = None;
+        self.drive(
+            io,
+            |_| true,
+            |driver, context| refusal = refusal.take().or(driver.check_without(context, link).err()),
+        );
+        refusal.map_or(Ok(Some(contact)), Err)
     }
 
     fn overview(&self) -> Overview {

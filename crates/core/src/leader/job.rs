@@ -9,8 +9,10 @@ use kahn_process::Registry;
 use kahn_process::engine::Ending;
 
 use super::collect::{Collection, Sweep};
+use super::costs::Costs;
 use super::members::Members;
 use super::news::{Audit, Placed};
+use super::seating::Seating;
 use super::writer::{Sequel, Writer};
 use crate::checkpoint::{self, PieceEntry};
 use crate::control::Control;
@@ -43,6 +45,7 @@ pub(super) struct Loaded {
     pub graph: Graph,
     pub classes: Vec<u32>,
     pub stages: Vec<StageId>,
+    pub costs: Costs,
 }
 
 pub(super) enum Phase {
@@ -61,11 +64,12 @@ pub(super) enum Phase {
     Stopping,
 }
 
-/// The time from a failure to the next run's start.
+/// The time from a failure, or from a move's beginning, to the next run's start.
 pub(super) struct Pause {
     pub since: Time,
     pub lost: Vec<String>,
     pub cause: String,
+    pub is_planned: bool,
 }
 
 pub(super) struct Driver {
@@ -89,6 +93,11 @@ pub(super) struct Driver {
     /// The run and number of the last checkpoint that it gathered, and its pieces. They spare a recovery the
     /// reading of a manifest for each worker.
     pub known_pieces: ((RunId, u64), Vec<PieceEntry>),
+    /// Where the last run's processes were, and where a move means to put them.
+    pub last_seating: Seating,
+    pub wish: Option<Seating>,
+    /// How many times recent moves have doubled what the next must gain.
+    pub doublings: f64,
     last_usage: Usage,
 }
 
@@ -99,6 +108,7 @@ impl Driver {
             since: context.io.now,
             lost: vec![],
             cause: "a new leader took over".into(),
+            is_planned: false,
         });
         let (folder, network) = (job.submission.folder.clone(), job.submission.network.clone());
         let mut driver = Self {
@@ -115,6 +125,9 @@ impl Driver {
             audit: None,
             crowded_out_of: vec![],
             known_pieces: Default::default(),
+            last_seating: Seating::default(),
+            wish: None,
+            doublings: 0.0,
             last_usage: Usage::default(),
         };
         driver.fetch(context, network, Fetching::Network);
@@ -201,11 +214,15 @@ impl Driver {
     /// Rolls the job back to its last checkpoint.
     pub fn restart(&mut self, context: &mut Context, cause: String) {
         tracing::info!("restarting {}: {cause}", self.name);
+        self.remember_run(context);
         self.halt(context, Phase::Beginning);
         self.begin(context);
         self.commit(context, RunChange::Hold(cause.clone()));
         if self.has_run {
-            self.pause.get_or_insert(Pause { since: context.io.now, lost: vec![], cause });
+            // A failure during a move makes it a recovery.
+            let since =
+                self.pause.take_if(|pause| pause.is_planned).map_or(context.io.now, |pause| pause.since);
+            self.pause.get_or_insert(Pause { since, lost: vec![], cause, is_planned: false });
         }
     }
 
@@ -247,7 +264,7 @@ impl Driver {
                 placed.waves.note_commit(context.io.now, *wave);
                 self.collect(context, Collection::Before(self.run, *wave, objects.clone()));
                 self.sweep(context);
-                self.use_new_workers(context);
+                self.consider_moving(context);
             }
             _ => {}
         }
@@ -282,7 +299,8 @@ impl Driver {
                 graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
             let stages =
                 Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
-            self.loaded = Some(Loaded { classes: Planner::classes(&graph), stages, graph });
+            self.loaded =
+                Some(Loaded { costs: Costs::new(&graph), classes: Planner::classes(&graph), stages, graph });
         }
         Ok(())
     }

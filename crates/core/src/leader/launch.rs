@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
-use kahn_network::placement::Host;
 
 use super::job::{Context, Driver, Fetching, Phase};
-use super::members::Member;
 use super::news::Placed;
-use super::speeds;
+use super::seating::leaders_memory;
 use crate::control::Control;
 use crate::io::Link;
 use crate::ledger::{EventKind, JobState, RunChange};
@@ -16,37 +14,13 @@ use crate::plan::{Contact, Layout, Planner, Unfit};
 use crate::time::{MILLISECOND, SECOND, Time};
 
 /// When the number of workers to expect is unknown, they are taken to be all there after this long.
-const SETTLE: Time = 500 * MILLISECOND;
+pub(super) const SETTLE: Time = 500 * MILLISECOND;
 const RETRY: Time = SECOND;
-/// The leader's memory for each process and channel of a job.
-const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);
-/// And the most that loading a network takes, for each byte of its JSON.
+/// The most memory that loading a network takes, for each byte of its JSON.
 const LOADING_BYTES: u64 = 24;
 pub(super) const CROWDED_OUT: &str = "other jobs hold the memory that its queues need";
 
 impl Driver {
-    /// The workers that a run would get now: those it had, then the least loaded, and the leader last.
-    pub fn choose_workers<'a>(&self, context: &'a Context) -> Vec<(Link, &'a Member)> {
-        let job = self.job(context);
-        let before: BTreeMap<Contact, usize> = job.workers.iter().copied().zip(0..).collect();
-        let is_fit = |member: &Member| {
-            member.profile.can_run(job)
-                && !context.members.is_shunned(member.profile.contact.id, context.io.now)
-        };
-        let mut chosen: Vec<_> = context
-            .members
-            .iter()
-            .filter(|(_, member)| is_fit(member))
-            .map(|(&link, member)| (link, member))
-            .collect();
-        chosen.sort_by_key(|&(link, member)| {
-            let load = member.reserved.keys().filter(|name| **name != self.name).count();
-            (before.get(&member.profile.contact).copied().unwrap_or(usize::MAX), load, link == Link::Own)
-        });
-        chosen.truncate(job.options.workers.map_or(usize::MAX, |workers| workers as usize));
-        chosen
-    }
-
     fn has_enough_workers(&self, context: &Context) -> bool {
         let job = self.job(context);
         let up: BTreeSet<Contact> = context
@@ -102,18 +76,8 @@ impl Driver {
             return self.hold(context, CROWDED_OUT.into());
         }
         let graph = &loaded.graph;
-        let graph_bytes =
-            graph.processes.len() as u64 * GRAPH_BYTES.0 + graph.channels.len() as u64 * GRAPH_BYTES.1;
-        let leaders_own = |link: Link| if link == Link::Own { graph_bytes } else { 0 };
-        let host = |(&(link, member), speed): (&(Link, &Member), f64)| Host {
-            threads: member.profile.threads,
-            memory: member
-                .profile
-                .memory
-                .saturating_sub(member.reserved.values().sum::<u64>() + leaders_own(link)),
-            speed,
-        };
-        let hosts: Vec<Host> = chosen.iter().zip(speeds::expected(graph, &chosen)).map(host).collect();
+        let leaders_own = |link: Link| leaders_memory(graph, link);
+        let hosts = self.hosts(&chosen);
         let workers: Vec<Contact> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let is_shared = chosen.iter().any(|(_, member)| !member.reserved.is_empty());
         let links: Vec<Link> = chosen.iter().map(|&(link, _)| link).collect();
@@ -127,10 +91,11 @@ impl Driver {
             hosts: &hosts,
             audit: self.audit.is_some(),
         })
-        .plan()
+        .plan(self.wished_seats(graph, &workers, &hosts).as_deref())
         {
             Ok((Layout { places, reserved }, plans)) => {
                 self.crowded_out_of.clear();
+                self.wish = None;
                 let mut busy = BTreeMap::new();
                 for (index, mut plan) in
                     plans.into_iter().enumerate().filter(|(_, plan)| !plan.shards.is_empty())
@@ -200,19 +165,6 @@ impl Driver {
             self.commit(context, RunChange::Hold(cause.clone()));
             self.record(context, EventKind::Stall { chain: vec![], cause: cause.clone(), waits: vec![] });
             self.hold = Some(cause);
-        }
-    }
-
-    /// Spreads the job over workers that have come since it started. Just after a checkpoint that is cheap.
-    pub fn use_new_workers(&mut self, context: &mut Context) {
-        let Phase::Placed(placed) = &self.phase else { return };
-        // All that has run since the checkpoint began is replayed, so the older it is the longer a change must
-        // have lasted to be worth that.
-        let replay = context.io.now - placed.waves.began;
-        let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE + 10 * replay;
-        let could_use_more = placed.links.len() == placed.workers.len();
-        if is_settled && could_use_more && self.choose_workers(context).len() > placed.workers.len() {
-            self.restart(context, "more workers have joined".into());
         }
     }
 }

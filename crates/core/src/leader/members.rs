@@ -24,6 +24,8 @@ pub(super) struct Member {
     /// As it was last told.
     rank: u32,
     pub room: u64,
+    /// It is being drained, and gets no new runs.
+    pub is_leaving: bool,
     pub resident: u64,
     /// By job.
     pub reserved: BTreeMap<String, u64>,
@@ -86,6 +88,7 @@ impl Members {
             link,
             Member {
                 room: profile.memory,
+                is_leaving: false,
                 resident: 0,
                 profile,
                 heard_at: io.now,
@@ -109,6 +112,10 @@ impl Members {
 
     pub fn note_memory(&mut self, link: Link, room: u64, resident: u64) {
         self.by_link.entry(link).and_modify(|member| (member.room, member.resident) = (room, resident));
+    }
+
+    pub fn note_leaving(&mut self, link: Link) {
+        self.by_link.entry(link).and_modify(|member| member.is_leaving = true);
     }
 
     pub fn reserve(&mut self, link: Link, job: &str, bytes: u64) {

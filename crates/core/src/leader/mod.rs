@@ -4,13 +4,18 @@
 //! replace it, at the price of one recovery.
 
 mod answers;
+mod balance;
 mod collect;
+mod costs;
 mod describe;
 mod findings;
+mod gauge;
 mod job;
 mod launch;
 mod members;
+mod moves;
 mod news;
+mod seating;
 mod speeds;
 mod stalls;
 mod stopping;
@@ -68,6 +73,11 @@ impl Leader {
             || (self.drivers.values().any(Driver::is_held) && !is_fit(true) && is_fit(false))
     }
 
+    /// Whether every job has had its last checkpoint under this leader.
+    pub fn has_handed_over(&self) -> bool {
+        self.drivers.values().all(Driver::is_handed_over)
+    }
+
     pub fn step_down(mut self, io: &mut Io) {
         self.members.iter().for_each(|(&link, _)| io.act(Action::HangUp(link)));
         self.requests.cancel(io, |_| true);
@@ -100,6 +110,7 @@ impl Leader {
                 }
                 self.members.join(io, link, *profile);
             }
+            Control::Leaving if is_member => self.members.note_leaving(link),
             Control::Ask(question) => self.answer(io, link, question),
             Control::Status { room, resident, usages } if is_member => {
                 self.members.note_memory(link, room, resident);

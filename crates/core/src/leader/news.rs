@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
 
+use super::balance::Balance;
 use super::findings::Findings;
 use super::job::{Context, Driver, Pause, Phase};
 use super::stopping::Surveys;
@@ -44,6 +45,11 @@ pub(super) struct Placed {
     pub waves: Waves,
     pub surveys: Surveys,
     pub findings: Findings,
+    /// `None` until it goes.
+    pub balance: Option<Balance>,
+    /// The leader is leaving, and this run has had its last checkpoint.
+    pub is_handed_over: bool,
+    placed_at: Time,
     pub usage: BTreeMap<Link, Usage>,
     /// Two workers that have lost each other, and when to act on it.
     broken_link: Option<([Contact; 2], Time)>,
@@ -66,6 +72,9 @@ impl Placed {
             aged_at: now,
             waves: Waves::new(links.len(), places.len()),
             surveys: Surveys::default(),
+            balance: None,
+            is_handed_over: false,
+            placed_at: now,
             findings: Findings::new(places.len()),
             unready: links.keys().copied().collect(),
             workers,
@@ -75,6 +84,10 @@ impl Placed {
             broken_link: None,
             store_trouble: BTreeMap::new(),
         }
+    }
+
+    pub fn shards(&self) -> usize {
+        self.places.iter().filter(|place| place.index == 0).count()
     }
 
     pub fn direct(&self, io: &mut Io, run: RunId, directive: &Directive) {
@@ -152,6 +165,7 @@ impl Driver {
             News::Notice(Notice::Over(processes)) => placed.findings.note_over(now, &processes),
             News::Notice(Notice::Finding(finding)) => self.take_finding(context, finding),
             News::Notice(Notice::Surveyed(survey)) => self.take_survey(context, survey),
+            News::Notice(Notice::Load(load)) => self.take_load(context, load),
             News::PeerLost(peer) => {
                 placed.broken_link.get_or_insert(([worker, placed.workers[peer as usize]], now + LINK_GRACE));
             }
@@ -193,10 +207,19 @@ impl Driver {
         placed.started = (((unix - origin).max(job.least_age) * 1e9) as Time, now);
         placed.direct(context.io, self.run, &Directive::Go(placed.started.0));
         placed.waves.start(now);
-        let workers = placed.workers.clone();
+        let (workers, shards) = (placed.workers.clone(), placed.shards());
+        placed.balance =
+            Some(Balance::new(now, &loaded.graph, placed.links.len(), shards, now - placed.placed_at));
         self.commit(context, RunChange::Running { workers, origin });
         self.has_run = true;
-        if let Some(Pause { since, mut lost, cause }) = self.pause.take().filter(|_| self.audit.is_none()) {
+        let Some(Pause { since, mut lost, cause, is_planned }) =
+            self.pause.take().filter(|_| self.audit.is_none())
+        else {
+            return;
+        };
+        if is_planned {
+            self.record(context, EventKind::Move { paused_ms: milliseconds(now - since), cause });
+        } else {
             let gone = before.iter().filter(|worker| context.members.link_of(worker.id).is_none());
             lost.extend(gone.map(|worker| worker.address.to_string()));
             let lost = BTreeSet::from_iter(lost).into_iter().collect();
@@ -235,6 +258,8 @@ impl Driver {
             placed.direct(context.io, self.run, &directive);
         }
         self.advance_surveys(context);
+        self.read_loads(context);
+        self.attend_to_leavers(context);
         self.review_findings(context);
     }
 }

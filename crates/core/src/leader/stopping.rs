@@ -99,8 +99,8 @@ impl Driver {
             surveys.progress = Progress::Holding;
         }
         surveys.covered = std::mem::take(&mut surveys.uncovered);
-        (surveys.unanswered, surveys.holds) =
-            (placed.places.iter().filter(|place| place.index == 0).count(), holds);
+        surveys.holds = holds;
+        placed.surveys.unanswered = placed.shards();
         placed.direct(context.io, self.run, &Directive::Survey { holds });
     }
 

@@ -59,6 +59,13 @@ impl Waves {
         self.due = (now + rest).max(self.began + self.workers as Time * PERIOD_PER_WORKER);
     }
 
+    /// Cuts the rest short, unless a checkpoint is under way.
+    pub fn hasten(&mut self, now: Time) {
+        if self.due != NEVER {
+            self.due = now;
+        }
+    }
+
     pub fn note_output(&mut self) {
         self.has_output = true;
     }

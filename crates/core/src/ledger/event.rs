@@ -42,6 +42,8 @@ pub enum EventKind {
     Stall { chain: Vec<String>, cause: String, waits: Vec<WaitReport> },
     /// The job carried on after a failure.
     Recovery { lost: Vec<String>, paused_ms: f64, cause: String },
+    /// The job's processes were moved on purpose.
+    Move { paused_ms: f64, cause: String },
 }
 
 /// What one process waits on.
@@ -139,6 +141,7 @@ impl fmt::Display for EventKind {
                 )
             }
             Self::Stall { cause, waits, .. } => write!(f, "stall: {cause}{}", WaitList(waits)),
+            Self::Move { paused_ms, cause } => write!(f, "moved processes in {paused_ms:.0} ms: {cause}"),
             Self::Recovery { paused_ms, cause, .. } => {
                 write!(f, "recovered after {paused_ms:.0} ms: {cause}")
             }

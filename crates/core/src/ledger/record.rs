@@ -176,16 +176,19 @@ pub struct StopPosition {
 
 /// How a job is to run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct JobOptions {
     /// It starts once this many workers are up, and leaves any more as spares. `None` uses all that are up.
     pub workers: Option<u32>,
     /// Whether to look for deadlocks. Off is for measuring what that costs.
     pub detect: bool,
+    /// Whether to measure costs and move processes. Off is for measuring what that gains.
+    pub balance: bool,
 }
 
 impl Default for JobOptions {
     fn default() -> Self {
-        Self { workers: None, detect: true }
+        Self { workers: None, detect: true, balance: true }
     }
 }
 

@@ -10,7 +10,7 @@ pub use footprint::Footprint;
 use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::Ending;
-pub(crate) use planner::{Layout, Planner, Unfit};
+pub(crate) use planner::{Layout, Planner, Unfit, reservations};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::PieceEntry;

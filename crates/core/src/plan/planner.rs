@@ -21,6 +21,8 @@ const PEER_BYTES: u64 = 96 << 10;
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;
 
+type Weights = BTreeMap<(ChannelId, ProcessId), u64>;
+
 /// Why a job cannot be placed.
 #[derive(Debug)]
 pub(crate) struct Unfit(pub String);
@@ -60,31 +62,27 @@ impl Planner<'_> {
         graph.channels.iter().map(number).collect()
     }
 
-    /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that
-    /// doesn't fit it assumes the best, and the result is checked.
-    pub fn plan(&self) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        self.plan_assuming(true).or_else(|_| self.plan_assuming(false))
+    /// Takes the wished seats if they fit. What a channel costs depends on where its ends are, so placement
+    /// first assumes the worst. If that doesn't fit it assumes the best, and the result is checked.
+    pub fn plan(&self, wish: Option<&[Seat]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        let restored = self.restored_weights();
+        let assuming = |remote| self.lay_out(&self.seats(remote, &restored)?, &restored);
+        match wish.map(|seats| self.lay_out(seats, &restored)) {
+            Some(Ok(planned)) => Ok(planned),
+            _ => assuming(true).or_else(|_| assuming(false)),
+        }
     }
 
-    fn plan_assuming(&self, remote: bool) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        let restored = self.restored_weights();
-        let mut memory: Vec<u64> = self.graph.processes.iter().map(process_bytes).collect();
-        for channel in &self.graph.channels {
-            let (writer, reader) = (channel.writer as usize, channel.reader as usize);
-            memory[writer] += footprint(channel, true, false).least() + END_BYTES;
-            memory[reader] += footprint(channel, false, true).least();
-            if remote {
-                memory[writer] += footprint(channel, true, false).memory(channel.sizes.heaviest());
-                memory[reader] += END_BYTES;
-            }
-        }
-        for (&(channel, process), &weight) in &restored {
+    fn seats(&self, remote: bool, restored: &Weights) -> Result<Vec<Seat>, Unfit> {
+        let mut memory = reservations(self.graph, remote);
+        for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
-        let seats =
-            placement::place(self.graph, &memory, self.hosts).map_err(|error| Unfit(error.to_string()))?;
+        placement::place(self.graph, &memory, self.hosts).map_err(|error| Unfit(error.to_string()))
+    }
 
-        let (mut shards, places) = self.shards(&seats, &restored);
+    fn lay_out(&self, seats: &[Seat], restored: &Weights) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        let (mut shards, places) = self.shards(seats, restored);
         let mut plans = self.worker_plans(&places, &shards);
         for (plan, host) in plans.iter().zip(self.hosts) {
             let needed =
@@ -112,7 +110,7 @@ impl Planner<'_> {
     }
 
     /// The weight of the tokens that each process starts with, on each of its channels.
-    fn restored_weights(&self) -> BTreeMap<(ChannelId, ProcessId), u64> {
+    fn restored_weights(&self) -> Weights {
         let mut weights = BTreeMap::new();
         for piece in self.pieces {
             if let Some(tokens) = &piece.tokens {
@@ -129,11 +127,7 @@ impl Planner<'_> {
         weights
     }
 
-    fn shards(
-        &self,
-        seats: &[Seat],
-        restored: &BTreeMap<(ChannelId, ProcessId), u64>,
-    ) -> (BTreeMap<Seat, ShardPlan>, Vec<Place>) {
+    fn shards(&self, seats: &[Seat], restored: &Weights) -> (BTreeMap<Seat, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
         let empty = |seat| ShardPlan {
             seat,
@@ -184,7 +178,7 @@ impl Planner<'_> {
         &self,
         shards: &mut BTreeMap<Seat, ShardPlan>,
         seats: &[Seat],
-        restored: &BTreeMap<(ChannelId, ProcessId), u64>,
+        restored: &Weights,
     ) -> Vec<(u32, u32)> {
         let mut alike = BTreeMap::<(u32, u32), u32>::new();
         for (channel, &class) in self.graph.channels.iter().zip(self.classes) {
@@ -280,6 +274,21 @@ impl Planner<'_> {
         }
         plans
     }
+}
+
+/// The memory for each process and its ends of channels, if every channel is `remote`, or if none is.
+pub(crate) fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
+    let mut memory: Vec<u64> = graph.processes.iter().map(process_bytes).collect();
+    for channel in &graph.channels {
+        let (writer, reader) = (channel.writer as usize, channel.reader as usize);
+        memory[writer] += footprint(channel, true, false).least() + END_BYTES;
+        memory[reader] += footprint(channel, false, true).least();
+        if remote {
+            memory[writer] += footprint(channel, true, false).memory(channel.sizes.heaviest());
+            memory[reader] += END_BYTES;
+        }
+    }
+    memory
 }
 
 fn on_worker(shards: &mut BTreeMap<Seat, ShardPlan>, worker: u32) -> impl Iterator<Item = &mut ShardPlan> {

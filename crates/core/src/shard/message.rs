@@ -7,8 +7,8 @@ use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
 use serde::{Deserialize, Serialize};
 
-use super::Usage;
 use super::detector::{DetectorMessage, Finding};
+use super::{Load, Usage};
 use crate::budget::Staged;
 use crate::checkpoint::{Piece, TokenSpan};
 use crate::ledger::SinkPosition;
@@ -120,6 +120,8 @@ pub enum Directive {
     },
     /// These sources end at these positions, and the others go on.
     EndSourcesAt(BTreeMap<ProcessId, u64>),
+    /// Report what each process and channel has cost.
+    ReportLoad,
     /// Channels of a class have proved to need this capacity.
     Predict(Prediction),
     /// Follow the waits from this process, and report them under this number.
@@ -233,6 +235,8 @@ pub enum Notice {
     Over(Vec<ProcessId>),
     /// This checkpoint cannot be completed.
     Spoiled(u64),
+    /// The answer to [`Directive::ReportLoad`].
+    Load(Load),
     /// The detector found something.
     Finding(Finding),
     /// The answer to [`Directive::Survey`].

@@ -8,6 +8,7 @@ mod closing;
 mod cut;
 pub mod detector;
 mod inspect;
+mod load;
 mod message;
 mod outside;
 mod schedule;
@@ -24,6 +25,7 @@ use kahn_network::placement::Seat;
 use kahn_process::engine::{Ending, Ports, Process, Queue};
 
 pub use self::inspect::{ProcessView, QueueView, WaitView};
+pub use self::load::{Load, ProcessLoad};
 pub use self::message::*;
 pub use self::schedule::{Firing, Turn};
 pub use self::start::ShardSeed;
@@ -66,6 +68,7 @@ struct Slot {
     /// Index into [`Shard::tallies`].
     tally: usize,
     pace: schedule::Pace,
+    load: ProcessLoad,
     limit: sources::Limit,
     cut: cut::CutProgress,
     watch: detector::Watch,
@@ -97,6 +100,7 @@ pub struct Shard {
     /// The job's age and this worker's clock at the start. `None` until then, and after a failure.
     started: Option<(Time, Time)>,
     agenda: schedule::Agenda,
+    idleness: load::Idleness,
     alarms: BinaryHeap<Reverse<(Time, Alarm)>>,
     /// Ends whose credit may have changed.
     owed_credit: Vec<usize>,
@@ -134,6 +138,7 @@ impl Shard {
                 self.order_wave(wave, committed, workers)
             }
             Order::Directive(Directive::Abandon(wave)) => self.abandon_wave(wave),
+            Order::Directive(Directive::ReportLoad) => self.report_load(),
             Order::Directive(Directive::Stick(processes)) => self.stick(&processes),
             Order::Directive(Directive::Survey { holds }) => self.survey(holds),
             Order::Directive(Directive::EndSourcesAt(positions)) => self.end_sources_at(&positions),

@@ -93,10 +93,12 @@ impl Shard {
     pub fn run(&mut self, clock: &impl Clock, entering: impl Fn(ProcessId)) -> Turn {
         self.attend(clock);
         self.report_growths();
+        self.idleness.end(self.now);
         let until = self.now + SLICE;
         let mut turn = Turn::Busy;
         for _ in 0..SLICE_QUANTA {
             let Some(slot) = self.started.and_then(|_| self.choose()) else {
+                self.idleness.begin(self.now);
                 turn = Turn::Idle;
                 break;
             };
@@ -286,6 +288,8 @@ impl Shard {
         let tally = &mut self.tallies[slot.tally];
         tally.firings += u64::from(firings);
         tally.nanoseconds += took;
+        slot.load.firings += u64::from(firings);
+        slot.load.nanoseconds += took;
         if let Some(each) = took.checked_div(firings.into()) {
             // Quick to rise, so that a process with occasional long firings stays out of the shard.
             slot.pace.firing_time = each.max(slot.pace.firing_time / 4 * 3);

@@ -51,6 +51,7 @@ impl Shard {
             now: 0,
             started: None,
             agenda: Default::default(),
+            idleness: Default::default(),
             alarms: Default::default(),
             owed_credit: vec![],
             awaiting_store: Default::default(),
@@ -112,6 +113,7 @@ impl Shard {
             open_outputs: plan.outputs.len(),
             tally,
             pace: Default::default(),
+            load: Default::default(),
             limit: Default::default(),
             cut: CutProgress::new(plan.state_bytes),
             watch: super::detector::Watch::new(is_sink),
@@ -194,6 +196,7 @@ impl Shard {
 
     pub(super) fn go(&mut self, age: Time) {
         self.started = Some((age, self.now));
+        self.idleness = Default::default();
         self.set_alarm(self.now + SECOND, Alarm::Housekeeping);
         for end in 0..self.ends.len() {
             self.ends[end].moved_at = self.now;

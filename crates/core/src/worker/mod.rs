@@ -76,6 +76,14 @@ impl Worker {
         std::mem::take(&mut self.news)
     }
 
+    pub fn announce_leaving(&mut self) {
+        self.news.push(Control::Leaving);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     pub fn pass_on(&mut self, run: RunId, news: News) {
         if self.runs.contains_key(&run) {
             self.news.push(Control::News(run, news));

@@ -2,6 +2,7 @@
 
 mod ask;
 mod describe;
+mod drain;
 mod inspect;
 mod live;
 mod observe;
@@ -50,6 +51,8 @@ pub enum Command {
     Init(setup::Init),
     /// Be one worker of a cluster
     Worker(setup::Worker),
+    /// Move a worker's processes to the others, and end it
+    Drain(drain::Drain),
     /// Hand a network to a cluster, or resume its job
     Submit(run::Submit),
     /// Wait until a job has stopped, and exit as `run` does
@@ -107,6 +110,7 @@ impl Command {
             Self::Reference(reference) => return reference.run(&registry),
             Self::Init(init) => block_on(init.run()),
             Self::Worker(worker) => worker.run(registry),
+            Self::Drain(drain) => block_on(drain.run()),
             Self::Submit(submit) => block_on(submit.run(&registry)),
             Self::Wait(job) => return block_on(job.wait()),
             Self::Stop(stop) => return block_on(stop.run()),

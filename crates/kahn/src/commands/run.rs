@@ -24,15 +24,18 @@ const USUAL_THREADS: u32 = 4;
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
-struct Detection {
+struct Switches {
     /// Never look for deadlocks, to measure what looking costs
     #[arg(long, hide = true)]
     no_detection: bool,
+    /// Never move processes to even the load, to measure what moving gains
+    #[arg(long, hide = true)]
+    no_balancing: bool,
 }
 
-impl Detection {
+impl Switches {
     fn options(&self, workers: Option<u32>) -> JobOptions {
-        JobOptions { workers, detect: !self.no_detection }
+        JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing }
     }
 }
 
@@ -46,14 +49,14 @@ pub struct Submit {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     workers: Option<u32>,
     #[command(flatten)]
-    detection: Detection,
+    switches: Switches,
 }
 
 impl Submit {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (network, graph) = self.network.load(registry)?;
         let mut client = Client::open_or_create(&self.store.location).await?;
-        let job = client.submit(&network, &graph, registry, self.detection.options(self.workers)).await?;
+        let job = client.submit(&network, &graph, registry, self.switches.options(self.workers)).await?;
         print(format!("job `{}` is {}", network.name, state_name(job.state)))
     }
 }
@@ -86,7 +89,7 @@ pub struct LocalCluster {
     #[command(flatten)]
     http: Http,
     #[command(flatten)]
-    detection: Detection,
+    switches: Switches,
 }
 
 pub struct Outcome {
@@ -113,7 +116,7 @@ impl LocalCluster {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create(&self.store.location).await?;
         let _server = self.http.start(&self.store.location)?;
-        let job = client.submit(network, graph, registry, self.detection.options(Some(count))).await?;
+        let job = client.submit(network, graph, registry, self.switches.options(Some(count))).await?;
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());
         if !job.state.has_stopped() {

@@ -80,7 +80,7 @@ impl Worker {
         let _server = self.http.start(&self.store.location)?;
         let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(cores));
         let config = WorkerConfig { store, listen: self.listen, threads, memory: self.size.memory };
-        let Err(error) = run_worker(config, registry);
-        Err(error.downcast().map_or_else(|other| other, opening_error))
+        run_worker(config, registry)
+            .map_err(|error| error.downcast().map_or_else(|other| other, opening_error))
     }
 }

@@ -3,6 +3,7 @@
 mod endings;
 mod live;
 mod memory;
+mod moving;
 mod nights;
 mod observation;
 mod offline;

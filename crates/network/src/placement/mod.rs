@@ -64,6 +64,16 @@ const MEMORY_WEIGHT: f64 = 0.02;
 /// Seats every process. `memory` has the bytes reserved for each; the largest `scratch_bytes` on each
 /// thread also counts against its host.
 pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Seat>, DoesNotFit> {
+    place_around(graph, memory, hosts, &[])
+}
+
+/// Does as [`place`] does, but leaves each process that `kept` has a worker for on that one, if it fits.
+pub fn place_around(
+    graph: &Graph,
+    memory: &[u64],
+    hosts: &[Host],
+    kept: &[Option<usize>],
+) -> Result<Vec<Seat>, DoesNotFit> {
     assert_eq!(memory.len(), graph.processes.len(), "each process has a reservation");
     assert!(hosts.iter().all(|host| host.threads > 0 && host.speed > 0.0), "every host can run processes");
     if hosts.is_empty() {
@@ -76,6 +86,8 @@ pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Seat>,
     }
     let speeds: Vec<f64> = hosts.iter().map(|host| host.speed * f64::from(host.threads)).collect();
     deal_groups(&groups, &mut tasks, &speeds);
+    // Groups are dealt afresh, since they must stay evenly spread.
+    tasks.iter_mut().zip(kept).for_each(|(task, &worker)| task.pinned = task.pinned.or(worker));
 
     let links = graph.channels.iter().map(|channel| link(channel, BETWEEN_WORKERS, |process| process));
     let workers = spread(&tasks, &links.collect::<Vec<_>>(), &speeds);

@@ -77,6 +77,10 @@ impl Checker<'_> {
                     self.tally.add("stalls reported", 1);
                     self.stalls.extend(chain.first().map(|sink| (sink.clone(), now)));
                 }
+                EventKind::Move { cause, .. } if cause.contains("busiest") => {
+                    self.tally.add("moves to even the load", 1)
+                }
+                EventKind::Move { .. } => self.tally.add("moves for workers that come or go", 1),
                 EventKind::Recovery { .. } => self.tally.add("recoveries", 1),
                 _ => {}
             },

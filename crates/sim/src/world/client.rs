@@ -33,14 +33,17 @@ impl World<'_> {
         if !self.checkers.iter().all(|checker| checker.job().state.is_final()) {
             return false;
         }
-        let is_free = self
-            .workers
-            .iter()
-            .flatten()
-            .all(|worker| worker.budget.room() == worker.budget.limit() && worker.budget.staged() == 0);
+        let is_free = self.workers.iter().flatten().all(|worker| {
+            worker.absence.is_none()
+                && worker.budget.room() == worker.budget.limit()
+                && worker.budget.staged() == 0
+        });
         let waited =
             self.now.saturating_sub(self.mishaps.calm_since.max(*self.stopped_at.get_or_insert(self.now)));
-        assert!(is_free || waited < 15 * SECOND, "a worker keeps memory after the job has stopped");
+        assert!(
+            is_free || waited < 15 * SECOND,
+            "a worker keeps memory, or fails to leave, after the job has stopped"
+        );
         is_free
     }
 

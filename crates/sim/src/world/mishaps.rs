@@ -1,5 +1,6 @@
 //! Springing the traps, and what is wrong at present. Every fault heals by itself.
 
+use kahn_core::io::Input;
 use kahn_core::ledger::JobChange;
 use kahn_core::time::{SECOND, Time};
 
@@ -91,6 +92,10 @@ impl World<'_> {
         });
         match fault {
             Fault::Crash => self.restart(machine, until),
+            Fault::Drain => {
+                worker.into_iter().for_each(|worker| worker.absence = Some(length));
+                self.machines[machine].worker.into_iter().for_each(|worker| self.give(worker, Input::Drain));
+            }
             Fault::PowerCut => {
                 mishaps.cut(until, |from, to| from == machine || to == machine);
                 self.restart(machine, until);
@@ -151,7 +156,7 @@ impl World<'_> {
         }
     }
 
-    fn restart(&mut self, machine: usize, time: Time) {
+    pub(super) fn restart(&mut self, machine: usize, time: Time) {
         self.kill(machine);
         self.schedule(time, Event::Boot { machine });
     }

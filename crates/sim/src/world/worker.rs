@@ -29,6 +29,8 @@ pub(super) struct Worker {
     /// Its monotonic clock starts then.
     pub born: Time,
     pub paused_until: Time,
+    /// Set once it is asked to leave: how long its machine then stays out.
+    pub absence: Option<Time>,
     /// The connection and its side.
     pub links: BTreeMap<Link, (usize, usize)>,
     /// The connections for shards' messages.
@@ -74,6 +76,7 @@ impl World<'_> {
             lanes: (0..hardware.threads).map(|_| Lane::new()).collect(),
             born: self.now,
             paused_until: 0,
+            absence: None,
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
             tickets: BTreeSet::new(),
@@ -145,6 +148,9 @@ impl World<'_> {
         while let Some(action) = self.worker(index).node.action() {
             trace!(trace, now, "w{index} does {:.300}", format!("{action:?}"));
             self.carry_out(index, action);
+            if self.workers[index].is_none() {
+                return;
+            }
         }
         self.wake_node(index, due.saturating_add(born).max(now + MICROSECOND));
     }
@@ -167,6 +173,13 @@ impl World<'_> {
                     self.occasion(Occasion::Restore, Some(index));
                 }
                 self.post(index, thread, Mail::Order(run, order));
+            }
+            Action::Exit => {
+                let Worker { machine, absence, .. } = *self.worker(index);
+                let until = self.now + absence.expect("only a worker that was asked to leave exits");
+                self.tally.add("drains completed", 1);
+                self.mishaps.disturb(until);
+                self.restart(machine, until);
             }
             Action::StopRun(run) => {
                 self.worker(index).runs.remove(&run);

@@ -1,0 +1,108 @@
+//! Putting measured costs in the place of declared ones, and telling slow workers from heavy processes.
+
+use std::collections::BTreeMap;
+
+use kahn_network::Graph;
+
+use super::gauge::Window;
+use super::speeds::median;
+use crate::ledger::WorkerId;
+use crate::plan::{Contact, Place};
+use crate::time::{MICROSECOND, SECOND, Time};
+
+/// What was declared keeps this part of its say, so that idle branches still stay whole and are spread.
+const DECLARED_PART: f64 = 0.03;
+/// The time of a shorter firing depends on how many come in a burst, and says little of the machine.
+const STEADY_FIRING: Time = 50 * MICROSECOND;
+/// Like processes on fewer workers give no majority.
+const FEWEST_WITNESSES: usize = 3;
+/// A worker whose speed is this near to what was expected is taken to have that.
+const SAME_SPEED: std::ops::Range<f64> = 0.9..1.11;
+
+/// What the leader has learnt of a job's costs.
+pub(super) struct Costs {
+    declared_costs: Vec<f64>,
+    declared_traffic: Vec<f64>,
+    /// By process. Those of one kind and declared cost should take the same time over a firing.
+    likeness: Vec<u32>,
+    /// Workers' speeds, over what their timings promise.
+    corrections: BTreeMap<WorkerId, f64>,
+}
+
+impl Costs {
+    pub fn new(graph: &Graph) -> Self {
+        let mut numbers = BTreeMap::new();
+        let likeness = graph.processes.iter().map(|process| {
+            let next = numbers.len() as u32;
+            *numbers.entry((process.kind.as_str(), process.cost.to_bits())).or_insert(next)
+        });
+        Self {
+            declared_costs: graph.processes.iter().map(|process| process.cost).collect(),
+            declared_traffic: graph.channels.iter().map(|channel| channel.traffic).collect(),
+            likeness: likeness.collect(),
+            corrections: BTreeMap::new(),
+        }
+    }
+
+    pub fn correction(&self, worker: WorkerId) -> f64 {
+        self.corrections.get(&worker).copied().unwrap_or(1.0)
+    }
+
+    /// Gives the graph the costs and the traffic of a window. The run's workers come with their expected speeds.
+    pub fn learn(
+        &mut self,
+        graph: &mut Graph,
+        window: &Window,
+        places: &[Place],
+        workers: &[(Contact, f64)],
+    ) {
+        let corrections = self.corrections_in(window, places, workers);
+        let cost = |(index, place): (usize, &Place)| {
+            let worker = place.seat.worker as usize;
+            let busy = window.process(index).nanoseconds as f64 / SECOND as f64 / window.seconds();
+            busy * workers[worker].1 * corrections[worker]
+        };
+        let costs: Vec<f64> = places.iter().enumerate().map(cost).collect();
+        let (measured, declared) = (costs.iter().sum::<f64>(), self.declared_costs.iter().sum::<f64>());
+        if measured == 0.0 {
+            return;
+        }
+        let scale = if declared > 0.0 { DECLARED_PART * measured / declared } else { 0.0 };
+        for ((process, cost), declared) in graph.processes.iter_mut().zip(costs).zip(&self.declared_costs) {
+            process.cost = cost + scale * declared;
+        }
+        for (index, (channel, declared)) in graph.channels.iter_mut().zip(&self.declared_traffic).enumerate()
+        {
+            channel.traffic = window.written(index) as f64 / window.seconds() + scale * declared;
+        }
+        self.corrections = workers.iter().map(|(contact, _)| contact.id).zip(corrections).collect();
+    }
+
+    /// Compares the time that each worker took over long firings with what like ones took elsewhere.
+    fn corrections_in(&self, window: &Window, places: &[Place], workers: &[(Contact, f64)]) -> Vec<f64> {
+        let mut sums = BTreeMap::<u32, BTreeMap<usize, (f64, f64)>>::new();
+        let mut all = vec![0.0; workers.len()];
+        for (index, place) in places.iter().enumerate() {
+            let (load, worker) = (window.process(index), place.seat.worker as usize);
+            let work = load.nanoseconds as f64 * workers[worker].1;
+            all[worker] += work;
+            if load.firings > 0 && load.nanoseconds >= load.firings * STEADY_FIRING {
+                let sum = sums.entry(self.likeness[index]).or_default().entry(worker).or_default();
+                *sum = (sum.0 + load.firings as f64, sum.1 + work);
+            }
+        }
+        let (mut usual, mut taken) = (vec![0.0; workers.len()], vec![0.0; workers.len()]);
+        for alike in sums.values().filter(|alike| alike.len() >= FEWEST_WITNESSES) {
+            let each = median(alike.values().map(|(firings, work)| work / firings).collect());
+            for (&worker, (firings, work)) in alike {
+                usual[worker] += firings * each;
+                taken[worker] += work;
+            }
+        }
+        let correction = |worker: usize| {
+            let ratio = usual[worker] / taken[worker];
+            if taken[worker] > all[worker] / 2.0 && !SAME_SPEED.contains(&ratio) { ratio } else { 1.0 }
+        };
+        (0..workers.len()).map(correction).collect()
+    }
+}

@@ -1,0 +1,92 @@
+//! What each process and channel of a shard has cost, which the leader asks for to balance the job.
+
+use kahn_network::placement::Seat;
+use kahn_network::{ChannelId, ProcessId};
+use serde::{Deserialize, Serialize};
+
+use super::channel::Far;
+use super::{Notice, Shard, Wait};
+use crate::time::{MILLISECOND, Time};
+
+/// A paced source that is further behind its clock is being held up.
+const LATE: Time = 250 * MILLISECOND;
+
+/// A shard's counters since the start of its run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Load {
+    /// The shard.
+    pub seat: Seat,
+    /// How long it has run.
+    pub elapsed: Time,
+    /// For how much of that it has had something to fire.
+    pub busy: Time,
+    /// Whether a paced or live source is held up now, if it has any.
+    pub is_late: Option<bool>,
+    /// Its processes.
+    pub processes: Vec<(ProcessId, ProcessLoad)>,
+    /// The weight written to each channel that it writes.
+    pub written: Vec<(ChannelId, u64)>,
+}
+
+/// One process's counters.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessLoad {
+    /// Firings.
+    pub firings: u64,
+    /// Time spent in them, by the clock.
+    pub nanoseconds: Time,
+    /// The weight now in its inputs, and in its own ends of channels to other shards.
+    pub queued: u64,
+}
+
+/// The time for which a shard has had nothing to fire.
+#[derive(Default)]
+pub(super) struct Idleness {
+    total: Time,
+    since: Option<Time>,
+}
+
+impl Idleness {
+    pub fn begin(&mut self, now: Time) {
+        self.since = Some(now);
+    }
+
+    pub fn end(&mut self, now: Time) {
+        self.total = self.until(now);
+        self.since = None;
+    }
+
+    fn until(&self, now: Time) -> Time {
+        self.total + self.since.map_or(0, |since| now.saturating_sub(since))
+    }
+}
+
+impl Shard {
+    pub(super) fn report_load(&mut self) {
+        let elapsed = self.started.map_or(0, |(_, at)| self.now - at);
+        let mut processes: Vec<_> = self.slots.iter().map(|slot| (slot.id, slot.load)).collect();
+        if let Some(firing) = self.agenda.firing {
+            processes[firing].1.nanoseconds += self.now - self.slots[firing].since;
+        }
+        let mut written = vec![];
+        for (end, queue) in self.ends.iter().zip(&self.queues).filter(|(end, _)| end.is_channel()) {
+            end.reader.or(end.writer).into_iter().for_each(|slot| processes[slot].1.queued += queue.weight());
+            written.extend(end.writer.map(|_| (end.channel, queue.consumed_weight() + queue.weight())));
+        }
+        let is_late = (0..self.slots.len()).filter_map(|slot| self.is_late(slot)).max();
+        let busy = elapsed.saturating_sub(self.idleness.until(self.now));
+        self.notify(Notice::Load(Load { seat: self.seat, elapsed, busy, is_late, processes, written }));
+    }
+
+    fn is_late(&self, index: usize) -> Option<bool> {
+        let slot = &self.slots[index];
+        match slot.ports.inputs.first().map(|port| &self.ends[port.queue].far) {
+            None => {
+                let due = slot.process.as_ref()?.due()?;
+                Some(self.job_age().saturating_sub(due).as_nanos() > LATE.into())
+            }
+            Some(Far::Journal(_)) => Some(matches!(slot.wait, Wait::Write(_))),
+            Some(_) => None,
+        }
+    }
+}

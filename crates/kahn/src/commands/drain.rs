@@ -1,0 +1,32 @@
+//! `drain`: taking a worker out of a running cluster.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use kahn_client::{NO_WORKER, bad_input};
+
+use super::StoreArgument;
+use crate::terminal::{note, print};
+
+#[derive(Args)]
+pub struct Drain {
+    /// The worker's address, as `kahn workers` lists it
+    worker: SocketAddr,
+    #[command(flatten)]
+    store: StoreArgument,
+}
+
+impl Drain {
+    pub async fn run(self) -> Result<()> {
+        let (client, address) = (self.store.open().await?, self.worker);
+        let leader = client.leader().context(NO_WORKER)?;
+        let worker = kahn_runtime::may_leave(client.store(), leader, address).await?;
+        let worker = worker.ok_or_else(|| {
+            bad_input(format!("no worker has the address {address}; `kahn workers` lists those that are up"))
+        })?;
+        note(format!("draining {address}: it exits after its jobs' next checkpoint"));
+        kahn_runtime::drain(client.store(), worker).await?;
+        print(format!("worker {address} has left"))
+    }
+}

@@ -1,0 +1,156 @@
+//! Workers that join a running job or are drained from it, and processes that move to even the load.
+
+use std::collections::BTreeMap;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::scene::{Running, Scene, eventually, signal};
+
+/// Eight pipelines that go on until they are stopped.
+const PIPELINES: &str = r#"name = "job"
+    ranges = { n = 8 }
+    channels = [{ from = "numbers{n}", to = "out{n}" }]
+    [processes]
+    "numbers{n}" = { kind = "count", rate = 500 }
+    "out{n}" = { kind = "sink" }"#;
+
+/// Workers by their addresses.
+#[derive(Default)]
+struct Workers(BTreeMap<String, Running>);
+
+fn listed(scene: &Scene) -> Vec<Value> {
+    let overview = scene.command("workers --json").output().unwrap().stdout;
+    let overview: Value = serde_json::from_slice(&overview).unwrap_or_default();
+    overview["workers"].as_array().cloned().unwrap_or_default()
+}
+
+fn address(worker: &Value) -> String {
+    worker["address"].as_str().unwrap().into()
+}
+
+impl Workers {
+    /// The first that is added leads.
+    fn add(&mut self, scene: &Scene) -> String {
+        let worker = scene.start("worker --threads 1 --memory 128MiB");
+        let is_new = |address: &String| !self.0.contains_key(address);
+        let address = eventually("a worker", || listed(scene).iter().map(address).find(is_new));
+        self.0.insert(address.clone(), worker);
+        address
+    }
+
+    fn drain(&mut self, scene: &Scene, address: &str) {
+        assert!(scene.expect(0, &format!("drain {address}")).text().contains("has left"));
+        self.0.remove(address).unwrap().expect(0);
+    }
+}
+
+fn await_work_on(scene: &Scene, worker: &str) {
+    let has_work = |listed: &Value| address(listed) == worker && listed["jobs"][0] == "job";
+    eventually("work for the worker", || listed(scene).iter().any(has_work).then_some(()));
+    scene.await_saved("job", "out0", scene.await_saved("job", "out0", 0));
+}
+
+fn stop_and_check_pipelines(scene: &Scene) {
+    scene.expect(0, "stop job");
+    scene.expect(0, "export job saved");
+    for (name, bytes) in scene.files("saved") {
+        let values = bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+        assert!(!bytes.is_empty() && values.eq(0..bytes.len() as u64 / 8), "{name} is wrong");
+    }
+}
+
+fn causes(scene: &Scene, kind: &str) -> Vec<String> {
+    scene.events("job", kind).iter().map(|event| event["cause"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_job_outlives_every_worker_that_it_began_with() {
+    let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
+    let [leader, second] = [(); 2].map(|()| workers.add(&scene));
+    scene.expect(0, "submit network.toml");
+    await_work_on(&scene, &second);
+    let third = workers.add(&scene);
+    await_work_on(&scene, &third);
+    workers.drain(&scene, &second);
+    await_work_on(&scene, &third);
+    assert_eq!(
+        causes(&scene, "move"),
+        ["more workers have joined".into(), format!("worker {second} is drained")]
+    );
+    assert!(causes(&scene, "recovery").is_empty());
+
+    workers.drain(&scene, &leader);
+    await_work_on(&scene, &third);
+    stop_and_check_pipelines(&scene);
+}
+
+#[test]
+fn a_terminated_worker_hands_over_to_a_spare_and_a_spare_just_goes() {
+    let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
+    let [_, busy] = [(); 2].map(|()| workers.add(&scene));
+    scene.expect(0, "submit network.toml --workers 1");
+    await_work_on(&scene, &busy);
+    let [spare, heir] = [(); 2].map(|()| workers.add(&scene));
+    workers.drain(&scene, &spare);
+    let busy = workers.0.remove(&busy).unwrap();
+    signal(busy.id(), Signal::TERM);
+    busy.expect(0);
+    await_work_on(&scene, &heir);
+    assert_eq!((causes(&scene, "move").len(), causes(&scene, "recovery").len()), (1, 0));
+    stop_and_check_pipelines(&scene);
+}
+
+#[test]
+fn a_worker_that_a_job_needs_is_not_drained() {
+    let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
+    let only = workers.add(&scene);
+    scene.expect(0, "submit network.toml --workers 1");
+    await_work_on(&scene, &only);
+    scene.expect(1, &format!("drain {only}")).complains_of(&["`job` cannot go on without it"]);
+    scene.expect(2, "drain 127.0.0.1:1").complains_of(&["no worker has the address"]);
+    await_work_on(&scene, &only);
+    stop_and_check_pipelines(&scene);
+    workers.drain(&scene, &only);
+}
+
+/// Eight like branches, of which only the first two get tokens, so that they begin on one thread.
+fn lopsided(rate: &str) -> Scene {
+    crate::scene(&format!(
+        r#"name = "job"
+        ranges = {{ n = 8 }}
+        channels = [
+            {{ from = "choices", to = "fork" }}, {{ from = "fork.0", to = "switch.0" }},
+            {{ from = "fork.1", to = "switch.1" }}, {{ from = "switch.{{n}}", to = "large{{n}}" }},
+            {{ from = "large{{n}}", to = "sum{{n}}" }}, {{ from = "sum{{n}}", to = "out{{n}}" }},
+        ]
+        [processes]
+        choices = {{ kind = "random", weights = [1, 1] {rate} }}
+        fork = {{ kind = "fork" }}
+        switch = {{ kind = "switch" }}
+        "large{{n}}" = {{ kind = "map", size = "64KiB" }}
+        "sum{{n}}" = {{ kind = "zip", counts = [100] }}
+        "out{{n}}" = {{ kind = "sink" }}"#
+    ))
+}
+
+#[test]
+fn hot_branches_are_moved_apart() {
+    let scene = lopsided("");
+    let _run = scene.start("run network.toml --workers 1 --threads 2");
+    scene.await_saved("job", "out0", 0);
+    let cause = eventually("a move", || causes(&scene, "move").pop());
+    assert!(cause.contains("as busy as the busiest"), "{cause}");
+    scene.await_saved("job", "out1", scene.await_saved("job", "out1", 0));
+    scene.expect(0, "cancel job");
+    // A branch's tokens are all alike, so each of its sums is the first.
+    let saved = scene.expect(0, "cat job out1").out;
+    assert!(saved.chunks(8).all(|sum| *sum == saved[..8]));
+}
+
+#[test]
+fn a_paced_job_that_keeps_up_is_left_alone() {
+    let scene = lopsided(", rate = 2000, tokens = 6000");
+    scene.expect(0, "run network.toml --workers 1 --threads 2");
+    assert_eq!(causes(&scene, "move"), [""; 0]);
+}
