@@ -35,9 +35,9 @@ pub(super) struct Balance {
     pub gauge: Gauge,
     period: Time,
     read_at: Time,
-    /// How long the run took to start, and its last checkpoint.
+    /// How long the run took to start, and the last urgent checkpoint to come.
     start_time: Time,
-    wave_time: Time,
+    pub wave_time: Time,
     imbalance: Option<Imbalance>,
     /// The evenness that could not be bettered, and until when that is believed.
     resigned: (f64, Time),
@@ -66,16 +66,16 @@ impl Balance {
     }
 
     /// The time that a move loses, at the pace that follows it.
-    fn price(&self, gain: f64) -> f64 {
-        self.start_time as f64 + self.wave_time as f64 * (1.0 - gain)
+    fn price(&self, replay: Time, gain: f64) -> f64 {
+        self.start_time as f64 + replay as f64 * (1.0 - gain)
     }
 
     /// Whether the imbalance will have paid for a move by then.
-    fn is_worth_moving(&self, then: Time, doublings: f64) -> bool {
+    fn is_worth_moving(&self, then: Time, replay: Time, doublings: f64) -> bool {
         self.imbalance.as_ref().is_some_and(|&Imbalance { since, evenness, mendable }| {
             let gain = (1.0 - evenness) * mendable;
             self.gauge.recent().span() > 0
-                && gain * (then - since) as f64 >= self.price(gain) * doublings.exp2()
+                && gain * (then - since) as f64 >= self.price(replay, gain) * doublings.exp2()
         })
     }
 
@@ -111,28 +111,31 @@ impl Driver {
 
     pub fn take_load(&mut self, context: &mut Context, load: Load) {
         let now = context.io.now;
-        let Some(balance) = self.balance() else { return };
+        let Phase::Placed(placed) = &mut self.phase else { return };
+        let Some(balance) = &mut placed.balance else { return };
+        // A job whose checkpoints take long has long cycles, which a window must span.
+        let wave_time = balance.wave_time.max(placed.waves.urged_at.map_or(0, |urged_at| now - urged_at));
         let before = balance.gauge.latest.at;
-        if !balance.gauge.take(load, balance.wave_time.max(2 * balance.period)) {
+        if !balance.gauge.take(load, wave_time.max(2 * balance.period)) {
             return;
         }
         let threads = self.choose_workers(context).iter().map(|(_, member)| member.profile.threads).sum();
         let Phase::Placed(placed) = &mut self.phase else { return };
         let Some(balance) = &mut placed.balance else { return };
         if balance.judge(now, threads) {
-            let calm = (balance.gauge.latest.at - before) as f64 / (CALM_PRICES * balance.price(0.0));
+            let calm = (balance.gauge.latest.at - before) as f64
+                / (CALM_PRICES * balance.price(balance.wave_time, 0.0));
             self.doublings = (self.doublings - calm).max(0.0);
-        } else if balance.is_worth_moving(now + balance.wave_time, self.doublings) {
-            placed.waves.hasten(now);
+        } else if balance.is_worth_moving(now + balance.wave_time, balance.wave_time, self.doublings) {
+            placed.waves.urge(now);
         }
     }
 
     /// Moves the processes if that is worth it, now that a checkpoint has taken this long.
-    pub fn consider_balancing(&mut self, context: &mut Context, wave_time: Time) {
+    pub fn consider_balancing(&mut self, context: &mut Context, replay: Time) {
         let (now, doublings) = (context.io.now, self.doublings);
         let Some(balance) = self.balance() else { return };
-        balance.wave_time = wave_time;
-        if !balance.is_worth_moving(now, doublings) {
+        if !balance.is_worth_moving(now, replay, doublings) {
             return;
         }
         let window = balance.gauge.recent();
@@ -159,13 +162,11 @@ impl Driver {
         let Some(balance) = self.balance() else { return };
         let Some(imbalance) = &mut balance.imbalance else { return };
         let evenness = imbalance.evenness;
-        tracing::debug!(
-            "evenness is {evenness:.2}, and a move would save {gain:.2}; {wave_time} ns of replay"
-        );
+        tracing::debug!("evenness is {evenness:.2}, and a move would save {gain:.2}; {replay} ns of replay");
         imbalance.mendable = (gain / (1.0 - evenness)).min(1.0);
         match seats.filter(|_| gain >= LEAST_GAIN) {
             None => (balance.imbalance, balance.resigned) = (None, (evenness, now + RESIGNATION)),
-            Some(seats) if balance.is_worth_moving(now, doublings) => {
+            Some(seats) if balance.is_worth_moving(now, replay, doublings) => {
                 self.doublings = (doublings + 1.0).min(MOST_DOUBLINGS);
                 let cause = format!("the mean thread was {:.0}% as busy as the busiest", 100.0 * evenness);
                 self.move_processes(context, cause, Some((workers, seats)));

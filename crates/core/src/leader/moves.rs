@@ -11,15 +11,18 @@ use crate::plan::reservations;
 impl Driver {
     /// A checkpoint has just been committed, so a restart loses least now.
     pub fn consider_moving(&mut self, context: &mut Context) {
-        let Phase::Placed(placed) = &self.phase else { return };
+        let Phase::Placed(placed) = &mut self.phase else { return };
+        if let (Some(urged_at), Some(balance)) = (placed.waves.urged_at.take(), &mut placed.balance) {
+            balance.wave_time = context.io.now - urged_at;
+        }
         // All that has run since the checkpoint began is replayed, so the older it is the longer a change must
         // have lasted to be worth that.
         let replay = context.io.now - placed.waves.began;
         let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE + 10 * replay;
-        let could_use_more = placed.links.len() == placed.workers.len();
+        let (workers, could_use_more) = (placed.workers.len(), placed.links.len() == placed.workers.len());
         if self.leaver(context).is_some() {
             self.let_go(context);
-        } else if is_settled && could_use_more && self.choose_workers(context).len() > placed.workers.len() {
+        } else if is_settled && could_use_more && self.choose_workers(context).len() > workers {
             self.move_processes(context, "more workers have joined".into(), None);
         } else {
             self.consider_balancing(context, replay);
@@ -49,7 +52,7 @@ impl Driver {
         match &mut self.phase {
             Phase::Placed(placed) if placed.unready.is_empty() && self.audit.is_none() => {
                 if !placed.is_handed_over {
-                    placed.waves.hasten(context.io.now);
+                    placed.waves.urge(context.io.now);
                 }
             }
             _ => self.let_go(context),

@@ -254,7 +254,7 @@ impl Driver {
             let cause = format!("worker {late} is still opening or restoring its processes");
             return self.record(context, EventKind::Stall { chain: vec![], cause, waits: vec![] });
         }
-        if let Some(directive) = placed.waves.due(context.io.now) {
+        while let Some(directive) = placed.waves.due(context.io.now) {
             placed.direct(context.io, self.run, &directive);
         }
         self.advance_surveys(context);

@@ -27,6 +27,9 @@ pub(super) struct Waves {
     due: Time,
     /// When the last one was ordered.
     pub began: Time,
+    /// Since when a move has waited for a checkpoint, and the last one that was told so.
+    pub urged_at: Option<Time>,
+    last_urged: u64,
     /// `None` unless one is under way.
     parts: Option<Vec<Part>>,
     most_bytes: u64,
@@ -44,6 +47,8 @@ impl Waves {
             committed: 0,
             due: NEVER,
             began: 0,
+            urged_at: None,
+            last_urged: 0,
             parts: None,
             most_bytes: 0,
             has_output: false,
@@ -59,8 +64,9 @@ impl Waves {
         self.due = (now + rest).max(self.began + self.workers as Time * PERIOD_PER_WORKER);
     }
 
-    /// Cuts the rest short, unless a checkpoint is under way.
-    pub fn hasten(&mut self, now: Time) {
+    /// Cuts the rest short, and has the checkpoint save small backlogs instead of waiting for them.
+    pub fn urge(&mut self, now: Time) {
+        self.urged_at.get_or_insert(now);
         if self.due != NEVER {
             self.due = now;
         }
@@ -71,6 +77,10 @@ impl Waves {
     }
 
     pub fn due(&mut self, now: Time) -> Option<Directive> {
+        if self.urged_at.is_some() && self.parts.is_some() && self.last_urged < self.number {
+            self.last_urged = self.number;
+            return Some(Directive::Urge(self.number));
+        }
         (now >= self.due).then(|| {
             self.began = now;
             (self.number, self.due, self.parts) = (self.number + 1, NEVER, Some(vec![]));

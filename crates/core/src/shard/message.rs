@@ -109,6 +109,8 @@ pub enum Directive {
         /// How many workers take part.
         workers: u32,
     },
+    /// A move waits for this checkpoint, so spend no time on a backlog that is cheap to save.
+    Urge(u64),
     /// Give up this checkpoint.
     Abandon(u64),
     /// These processes are in a true deadlock, or can reach no sink that is still running.

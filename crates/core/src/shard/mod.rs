@@ -137,6 +137,7 @@ impl Shard {
             Order::Directive(Directive::Checkpoint { wave, committed, workers }) => {
                 self.order_wave(wave, committed, workers)
             }
+            Order::Directive(Directive::Urge(wave)) => self.urge_wave(wave),
             Order::Directive(Directive::Abandon(wave)) => self.abandon_wave(wave),
             Order::Directive(Directive::ReportLoad) => self.report_load(),
             Order::Directive(Directive::Stick(processes)) => self.stick(&processes),

@@ -41,6 +41,8 @@ pub(super) struct Wave {
     /// When the shard's sources had all cut. Before that, its readers have no marker to read up to.
     patient_since: Time,
     patient_bytes_per_second: u64,
+    /// The first second of patience is waived.
+    is_urgent: bool,
     is_impatient: bool,
     is_overdue: bool,
     /// Processes still to cut, and ends with tokens still to save.
@@ -105,6 +107,13 @@ impl Shard {
         number == self.wave.number && self.wave.is_active
     }
 
+    pub(super) fn urge_wave(&mut self, number: u64) {
+        if self.join_wave(number) {
+            self.wave.is_urgent = true;
+            self.review_patience();
+        }
+    }
+
     pub(super) fn abandon_wave(&mut self, number: u64) {
         if self.join_wave(number) {
             self.wave.is_active = false;
@@ -136,7 +145,7 @@ impl Shard {
         if self.slots.iter().any(|slot| slot.cut.is_pending && slot.ports.inputs.is_empty()) {
             self.wave.patient_since = self.now;
         }
-        let waited = (self.now - self.wave.patient_since) / SECOND;
+        let waited = (self.now - self.wave.patient_since) / SECOND + u64::from(self.wave.is_urgent);
         self.wave.is_overdue = self.now - self.wave.began >= MOST_PATIENCE;
         self.wave.is_impatient = self.wave.is_overdue || waited > queued / self.wave.patient_bytes_per_second;
         if self.wave.is_impatient {
