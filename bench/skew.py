@@ -30,6 +30,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--branches", type=int, default=256)
     parser.add_argument("--stages", type=int, default=50)
     parser.add_argument("--size", type=int, default=16384, help="bytes in a branch's token")
+    parser.add_argument("--input-size", type=int, default=8, help="bytes in a token that is switched")
     parser.add_argument("--exponent", type=float, default=1.0, help="of Zipf's law")
     parser.add_argument("--phases", type=int, default=4)
     parser.add_argument("--tokens", type=int, default=6_000_000, help="in each phase")
@@ -43,7 +44,7 @@ def sources(options: argparse.Namespace, exponent: float) -> list[Json]:
     """One for each phase."""
     shuffler = random.Random(options.seed)
     weights = [round(1e6 / rank**exponent) for rank in range(1, options.branches + 1)]
-    source = {"kind": "random", "tokens": options.tokens}
+    source = {"kind": "random", "tokens": options.tokens, "size": options.input_size}
     return [
         {**source, "seed": shuffler.getrandbits(32), "weights": shuffler.sample(weights, len(weights))}
         for _ in range(options.phases)
