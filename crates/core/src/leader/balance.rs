@@ -144,8 +144,16 @@ impl Driver {
         let hosts = self.hosts(&chosen);
         let (Phase::Placed(placed), Some(loaded)) = (&self.phase, &self.loaded) else { return };
         let graph = &loaded.graph;
-        // A move must never be what runs a job out of memory.
-        let is_roomy = chosen.iter().all(|(_, member)| member.room >= member.profile.memory / 4);
+        // A move must never be what runs a job out of memory, nor read a large backlog back from the store.
+        let mut restored = vec![0; placed.workers.len()];
+        for piece in &self.known_pieces.1 {
+            let worker = placed.places[piece.process as usize].seat.worker;
+            restored[worker as usize] += piece.tokens.as_ref().map_or(0, |tokens| tokens.weight);
+        }
+        let most_restored = restored.into_iter().max().unwrap_or(0);
+        let is_roomy = chosen.iter().all(|(_, member)| {
+            member.room >= member.profile.memory / 4 && most_restored <= member.profile.memory / 16
+        });
         let mut memory = reservations(graph, true);
         memory
             .iter_mut()

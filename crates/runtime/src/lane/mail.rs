@@ -53,7 +53,10 @@ impl Lanes {
                         },
                     );
                 }
-                Mail::Stop(run) => drop(shards.remove(&run)),
+                Mail::Stop(run) => {
+                    drop(shards.remove(&run));
+                    crate::memory::hand_over();
+                }
                 Mail::Order(run, _) | Mail::Message(run, _) => {
                     match (shards.get_mut(&run).map(|hosted| &mut hosted.stage), mail) {
                         (Some(Stage::Building(_, waiting)), mail) => waiting.push(mail),

@@ -165,6 +165,11 @@ pub(crate) fn tidy() {
     }
 }
 
+/// Lets other threads have the pages that a run has just left, since the next may need them elsewhere.
+pub(crate) fn hand_over() {
+    collect(false);
+}
+
 /// Gives free memory back after a burst: if far more is resident than has been granted, or than has been
 /// allocated since the last call, a few seconds ago.
 pub(crate) fn follow(budget: &Budget) {

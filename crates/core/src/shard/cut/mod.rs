@@ -26,6 +26,8 @@ const TRIFLING_WEIGHT: u64 = 512;
 const PATIENT_BYTES_PER_SECOND: u64 = 10 << 20;
 /// ...or for its worker's share of this many, since a backlog that is spread thin still goes to one store.
 const JOB_PATIENT_BYTES_PER_SECOND: u64 = 100 << 20;
+/// An urgent checkpoint saves a backlog at once only if the worker's memory is this many times as large.
+const URGENT_PARTS: u64 = 32;
 /// The longest wait, for queues or for a state to be cheap to save.
 const MOST_PATIENCE: Time = 120 * SECOND;
 const REVIEW_PERIOD: Time = 250 * MILLISECOND;
@@ -145,7 +147,8 @@ impl Shard {
         if self.slots.iter().any(|slot| slot.cut.is_pending && slot.ports.inputs.is_empty()) {
             self.wave.patient_since = self.now;
         }
-        let waited = (self.now - self.wave.patient_since) / SECOND + u64::from(self.wave.is_urgent);
+        let waited = (self.now - self.wave.patient_since) / SECOND
+            + u64::from(self.wave.is_urgent && queued <= self.account.budget().limit() / URGENT_PARTS);
         self.wave.is_overdue = self.now - self.wave.began >= MOST_PATIENCE;
         self.wave.is_impatient = self.wave.is_overdue || waited > queued / self.wave.patient_bytes_per_second;
         if self.wave.is_impatient {
