@@ -17,7 +17,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from itertools import accumulate, pairwise, repeat
 
-from chains import G, MASK, digest, mix
+from chains import MASK, G, digest, mix
 from cluster import Json, cluster, cpu_model
 
 JOB = "skew"
