@@ -92,7 +92,7 @@ def summarize(run: Json) -> None:
     )
     for event in [event for event in events if event["event"] == "recovery"][:30]:
         print(
-            f"recovery at {event['time'] - status['origin']:.1f} s: paused {event['paused_ms']:.0f} ms, "
+            f"recovery at {event['time']:.2f}, {event['time'] - status['origin']:.0f} s in: paused {event['paused_ms']:.0f} ms, "
             f"lost {len(event['lost'])}; {event['cause'][:120]}"
         )
 

@@ -4,6 +4,8 @@
 #   rehearse.sh REPORT WORKERS FAULTS [flags of fleet.measure]
 #
 # FAULTS is `none`, or some of kill,destroy,pause,leader,ten,partition, which come GAP seconds apart (default 25).
+# There are two spare workers. With SENDERS=N, as many more machines send 12 antennas each for SEND_SECONDS, to twice
+# as many captures, and every worker's machine has a spool under SPOOLS. The fault `capture` then destroys one.
 set -euo pipefail
 if [[ -z ${IS_UNSHARED:-} ]]; then
     # The servers end with the namespace, and only then can their data go.
@@ -26,12 +28,12 @@ signal() { for machine in "${@:2}"; do kill "-$1" "$(<"$report/m$machine/worker.
 leader() (cd "$report" && grep -H 'worker leads' m*/worker.log | sort -t: -k2 | sed -En '$s|^m([0-9]+).*|\1|p')
 links() { for machine in "${@:2}"; do ip route "$1" blackhole "$(address "$machine")" metric 1; done; }
 
-# Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and the rest are workers. All are routed through here,
-# with fixed neighbours, since the kernel's table of learned ones is shared and small.
-last=$((7 + workers)) hardware=02:00:00:00:00:01
+# Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and then come workers, senders and captures.
+# All are routed through here, with fixed neighbours, since the kernel's table of learned ones is shared and small.
+senders=${SENDERS:-0} last=$((9 + workers)) middle=$((8 + workers / 2)) hardware=02:00:00:00:00:01
 mount -t tmpfs run /run
 sysctl -qw net.ipv4.ip_forward=1
-for machine in $(seq 0 $last); do
+for machine in $(seq 0 $((last + 3 * senders))); do
     mkdir -p "$report/m$machine"
     ip netns add "m$machine"
     ip -batch - <<BATCH
@@ -61,20 +63,33 @@ done
 on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1
+    if ((senders)); then
+        keep "$machine" spool "$KAHN" spool "${SPOOLS:-$data}/spool$machine" --listen "$(address "$machine"):7600"
+    fi
 done
+until (($(on 0 "$KAHN" workers | wc -l) > workers + 2)); do sleep 1; done
 
 on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "$@" >/dev/null &
 measuring=$!
+until grep -qsv waiting "$report/m0/run.progress"; do kill -0 $measuring; sleep 0.2; done
+if ((senders)); then
+    live=(--start $(($(date +%s) + 5)) --seconds "$SEND_SECONDS" --senders "$(addresses $(seq $((last + 1)) $((last + senders))))"
+        --captures "$(addresses $(seq $((last + senders + 1)) $((last + 3 * senders))))")
+    for machine in $(seq $((last + 1)) $((last + 3 * senders))); do
+        on "$machine" python3 -m fleet.live "$report/m$machine" run --host "$(address "$machine")" "${live[@]}" &
+    done
+fi
 [[ $faults != none ]] || faults=
 for fault in ${faults//,/ }; do
     sleep "${GAP:-25}"
     echo "$(date +%s.%2N) $fault"
     case $fault in
-    kill) signal KILL $((last - 1)) ;;
-    destroy) links add $last && signal KILL $last ;;
-    pause) signal STOP $((last - 2)) && sleep 10 && signal CONT $((last - 2)) ;;
+    kill) signal KILL $middle ;;
+    destroy) links add $((middle + 1)) && signal KILL $((middle + 1)) ;;
+    pause) signal STOP $((middle + 2)) && (sleep 10 && signal CONT $((middle + 2))) & ;;
     leader) signal KILL "$(leader)" ;;
-    ten) signal KILL $(seq $((last - 12)) $((last - 3))) ;;
+    ten) signal KILL $(seq $((middle + 3)) $((middle + 12))) ;;
+    capture) links add $((last + senders + 1)) && kill -KILL "$(cat "$report/m$((last + senders + 1))"/*.pid)" ;;
     partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;
     esac
 done

@@ -66,13 +66,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", type=Path, help="NAME.json")
     parser.add_argument("machines", type=Path, help="a folder that holds each machine's report folder")
+    parser.add_argument("--since", type=float, default=0, help="leave this many first seconds out of the loads")
     options = parser.parse_args()
     run = json.loads(options.run.read_text())
     summarize(run)
     report_lagging(run)
     roles = defaultdict(list)
     for file in sorted(options.machines.glob("*/*.csv")):
-        if program := usage(file, run["status"]["origin"], run["status"]["stopped_at"]):
+        if program := usage(file, run["status"]["origin"] + options.since, run["status"]["stopped_at"]):
             roles[file.stem.partition("-")[0]].append(program)
     for role, programs in roles.items():
         report_role(role, programs)
