@@ -15,6 +15,8 @@ use crate::time::{MILLISECOND, SECOND, Time};
 
 /// When the number of workers to expect is unknown, they are taken to be all there after this long.
 pub(super) const SETTLE: Time = 500 * MILLISECOND;
+/// Many workers find a new leader less promptly.
+const SETTLE_PER_WORKER: Time = 5 * MILLISECOND;
 const RETRY: Time = SECOND;
 /// The most memory that loading a network takes, for each byte of its JSON.
 const LOADING_BYTES: u64 = 24;
@@ -29,7 +31,8 @@ impl Driver {
             .filter(|(_, member)| member.profile.can_run(job))
             .map(|(_, member)| member.profile.contact)
             .collect();
-        let is_settled = context.io.now >= context.members.changed_at + SETTLE;
+        let settle = SETTLE.max(job.workers.len() as Time * SETTLE_PER_WORKER);
+        let is_settled = context.io.now >= context.members.changed_at + settle;
         match (job.most_workers, job.options.workers) {
             (0, Some(wanted)) if !self.has_run => up.len() >= wanted as usize,
             (0, None) if !self.has_run => is_settled,
