@@ -46,6 +46,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--isa", help="the kernels' instruction set, such as avx2")
     parser.add_argument("--expect", help="the digest that the output must have")
     parser.add_argument("--profile", action="store_true", help="divide the CPU time with `perf`")
+    parser.add_argument("--no-balancing", action="store_true")
     parser.add_argument("--kill", action="store_true", help="kill a worker half-way")
     parser.add_argument("--freeze", action="store_true", help="make a worker fall silent half-way")
     parser.add_argument(
@@ -61,7 +62,7 @@ def observe(
 ) -> tuple[float, str, list[Json]]:
     """Returns MB/s per core, the digest of the output, and the growths."""
     with cluster(options.workers, options.threads, options.memory) as workers:
-        workers.submit(network, *flags)
+        workers.submit(network, *flags, *["--no-balancing"] * options.no_balancing)
         with cpu_shares.reported(workers) if options.profile else contextlib.nullcontext():
             has_fault = options.kill or options.freeze
             sinks = follow(workers, truth) if options.pace or has_fault else {}
@@ -79,6 +80,10 @@ def observe(
         for recovery in workers.events(JOB, "recovery"):
             since = f", {recovery['time'] - fault_at:.2f} s after the fault" if fault_at else ""
             print(f"recovery: all running again after a pause of {recovery['paused_ms']:.0f} ms{since}")
+        for move in workers.events(JOB, "move"):
+            print(
+                f"move at {move['time'] - status['origin']:.0f} s, in {move['paused_ms']:.0f} ms: {move['cause']}"
+            )
         saved = sum(sink["saved_bytes"] for sink in status["sinks"].values())
         print(
             f"{len(network['processes'])} processes, {seconds:.1f} s, "

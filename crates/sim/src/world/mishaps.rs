@@ -135,7 +135,9 @@ impl World<'_> {
                     .into_iter()
                     .for_each(|log| mishaps.cut_off(until, log, |cut| coin && cut == machine));
             }
-            Fault::Halves => mishaps.cut(until, |from, to| (sides >> from ^ sides >> to) & 1 == 1),
+            Fault::Halves => {
+                mishaps.cut(until, |from, to| (sides >> (from % 32) ^ sides >> (to % 32)) & 1 == 1)
+            }
             Fault::OneWay => mishaps.cut(until, |from, to| machine == if coin { from } else { to }),
             Fault::Pair => {
                 mishaps.cut(until, |from, to| {
