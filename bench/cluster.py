@@ -47,7 +47,9 @@ class Cluster:
 
     def start_worker(self) -> None:
         size = ["--threads", str(self.threads), "--memory", self.memory]
-        self.workers.append(subprocess.Popen([KAHN, "worker", "--store", str(self.store), *size, *self.flags]))
+        self.workers.append(
+            subprocess.Popen([KAHN, "worker", "--store", str(self.store), *size, *self.flags])
+        )
 
     def kill_worker(self, index: int) -> None:
         worker = self.workers.pop(index)
@@ -91,7 +93,9 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def cluster(workers: int, threads: int = 1, memory: str = "2GiB", flags: Sequence[str] = ()) -> Iterator[Cluster]:
+def cluster(
+    workers: int, threads: int = 1, memory: str = "2GiB", flags: Sequence[str] = ()
+) -> Iterator[Cluster]:
     """Starts workers on a new store in the temporary directory, and removes both afterwards."""
     with tempfile.TemporaryDirectory(prefix="kahn-bench-") as folder:
         made = Cluster(Path(folder), threads, memory, flags)

@@ -17,7 +17,7 @@ from collections import Counter
 from pathlib import Path
 
 from cluster import Cluster, Json, cluster, digest, kahn
-from observation import BLOCK_SECONDS, JOB, blocks_done, report_growths
+from observation import BLOCK_SECONDS, JOB, report_growths
 
 IDLE_SECONDS = 5
 
@@ -55,7 +55,9 @@ def schedule(pid: int) -> tuple[float, int]:
 
 def network_count(file: str, protocol: str, name: str) -> int:
     names, values = (
-        line.split() for line in Path(f"/proc/net/{file}").read_text().splitlines() if line.startswith(protocol)
+        line.split()
+        for line in Path(f"/proc/net/{file}").read_text().splitlines()
+        if line.startswith(protocol)
     )
     return int(values[names.index(name)])
 
@@ -96,7 +98,9 @@ def report_idle(workers: Cluster) -> None:
 
 def inflict(workers: Cluster, fault: str) -> None:
     leader = leader_index(workers)
-    victim = leader if fault.endswith("leader") else (leader + len(workers.workers) // 2) % len(workers.workers)
+    victim = (
+        leader if fault.endswith("leader") else (leader + len(workers.workers) // 2) % len(workers.workers)
+    )
     if fault.startswith("kill"):
         workers.kill_worker(victim)
     else:
@@ -107,7 +111,7 @@ def follow(workers: Cluster, options: argparse.Namespace) -> tuple[Json, float]:
     """Returns the job's last status, and when the fault came."""
     deadline, fault_at = time.time() + options.patience, 0.0
     while (status := workers.status(JOB))["stopped_at"] is None and time.time() < deadline:
-        if options.fault and not fault_at and blocks_done(workers) > 0:
+        if options.fault and not fault_at and status["sinks"]["verdicts"]["saved_bytes"]:
             inflict(workers, options.fault)
             fault_at = time.time()
         time.sleep(0.5)
@@ -134,7 +138,9 @@ def main() -> None:
         workers.submit(network, "--workers", options.workers)
         status, fault_at = follow(workers, options)
         seconds, spent = time.time() - submitted, totals(workers) - before
-        print(f"{status['state']} after {seconds:.1f} s, of which {status['origin'] - submitted:.1f} to start")
+        print(
+            f"{status['state']} after {seconds:.1f} s, of which {status['origin'] - submitted:.1f} to start"
+        )
         print(f"a block: {rates(spent, options.blocks)}")
         print(f"{network_count('snmp', 'Tcp:', 'CurrEstab') // 2:,} connections")
         if not options.fault:

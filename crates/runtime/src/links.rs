@@ -27,13 +27,16 @@ pub(crate) async fn dial(
     }
 }
 
+/// Serves a link that another runtime's listener has accepted.
+pub(crate) async fn accept(link: Link, stream: Stream, outgoing: UnboundedReceiver<Control>, inputs: Inputs) {
+    match stream.into_this_runtime() {
+        Ok(stream) => serve(link, stream, outgoing, inputs).await,
+        Err(_) => inputs.give(Input::Closed { link, refused: false }),
+    }
+}
+
 /// Carries messages both ways, until the connection fails or the sender of `outgoing` is dropped.
-pub(crate) async fn serve(
-    link: Link,
-    stream: Stream,
-    mut outgoing: UnboundedReceiver<Control>,
-    inputs: Inputs,
-) {
+async fn serve(link: Link, stream: Stream, mut outgoing: UnboundedReceiver<Control>, inputs: Inputs) {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let receive = async {
         while let Ok(message) = wire::read(&mut reader).await {

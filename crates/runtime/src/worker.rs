@@ -9,13 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kahn_core::budget::Budget;
 use kahn_core::control::Control;
-use kahn_core::io::{Action, Input, Link, Ticket};
+use kahn_core::io::{Action, Input, Link, Request, Ticket};
 use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
 use kahn_core::{Node, NodeConfig};
 use kahn_process::Registry;
 use kahn_store::Store;
 use kahn_transport::{Credentials, Listener, Stream};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
@@ -70,15 +71,18 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     memory::configure(config.memory);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(config.threads.div_ceil(2) as usize).max_blocking_threads(16).thread_name("io");
-    let runtime = runtime.on_thread_park(memory::tidy).enable_all().build()?;
-    // Its sockets stay open until the process ends, so that their closing tells that it has.
-    ManuallyDrop::new(runtime).block_on(serve(config, Arc::new(registry)))
+    // Their sockets stay open until the process ends, so that their closing tells that it has.
+    let bulk = ManuallyDrop::new(runtime.on_thread_park(memory::tidy).enable_all().build()?);
+    // The node, its links and the log have this thread to themselves. The threads that carry tokens wait for
+    // lanes' locks, and on a busy machine a heartbeat would be seconds late behind them.
+    let control = tokio::runtime::Builder::new_current_thread().thread_name("log").enable_all().build()?;
+    ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), bulk.handle()))
 }
 
-async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<()> {
+async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> Result<()> {
     let store = open_patiently(&config.store).await?;
     let credentials = store.credentials();
-    let listener = Listener::bind(config.listen, credentials.clone()).await;
+    let listener = bulk.spawn(Listener::bind(config.listen, credentials.clone())).await?;
     let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
     let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
@@ -86,13 +90,16 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<()> {
 
     let (sender, mut events) = mpsc::unbounded_channel();
     let (inputs, clock) = (Inputs(sender), RealClock::start());
-    let peers = |lanes| Peers::new(id, credentials.clone(), inputs.clone(), lanes);
+    let peers = |lanes| {
+        let _entered = bulk.enter();
+        Peers::new(id, credentials.clone(), inputs.clone(), lanes)
+    };
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     let (runs, has_runs) = watch::channel(HashMap::new());
-    tokio::spawn(accept(listener, lanes.peers.clone(), inputs.clone()));
+    bulk.spawn(accept(listener, lanes.peers.clone(), inputs.clone()));
 
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
-    tokio::spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
+    bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
     let timings = timings::take(&registry);
     let mut node = Node::new(
@@ -108,6 +115,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>) -> Result<()> {
     let (links, requests) = Default::default();
     let mut driver = Driver {
         storage: Storage::new(store),
+        bulk: bulk.clone(),
         credentials,
         inputs,
         lanes,
@@ -200,6 +208,7 @@ async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: 
 
 struct Driver {
     storage: Storage,
+    bulk: Handle,
     credentials: Credentials,
     inputs: Inputs,
     lanes: Arc<Lanes>,
@@ -214,7 +223,7 @@ impl Driver {
         self.accepted += 1;
         let (link, (sender, outgoing)) = (Link::Accepted(self.accepted), mpsc::unbounded_channel());
         self.links.insert(link, sender);
-        tokio::spawn(links::serve(link, stream, outgoing, self.inputs.clone()));
+        tokio::spawn(links::accept(link, stream, outgoing, self.inputs.clone()));
     }
 
     /// Also forgets the link or request that the input ends.
@@ -231,7 +240,11 @@ impl Driver {
         match action {
             Action::Request(ticket, request) => {
                 let (storage, inputs) = (self.storage.clone(), self.inputs.clone());
-                let task = tokio::spawn(async move {
+                let is_log = matches!(
+                    request,
+                    Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. }
+                );
+                let task = if is_log { Handle::current() } else { self.bulk.clone() }.spawn(async move {
                     let result = storage.perform(request).await;
                     inputs.give(Input::Answer(ticket, result.map_err(|error| format!("{error:#}"))));
                 });

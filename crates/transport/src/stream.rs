@@ -68,6 +68,16 @@ impl Stream {
         )
     }
 
+    /// Has the current runtime watch the socket, in place of the one that opened it.
+    pub fn into_this_runtime(mut self) -> io::Result<Self> {
+        let socket = match &mut self.0 {
+            Kind::Plain(wire) => &mut wire.socket,
+            Kind::Encrypted(session) => &mut session.get_mut().0.socket,
+        };
+        *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
+        Ok(self)
+    }
+
     fn socket(&self) -> &TcpStream {
         match &self.0 {
             Kind::Plain(wire) => &wire.socket,
