@@ -37,3 +37,11 @@ turn would write up to a block of every antenna (630 MB) that its readers were a
 read, with a stuck mark after it. That is more protocol for a case that each process can cause only once.
 
 Immediate checkpoints (patience zero) have not been measured against these.
+
+## A wrong checkpoint that no test had caught
+
+Reading the queue for speed turned up a bug that a million simulated runs and the history check had missed. A queue remembers
+where its last copy stopped, as a count of segments. The fast path for in-place stages moved a whole page to the next queue
+without counting it, so the next checkpoint of the same backlog copied from a later page and saved those tokens under the wrong
+indexes. It takes a backlog of many 16 KiB pages that outlives two checkpoints while `add` drains part of it, and then a crash;
+the simulator's queues were a few pages at most. Segments now leave through one function.

@@ -23,7 +23,7 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     const VERSION: u32 = 1;
 
     /// Set this if every firing reads one token from the only input, calls [`Kind::edit`] on it, and writes
-    /// it to the only output. The runtime may then edit many short tokens without firing for each.
+    /// it to the only output. The runtime may then edit tokens without firing for each.
     const EDITS_IN_PLACE: bool = false;
 
     /// What a checkpoint saves. A process starts from the default.

@@ -130,7 +130,7 @@ impl<K: Kind> Process for Instance<K> {
             if K::EDITS_IN_PLACE
                 && let Ok([from, to]) =
                     queues.get_disjoint_mut([ports.inputs[0].queue, ports.outputs[0].queue])
-                && let Some((len, count)) = from.pass_short(to, (quantum.firings - firings).into(), |token| {
+                && let Some((len, count)) = from.pass_on(to, (quantum.firings - firings).into(), |token| {
                     self.kind.edit(&mut self.state, token)
                 })
             {

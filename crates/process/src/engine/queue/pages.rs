@@ -31,15 +31,38 @@ impl Queue {
         }
     }
 
-    /// Moves up to `most` short tokens of one length to another queue, stopping at its
-    /// [`Queue::pause_above`], and has each changed on the way. Returns their length and number.
+    /// Moves up to `most` tokens of one length to another queue, stopping at its [`Queue::pause_above`], and has
+    /// each changed on the way. Returns their length and number.
     #[inline(always)]
-    pub(crate) fn pass_short(
+    pub(crate) fn pass_on(
         &mut self,
         to: &mut Queue,
         most: u64,
         edit: impl FnMut(&mut [u8]),
     ) -> Option<(usize, u64)> {
+        match self.segments.front()? {
+            Segment::Whole(_) => self.pass_long(to, edit),
+            Segment::Page { .. } => self.pass_short(to, most, edit),
+        }
+    }
+
+    #[inline(always)]
+    fn pass_long(&mut self, to: &mut Queue, mut edit: impl FnMut(&mut [u8])) -> Option<(usize, u64)> {
+        if to.pushed < to.head {
+            return None;
+        }
+        let Some(Segment::Whole(mut buffer)) = self.pop_segment() else { unreachable!() };
+        let (len, weight) = (buffer.len(), self.weigh(buffer.len()));
+        (self.head, self.weight, self.consumed_weight) =
+            (self.head + 1, self.weight - weight, self.consumed_weight + weight);
+        edit(buffer.make_mut());
+        to.push_whole(buffer);
+        self.shrink_if_sparse();
+        Some((len, 1))
+    }
+
+    #[inline(always)]
+    fn pass_short(&mut self, to: &mut Queue, most: u64, edit: impl FnMut(&mut [u8])) -> Option<(usize, u64)> {
         let Run::Packed { len: len @ 1.., count, bytes } = self.runs().next()? else { return None };
         let room = to.pause_above.saturating_sub(to.weight) / to.weigh(len);
         let count = (count as u64).min(most).min(room.saturating_add(1));
@@ -48,9 +71,7 @@ impl Queue {
         let is_page = matches!(&self.segments[0], Segment::Page { bytes: page, .. }
             if page[RUN_HEADER_BYTES..].as_ptr_range() == tokens.as_ptr_range() && 2 * page.len() > page.capacity());
         if is_page && to.pushed == to.head {
-            let Some(Segment::Page { mut bytes, last_run }) = self.segments.pop_front() else {
-                unreachable!()
-            };
+            let Some(Segment::Page { mut bytes, last_run }) = self.pop_segment() else { unreachable!() };
             bytes[RUN_HEADER_BYTES..].chunks_exact_mut(len).for_each(edit);
             to.segments.push_back(Segment::Page { bytes, last_run });
             (to.pushed, to.weight) = (to.pushed + count, count * to.weigh(len));
@@ -71,10 +92,21 @@ impl Queue {
         } else if on_whole && self.front.passed == 1 {
             self.front = Cursor { segment: self.front.segment + 1, run: 0, passed: 0 };
         }
-        self.freed_segments += self.front.segment;
         for _ in 0..std::mem::take(&mut self.front.segment) {
-            self.segments.pop_front();
+            self.pop_segment();
         }
+        self.shrink_if_sparse();
+    }
+
+    /// Every segment leaves this way, or the bookmark would point past its place.
+    #[inline(always)]
+    fn pop_segment(&mut self) -> Option<Segment> {
+        self.freed_segments += 1;
+        self.segments.pop_front()
+    }
+
+    #[inline(always)]
+    fn shrink_if_sparse(&mut self) {
         if self.segments.capacity() > 64 && self.segments.capacity() > 4 * self.segments.len() {
             self.segments.shrink_to(2 * self.segments.len());
         }

@@ -45,6 +45,15 @@ fn behaves_like_a_plain_deque() {
                 queue.drop_below(queue.head() + some);
                 model.drain(..some as usize);
             }
+            6 => {
+                let mut to = Queue::new(TokenSizes { largest: 5000, uniform: false });
+                queue.pass_on(&mut to, 1 + some, |_| {});
+                assert!(
+                    split(&to.copy(0, u64::MAX, 0, u64::MAX))
+                        .into_iter()
+                        .eq(model.drain(..to.len() as usize))
+                );
+            }
             _ => {
                 model.drain(..some as usize).for_each(|expected| assert_eq!(*queue.take(), expected));
                 queue.consume();
@@ -62,7 +71,7 @@ fn passes_short_tokens_on_edited_and_in_order() {
     let token = |index: usize| vec![index as u8; if index % 700 < 650 { 64 } else { 9 }];
     for round in 0..40 {
         (round * 300..(round + 1) * 300).for_each(|index| from.push(Token::from_slice(&token(index))));
-        while from.pass_short(&mut to, [1000, 7][round % 2], |bytes| bytes[0] ^= 1).is_some() {
+        while from.pass_on(&mut to, [1000, 7][round % 2], |bytes| bytes[0] ^= 1).is_some() {
             let first = to.head();
             passed.extend(split(&to.copy(first, u64::MAX, 0, u64::MAX)));
             to.drop_below(to.pushed());
@@ -79,4 +88,21 @@ fn drops_replayed_tokens_by_index() {
     queue.drop_below(3);
     (0..5u64).for_each(|value| queue.push(Token::from_slice(&value.to_le_bytes())));
     assert_eq!((queue.len(), queue.take().cast::<u64>()[0]), (2, 3));
+}
+
+/// A checkpoint saves part of a backlog, the reader passes some on, and the next checkpoint saves the rest.
+#[test]
+fn a_copy_goes_on_from_the_right_place_after_tokens_are_passed_on() {
+    for len in [8, 2000] {
+        let sizes = TokenSizes { largest: len as u32, uniform: true };
+        let (mut from, mut to) = (Queue::new(sizes), Queue::new(sizes));
+        let token = |index: u64| index.to_le_bytes().repeat(len / 8);
+        (0..30_000).for_each(|index| from.push(Token::from_slice(&token(index))));
+        from.copy(0, 20_000, 1, u64::MAX);
+        while from.head() < 10_000 {
+            from.pass_on(&mut to, 4096, |_| {}).unwrap();
+            to.drop_below(to.pushed());
+        }
+        assert!(split(&from.copy(20_000, 20_010, 1, u64::MAX)).into_iter().eq((20_000..20_010).map(token)));
+    }
 }
