@@ -36,6 +36,11 @@ pub fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).at(path)
 }
 
+/// Frees the pages that cache a synced file. It is only advice, so a failure is ignored.
+pub fn forget_cached(path: &Path) {
+    _ = File::open(path).map(|file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed));
+}
+
 /// Makes a directory and its missing ancestors, durably and for their owner alone.
 pub fn make_private_directory(path: &Path) -> Result<()> {
     let Some(parent) = path.parent() else { return Ok(()) };

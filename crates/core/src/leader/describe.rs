@@ -61,6 +61,13 @@ impl Describer<'_> {
                 let (name, seconds) = (self.name(process), time as f64 / SECOND as f64);
                 match activity {
                     Activity::Running => format!("`{name}` is running"),
+                    Activity::Quiet
+                        if matches!(self.graph.process(process).role, kahn_process::Role::Live { .. }) =>
+                    {
+                        format!(
+                            "the source `{name}` has been quiet for {seconds:.1} s: it isn't fed, or its journal doesn't answer"
+                        )
+                    }
                     Activity::Quiet => format!("the source `{name}` has been quiet for {seconds:.1} s"),
                     Activity::Saving => format!("`{name}` has waited {seconds:.1} s for the store"),
                     Activity::HeldUpBy(other) => {

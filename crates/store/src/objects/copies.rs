@@ -19,8 +19,11 @@ use futures_util::{FutureExt, TryStreamExt, future::BoxFuture};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use tokio::time::timeout;
 
-use super::{Objects, patience};
-use crate::{Error, Result, error::Kind};
+use super::{Objects, passing, patience};
+use crate::{Error, Result, error::Kind, files};
+
+/// Large objects are seldom read soon, and pages that are used again cost less than new ones.
+const UNCACHED_BYTES: usize = 1 << 20;
 
 impl Objects {
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
@@ -39,8 +42,12 @@ impl Objects {
     async fn put_copy(&self, path: &Path, place: &str, chunks: Vec<Bytes>, is_unused: bool) -> Result<()> {
         let payload = PutPayload::from_iter(chunks);
         let patience = patience(payload.content_length() as u64);
-        if self.directory.is_some() {
-            return self.call(place, patience, |server| server.put(path, payload.clone())).await.map(drop);
+        if let Some(file) = self.local_path(path) {
+            self.call(place, patience, |server| server.put(path, payload.clone())).await?;
+            if payload.content_length() >= UNCACHED_BYTES {
+                tokio::task::spawn_blocking(move || files::forget_cached(&file));
+            }
+            return Ok(());
         }
         let is_unused = AtomicBool::new(is_unused);
         let attempt = |server| put_new_key(server, path, payload.clone(), is_unused.swap(false, Relaxed));
@@ -93,11 +100,21 @@ async fn put_new_key(
         // The condition only guards against a caller that uses a name twice.
         match server.put_opts(path, payload.clone(), PutMode::Create.into()).await {
             Err(object_store::Error::AlreadyExists { .. }) => {}
-            result => return result.map(drop),
+            result => {
+                result?;
+                return confirm_readable(server, path).await;
+            }
         }
     }
     let spare = spare_folder(path).join(format!("{:016x}", fastrand::u64(..)));
-    server.put(&spare, payload).await.map(drop)
+    server.put(&spare, payload).await?;
+    confirm_readable(server, &spare).await
+}
+
+/// MinIO acknowledges a put before it has unlocked the key. If that server then falls silent, nobody can read
+/// the object for over a minute.
+async fn confirm_readable(server: &dyn ObjectStore, path: &Path) -> object_store::Result<()> {
+    server.head(path).await.map(drop).map_err(passing)
 }
 
 /// Starts the second read when the first fails or is slow. If both fail, an error that may pass wins, since

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use object_store::{
-    Error::{AlreadyExists, Generic, NotFound, PermissionDenied},
+    Error::{AlreadyExists, NotFound, PermissionDenied},
     ObjectStore, ObjectStoreExt, PutMode,
     path::Path,
 };
 
-use super::{Objects, patience};
+use super::{Objects, passing, patience};
 use crate::{Result, endpoints::Patience};
 
 impl Objects {
@@ -54,5 +54,5 @@ async fn check_health(server: &dyn ObjectStore, prefix: &Path) -> object_store::
     };
     let shown = read(server, &trial).await;
     server.delete(&trial).await?;
-    shown.map(drop).map_err(|error| Generic { store: "S3", source: error.into() })
+    shown.map(drop).map_err(passing)
 }

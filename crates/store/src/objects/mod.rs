@@ -159,14 +159,14 @@ impl Objects {
         optional(self.call(place, patience(0), |server| server.delete(path)).await).map(drop)
     }
 
-    fn directory_of(&self, path: &Path) -> Option<std::path::PathBuf> {
+    fn local_path(&self, path: &Path) -> Option<std::path::PathBuf> {
         let below = path.prefix_match(&self.prefix).into_iter().flatten();
         Some(below.fold(self.directory.clone()?, |directory, part| directory.join(part.as_ref())))
     }
 
     pub async fn remove_directory(&self, folder: &str) -> Result<()> {
         let (path, place) = self.locate(folder)?;
-        let Some(directory) = self.directory_of(&path) else { return Ok(()) };
+        let Some(directory) = self.local_path(&path) else { return Ok(()) };
         let remove = move || optional(crate::error::At::at(std::fs::remove_dir_all(&directory), &directory));
         files::off_thread(place, remove).await.map(drop)
     }
@@ -176,7 +176,7 @@ impl Objects {
             "" => (self.prefix.clone(), self.place.clone()),
             folder => self.locate(folder)?,
         };
-        if let Some(directory) = self.directory_of(&path) {
+        if let Some(directory) = self.local_path(&path) {
             // object_store stages a put as "name#1". A '#' in a caller's name is escaped.
             let sweep = move || {
                 files::sweep(&directory, |name| name.contains('#'));
@@ -199,6 +199,11 @@ impl Objects {
         names.dedup();
         Ok(names)
     }
+}
+
+/// Makes any error one that may pass, for a server that denies an object which it has just stored.
+fn passing(error: object_store::Error) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source: error.into() }
 }
 
 fn convert(place: &str, error: object_store::Error) -> Error {
