@@ -18,12 +18,12 @@ KERNEL_PARTS = {
     "store": re.compile("vfs_|sys_(f(data)?sync|open|rename|link|unlink|mkdir|statx|getdents|close)"),
     "scheduling and interrupts": re.compile(""),
 }
-# These look only at the function that was running. Copies are mostly the packers' and the allocator's.
+# These look only at the function that was running. Nearly all that tokio does is to serve sockets.
 USER_PARTS = {
-    "stages": re.compile("kahn_(dsp|radio|kinds|recordings)"),
+    "stages": re.compile("kahn_(dsp|radio|kinds|recordings)|libm::"),
     "copying and clearing": re.compile("mem(move|cpy|set)|malloc_zero"),
     "sockets": re.compile(
-        "kahn_transport|kahn_runtime::(peers|wire)|tokio::(net|io|runtime::io)|mio::|epoll|recv|writev"
+        "kahn_transport|kahn_runtime::(peers|wire)|tokio::|poll_fn|mio::|epoll|recv|writev"
     ),
     "runtime": re.compile(""),
 }

@@ -43,9 +43,11 @@ impl Kernel for Calibration<'_> {
                 let [early_re, early_im] = rounded_product(V::load(voltages), gain);
                 let [late_re, late_im] = rounded_product(V::load(&voltages[V::WIDTH / 2..]), gain);
                 let (re, im) = (early_re.narrow_i32(late_re), early_im.narrow_i32(late_im));
-                Complex { re, im }.into_samples().store(out);
+                lanes::prefetch(voltages, SPECTRA, V::WIDTH);
+                Complex { re, im }.into_samples().store_uncached(out);
             }
         }
+        lanes::finish_uncached_stores();
     }
 }
 

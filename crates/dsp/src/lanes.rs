@@ -85,6 +85,23 @@ pub(crate) trait Lanes: Pod {
     fn store<T: Pod>(self, values: &mut [T]) {
         bytemuck::cast_slice_mut(values)[..size_of::<Self>()].copy_from_slice(bytemuck::bytes_of(&self));
     }
+
+    /// Like [`Lanes::store`], but past the cache if it can, which saves reading what it overwrites. Nothing may touch
+    /// those values until [`finish_uncached_stores`].
+    #[inline(always)]
+    fn store_uncached<T: Pod>(self, values: &mut [T]) {
+        self.store(values);
+    }
+}
+
+/// Lets other threads see what has been stored past the cache.
+#[inline(always)]
+pub(crate) fn finish_uncached_stores() {
+    // SAFETY: every x86-64 CPU has the instruction.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_sfence()
+    };
 }
 
 /// Starts to fetch `count` values into the second-level cache. They may be out of range.

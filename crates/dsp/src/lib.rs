@@ -4,6 +4,7 @@ pub mod beamform;
 mod calibrate;
 mod channelize;
 pub mod correlate;
+mod gather;
 mod isa;
 mod kurtosis;
 mod lanes;
@@ -14,6 +15,7 @@ mod tile;
 
 pub use calibrate::calibrate;
 pub use channelize::{HISTORY, NOISE_GAIN, TAPS, channelize, window};
+pub use gather::gather_channel;
 pub use isa::Isa;
 pub use kurtosis::{PowerSums, power_sums};
 pub use synthesize::{MAX_WEIGHT, Noise, STREAM_DEVIATION, Source, synthesize};

@@ -34,7 +34,7 @@ pub struct Noise {
 /// A stream and its share in an antenna's samples.
 #[derive(Clone, Copy, Debug)]
 pub struct Source<'a> {
-    /// As many samples as the output.
+    /// As many samples as the output, or one period of 256.
     pub samples: &'a [Ci8],
     /// Real and imaginary part: the antenna's gain times the source's amplitude and phase.
     pub weight: [f32; 2],
@@ -63,10 +63,13 @@ pub struct Source<'a> {
 ///
 /// # Panics
 ///
-/// If `out`'s length is not a multiple of 256, or a source's differs from it.
+/// If `out`'s length is not a multiple of 256, or a source's is neither that nor 256.
 pub fn synthesize(isa: Isa, noise: Noise, sources: &[Source], out: &mut [Ci8]) {
     assert!(out.len().is_multiple_of(CHANNELS), "the length must be a multiple of {CHANNELS}");
-    assert!(sources.iter().all(|source| source.samples.len() == out.len()), "a source has another length");
+    assert!(
+        sources.iter().all(|source| [out.len(), CHANNELS].contains(&source.samples.len())),
+        "a source has another length"
+    );
     let sources: Vec<_> =
         sources.iter().map(|source| (source.samples, fixed_weight(source.weight))).collect();
     lanes::run(isa, Synthesis { noise, sources: &sources, out });
@@ -147,8 +150,9 @@ impl Kernel for Synthesis<'_> {
                 sum.im = generators[vector % parts].deviates(linear, cubic);
             }
             for &(samples, weight) in self.sources {
-                lanes::prefetch(samples, index * span + AHEAD, span);
-                let samples = &samples[index * span..][..span];
+                let at = if samples.len() == CHANNELS { index * span % CHANNELS } else { index * span };
+                lanes::prefetch(samples, at + AHEAD, span);
+                let samples = &samples[at..][..span];
                 for (vector, sum) in sums.iter_mut().enumerate() {
                     let samples = Complex::from_samples(V::load(&samples[vector * V::WIDTH..]));
                     let term = samples.mul(Complex::splat(weight));

@@ -5,7 +5,7 @@
 
 use std::arch::x86_64::*;
 
-use bytemuck::{Pod, Zeroable, cast};
+use bytemuck::{Pod, Zeroable, cast, cast_slice_mut, try_from_bytes_mut};
 
 use super::{CHUNK, Kernel, Lanes};
 
@@ -35,13 +35,14 @@ macro_rules! lanes {
         shift { $($shift:ident: $shift2:ident, $shift512:ident;)* }
         other { $(fn $other:ident $arguments:tt -> $result:ty: $other2:expr, $other512:expr;)* }
     ) => {
-        lanes!(Avx2 [$($binary $binary2)*] [$($unary $unary2)*] [$($shift $shift2)*]
+        lanes!(Avx2 _mm256_stream_si256 [$($binary $binary2)*] [$($unary $unary2)*] [$($shift $shift2)*]
             $($other $arguments $result: $other2;)*);
-        lanes!(Avx512 [$($binary $binary512)*] [$($unary $unary512)*] [$($shift $shift512)*]
+        lanes!(Avx512 _mm512_stream_si512 [$($binary $binary512)*] [$($unary $unary512)*] [$($shift $shift512)*]
             $($other $arguments $result: $other512;)*);
     };
     (
-        $vector:ident [$($binary:ident $two:ident)*] [$($unary:ident $one:ident)*] [$($shift:ident $by:ident)*]
+        $vector:ident $stream:ident
+        [$($binary:ident $two:ident)*] [$($unary:ident $one:ident)*] [$($shift:ident $by:ident)*]
         $($other:ident $arguments:tt $result:ty: $body:expr;)*
     ) => {
         impl Lanes for $vector {
@@ -49,6 +50,15 @@ macro_rules! lanes {
             $(lanes!($unary(self) Self: $one(cast(self)));)*
             $(lanes!($shift(self, bits: i32) Self: $by(self.0, _mm_cvtsi32_si128(bits)));)*
             $(lanes!($other $arguments $result: $body);)*
+
+            #[inline(always)]
+            fn store_uncached<T: Pod>(self, values: &mut [T]) {
+                match try_from_bytes_mut(&mut cast_slice_mut(values)[..size_of::<Self>()]) {
+                    // SAFETY: the CPU has the instruction, and the place is a whole, aligned vector.
+                    Ok(place) => unsafe { $stream(std::ptr::from_mut(place), self.0) },
+                    Err(_) => self.store(values),
+                }
+            }
         }
     };
     ($name:ident $arguments:tt $result:ty: $body:expr) => {

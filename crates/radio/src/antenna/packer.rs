@@ -1,4 +1,6 @@
-use kahn_dsp::{CHANNELS, SPECTRA};
+use bytemuck::cast_slice;
+use kahn_dsp::{CHANNELS, SPECTRA, gather_channel};
+use kahn_process::Filling;
 use kahn_process::prelude::*;
 
 use crate::elements::Sample;
@@ -35,7 +37,9 @@ impl Kind for Packer {
 
     fn fire(&mut self, (): &mut (), blocks: Self::Input, writes: &mut Writes) -> Result<()> {
         for channel in 0..CHANNELS {
-            writes.write(PACKETS.nth(channel), crate::elements::gathered(&blocks, channel, SPECTRA));
+            let mut packet = Filling::new(blocks.len() * SPECTRA * size_of::<Sample>());
+            gather_channel(blocks.iter().map(|block| cast_slice(block)), channel, &mut packet);
+            writes.write(PACKETS.nth(channel), Token::from(packet.finish()).cast());
         }
         blocks.into_iter().for_each(spares::give);
         Ok(())

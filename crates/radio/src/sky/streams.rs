@@ -48,13 +48,13 @@ thread_local! {
 }
 
 impl Stream {
-    /// Its samples during a block.
+    /// Its samples during a block. Of the tones, which repeat, it gives one period.
     pub fn samples(self, isa: Isa, simulation: Simulation, block: u64) -> Token<Sample> {
         let key = (simulation.seed, self, block);
         MEMO.with_borrow_mut(|memo| {
             let known = memo.iter().position(|(known, _)| *known == key).and_then(|index| memo.remove(index));
             let (_, samples) = known.unwrap_or_else(|| {
-                let mut samples = spares::take(BLOCK_SAMPLES);
+                let mut samples = spares::take(if self == Self::Tones { CHANNELS } else { BLOCK_SAMPLES });
                 self.fill(isa, simulation, block, cast_slice_mut(samples.make_mut()));
                 (key, samples)
             });
@@ -80,11 +80,10 @@ impl Stream {
             }
             Self::Tones => {
                 let tones = simulation.tones(block);
-                let period: [Ci8; CHANNELS] = std::array::from_fn(|sample| {
+                for (sample, out) in out.iter_mut().enumerate() {
                     let turns = |channel| (channel as f64 / CHANNELS as f64 - 0.5) * sample as f64;
-                    quantize(tones.iter().map(|tone| phasor(turns(tone.channel))).sum())
-                });
-                out.as_chunks_mut().0.fill(period);
+                    *out = quantize(tones.iter().map(|tone| phasor(turns(tone.channel))).sum());
+                }
             }
             Self::Pulse => {
                 let pulse = simulation.pulses(block..block + 1, 1).next().expect("a pulse is passing");
