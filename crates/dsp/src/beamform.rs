@@ -21,6 +21,9 @@ pub const WEIGHT_SCALE: i8 = 52;
 /// With more antennas a sum of powers could overflow.
 pub const MAX_ANTENNAS: usize = 1 << 14;
 
+/// So many antennas are transposed at once, which keeps them in the second-level cache.
+const ANTENNAS_AT_ONCE: usize = 240;
+
 /// The nearest integer weight to one of magnitude 1 at most.
 pub fn quantize_weight(re: f32, im: f32) -> Ci8 {
     let [re, im] = [re, im].map(|part| libm::rintf(part.clamp(-1.0, 1.0) * f32::from(WEIGHT_SCALE)) as i8);
@@ -29,7 +32,8 @@ pub fn quantize_weight(re: f32, im: f32) -> Ci8 {
 
 /// The most memory that [`form_beams`] uses, and mostly keeps, in each thread that calls it.
 pub fn scratch_bytes(antennas: usize, beams: usize) -> usize {
-    product_bytes(SPECTRA + beams, antennas) + beams.next_multiple_of(GROUP) * SPECTRA * size_of::<[i32; 2]>()
+    product_bytes(SPECTRA + beams, antennas.min(ANTENNAS_AT_ONCE))
+        + beams.next_multiple_of(GROUP) * SPECTRA * size_of::<[i32; 2]>()
 }
 
 /// Forms the beams of one block, given as [`SPECTRA`] samples for each antenna.
@@ -83,15 +87,17 @@ fn form_by_product(isa: Isa, antennas: &[&[Ci8]], weights: &[Ci8], powers: &mut 
     use crate::tile::Tile;
     const { assert!(GROUP == SPECTRA_PER_POWER) };
 
-    let beams: Vec<_> = weights.chunks(antennas.len()).collect();
-    let mut tiles = vec![Tile::default(); beams.len().div_ceil(GROUP) * POWERS];
-    SCRATCH.with_borrow_mut(|scratch| {
-        scratch.rows.fill_from_rows(&beams);
-        scratch.columns.fill_from_swapped_columns(antennas);
-        let place = |row, column| row * POWERS + column;
-        let product = Product { rows: &scratch.rows, columns: &scratch.columns, shape: Shape::Full, place };
-        product.add_to(isa, &mut tiles, &mut scratch.packed);
-    });
+    let mut tiles = vec![Tile::default(); powers.len().div_ceil(GROUP) * POWERS];
+    for (first, some) in (0..).step_by(ANTENNAS_AT_ONCE).zip(antennas.chunks(ANTENNAS_AT_ONCE)) {
+        let beams: Vec<_> = weights.chunks(antennas.len()).map(|beam| &beam[first..][..some.len()]).collect();
+        SCRATCH.with_borrow_mut(|scratch| {
+            scratch.rows.fill_from_rows(&beams);
+            scratch.columns.fill_from_swapped_columns(some);
+            let (rows, columns, place) =
+                (&scratch.rows, &scratch.columns, |row, column| row * POWERS + column);
+            Product { rows, columns, shape: Shape::Full, place }.add_to(isa, &mut tiles, &mut scratch.packed);
+        });
+    }
     for (beam, powers) in powers.iter_mut().enumerate() {
         for (to, tile) in powers.iter_mut().zip(&tiles[beam / GROUP * POWERS..]) {
             *to = power(tile[beam % GROUP].as_flattened());
