@@ -119,7 +119,7 @@ def follow(workers: Cluster, options: argparse.Namespace) -> tuple[Json, float]:
 
 
 def report_store(workers: Cluster, seconds: float) -> None:
-    outputs = len(list(workers.store.glob("**/output/*")))
+    outputs = sum(path.is_file() for path in workers.store.glob("**/output/**/*"))
     records = max(int(record.name) for record in workers.store.glob("**/records/*"))
     print(f"a second: {outputs / seconds:.0f} puts of output, {records / seconds:.0f} log records")
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytesize::ByteSize;
 
 use super::job::{Context, Driver, Fetching, Phase};
+use super::members::is_crowd;
 use super::news::Placed;
 use super::seating::leaders_memory;
 use crate::control::Control;
@@ -39,8 +40,11 @@ impl Driver {
             (most, _) => {
                 // A new leader usually means one dead worker: the last leader.
                 let missing = job.workers.iter().filter(|worker| !up.contains(worker)).count();
-                self.has_run
-                    || is_settled
+                // A crowd that has gone at once is likelier to come straight back than to be dead.
+                let is_crowd_due = is_crowd(missing, job.workers.len())
+                    && !(is_settled
+                        && self.pause.as_ref().is_none_or(|pause| context.io.now >= pause.since + settle));
+                ((self.has_run || is_settled) && !is_crowd_due)
                     || up.len() >= most as usize
                     || (missing == 1 && job.workers.len() > 1)
             }

@@ -14,9 +14,11 @@ const BLAME_MEMORY: Time = 60 * SECOND;
 const FIRST_SHUNNING: Time = 15 * SECOND;
 /// A worker that would be slow to doubt the leader needs fewer beats, but one in this many.
 const MOST_BEATS_APART: u64 = 4;
-/// If more than this part of the workers, and than this many, fall silent at once, the leader may be the one
-/// who is hard of hearing.
-const CROWD: (usize, usize) = (8, 16);
+
+/// Whether these are too many of all the workers to have failed by chance at one time.
+pub(super) fn is_crowd(some: usize, all: usize) -> bool {
+    some > (all / 8).max(16)
+}
 
 pub(super) struct Member {
     pub profile: Profile,
@@ -157,7 +159,8 @@ impl Members {
                 move |link: Link, member: &Member| link != Link::Own && now >= member.heard_at + span;
             self.by_link.iter().filter(move |(link, member)| is_silent(**link, member)).map(|(&link, _)| link)
         };
-        let is_crowd = silent_for(SILENCE / 2).count() > (self.count() / CROWD.0).max(CROWD.1);
+        // Then it may be the leader that is hard of hearing.
+        let is_crowd = is_crowd(silent_for(SILENCE / 2).count(), self.count());
         silent_for(if is_crowd { 3 * SILENCE } else { SILENCE }).collect()
     }
 

@@ -25,7 +25,7 @@ const STARVED_AFTER: Time = 2 * SECOND;
 const STARVED_IF_READ_BEFORE: Time = 3500 * MILLISECOND;
 /// After this long a busy reader is not expected back, and its queue grows without the writer waiting.
 const FORSAKEN_AFTER: Time = 30 * SECOND;
-/// For this long after a starved queue has grown, the sink asks again almost at once.
+/// For this long after a starved queue has grown, the sink asks again almost at once, and then ever later.
 const STARVING_FOR: Time = SECOND;
 const STARVING_INQUIRY: Time = 5 * MILLISECOND;
 /// Just under 5 s, to leave time for the report.
@@ -87,7 +87,7 @@ impl Shard {
         let asked_at = sink.current.asked_at.filter(|_| sink.wait_number == slot.wait_number);
         let (last, stall) = (asked_at.unwrap_or(slot.since), slot.since + STALL_AFTER);
         let delay = if last < sink.starving_until {
-            STARVING_INQUIRY
+            STARVING_INQUIRY.max((last + STARVING_FOR).saturating_sub(sink.starving_until) / 2)
         } else if self.detector.allowance.is_left() {
             (last - slot.since).clamp(FIRST_INQUIRY, PERIOD)
         } else {
