@@ -51,13 +51,14 @@ BATCH
 done
 
 export AWS_ENDPOINT_URL=$(addresses 4 5 6 7 | sed -E 's|[^,]+|http://&:9000|g')
+# In sessions of their own, the scheduler doesn't let hundreds of workers crowd the servers out.
 for machine in 1 2 3; do
-    keep $machine etcd fleet/store.sh etcd "$data/$machine" "$(address $machine)" "$(addresses 1 2 3)"
+    keep $machine etcd setsid fleet/store.sh etcd "$data/$machine" "$(address $machine)" "$(addresses 1 2 3)"
 done
 mkdir /run/data
 for machine in 4 5 6 7; do
     mkdir "$data/$machine"
-    keep $machine s3 unshare --mount sh -c "mount --bind $data/$machine /run/data &&
+    keep $machine s3 setsid unshare --mount sh -c "mount --bind $data/$machine /run/data &&
         exec fleet/store.sh s3 /run/data $(address $machine) $(addresses 4 5 6 7)"
 done
 on 0 fleet/store.sh init "$(addresses 1 2 3)"

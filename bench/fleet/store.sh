@@ -23,7 +23,8 @@ etcd)
     ;;
 s3)
     mkdir -p "$2/minio"
-    chattr +D "$2/minio" # what mounting with dirsync does, for one tree
+    # What mounting with dirsync does, for one tree. A rehearsal may keep its store in memory.
+    [[ $(stat -f -c %T "$2") == tmpfs ]] || chattr +D "$2/minio"
     export MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY
     export MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CONN_USER_TIMEOUT=2s
     export MINIO_CI_CD=1 # or it refuses a drive on the root file system

@@ -197,14 +197,17 @@ impl Uploads {
         let is_wave_done = self.wave.as_ref().is_some_and(|wave| wave.unfinished_shards == 0);
         let is_wave_due = is_wave_done || self.wave.as_ref().is_some_and(|wave| is_full(wave.pack.charged));
         let has_output = !self.output.is_empty() || !self.ended.is_empty();
-        let is_time = in_flight < MOST_IN_FLIGHT && (io.now >= self.output_due || !self.ended.is_empty());
+        // Output that doesn't fill an object waits for the last, so a slow store gets fewer puts and not more.
+        let is_output = |upload: &Upload| !upload.is_durable && matches!(upload.news, Some(News::Output(..)));
+        let may_send = in_flight < MOST_IN_FLIGHT && !self.in_order.iter().any(is_output);
+        let is_time = may_send && (io.now >= self.output_due || !self.ended.is_empty());
         if has_output && (is_wave_done || is_time || is_full(self.output_charged)) {
             self.send_output(io, run, requests);
         }
         if is_wave_due {
             self.send_pieces(io, run, requests);
         }
-        if self.output.is_empty() || in_flight >= MOST_IN_FLIGHT { NEVER } else { self.output_due }
+        if self.output.is_empty() || !may_send { NEVER } else { self.output_due }
     }
 
     fn send_output(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
