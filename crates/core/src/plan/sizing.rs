@@ -12,6 +12,9 @@ use crate::budget::discretionary;
 /// Unstated capacities, if memory allows: a burst that stays in cache, and enough to cover a round trip.
 const LOCAL_CAPACITY: u64 = 32 << 10;
 const REMOTE_CAPACITY: u64 = 512 << 10;
+/// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
+const WRITER_TOKENS: u64 = 1 << 18;
+const PORT_TOKENS: u64 = 2048;
 
 /// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
 pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
@@ -36,6 +39,13 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
 }
 
 impl Planner<'_> {
+    /// A writer's ports share its rate, so each of many needs fewer tokens to cover a round trip. Any more
+    /// would only be seconds of work waiting, which hides from balancing where the work is going.
+    fn deepest(&self, end: &EndPlan) -> u64 {
+        let ports = self.graph.process(self.channel(end.channel).writer).outputs.len() as u64;
+        (WRITER_TOKENS / ports).max(PORT_TOKENS) * end.footprint.sizes.heaviest()
+    }
+
     /// Shares out the discretionary part of one worker's room: some for speed, most of the rest for stated capacities.
     /// Where that is too little the largest are cut down first; growth restores any that prove needed.
     /// A writer's end is given its window as a share, until [`agree_on_windows`].
@@ -46,7 +56,7 @@ impl Planner<'_> {
                 Beyond::Store { .. } | Beyond::Journal { .. } => None,
                 Beyond::Reader(_) => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
                 _ if let Some(stated) = self.channel(end.channel).capacity => Some((true, stated)),
-                Beyond::Writer { .. } => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
+                Beyond::Writer { .. } => Some((false, REMOTE_CAPACITY.max(2 * heaviest).min(self.deepest(end)))),
                 Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
             }
         };
