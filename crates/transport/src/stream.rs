@@ -57,15 +57,14 @@ impl Stream {
         self.socket().peer_addr()
     }
 
-    /// Lets bytes go unacknowledged this long before it fails. While idle it is then probed only three times a
-    /// minute, which suits a member that has hundreds of connections.
+    /// Lets bytes go unacknowledged this long before it fails. The more patient it is, the less often it is
+    /// probed while idle, which suits a member that has hundreds of connections.
     pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
-        // A lost probe is fatal as soon as the next is due, so they are as far apart as the patience.
-        set_timeouts(
-            self.socket(),
-            patience,
-            &TcpKeepalive::new().with_time(LONG_IDLE).with_interval(patience),
-        )
+        // The kernel counts the patience from the last packet heard. Probes must begin well within it, or the
+        // loss of a single one is fatal.
+        let (idle, interval) = (LONG_IDLE.min(patience / 2), patience / 10);
+        let [idle, interval] = [idle, interval].map(|span| span.max(Duration::from_secs(1)));
+        set_timeouts(self.socket(), patience, &TcpKeepalive::new().with_time(idle).with_interval(interval))
     }
 
     /// Has the current runtime watch the socket, in place of the one that opened it.
