@@ -1,6 +1,9 @@
 //! Spreading calls over equivalent servers, and failing over between them.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -9,6 +12,11 @@ use crate::{Error, Result};
 
 /// How long a server that failed, or was overtaken, is asked last.
 const SUSPICION: Duration = Duration::from_secs(30);
+
+/// A call that every gateway has failed waits before it says so, twice as long as the one before it. That is the
+/// back-off that a throttling server asks for, whatever the pace at which callers retry.
+const SHORTEST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 
 /// Bounds the load that second opinions add to gateways that are all merely slow.
 const MOST_GATEWAYS_AT_ONCE: usize = 3;
@@ -39,6 +47,7 @@ pub struct Endpoints<Server> {
 struct Standing {
     next: usize,
     suspect_until: Vec<Instant>,
+    backoff: Duration,
 }
 
 impl<Server> Endpoints<Server> {
@@ -46,6 +55,7 @@ impl<Server> Endpoints<Server> {
         let standing = Standing {
             next: fastrand::usize(..servers.len()),
             suspect_until: vec![Instant::now(); servers.len()],
+            backoff: SHORTEST_BACKOFF,
         };
         Self { servers, role, standing: Mutex::new(standing) }
     }
@@ -78,12 +88,14 @@ impl<Server> Endpoints<Server> {
                 Some((position, answer)) = running.next() => match answer {
                     Err(error) if error.is_transient() => {
                         if running.is_empty() && asked >= attempts {
+                            self.back_off().await;
                             return Err(error);
                         }
                         tracing::debug!(%error, "trying another server");
                     }
                     answer => {
                         self.record(&order[..position % order.len()], server(position));
+                        self.standing().backoff = SHORTEST_BACKOFF;
                         return answer;
                     }
                 },
@@ -96,9 +108,24 @@ impl<Server> Endpoints<Server> {
         }
     }
 
+    async fn back_off(&self) {
+        if self.role == Role::Gateway {
+            let pause = {
+                let mut standing = self.standing();
+                let next = (2 * standing.backoff).min(LONGEST_BACKOFF);
+                std::mem::replace(&mut standing.backoff, next)
+            };
+            sleep(pause.mul_f64(1.0 - fastrand::f64() / 2.0)).await;
+        }
+    }
+
+    fn standing(&self) -> MutexGuard<'_, Standing> {
+        self.standing.lock().expect("no holder panics")
+    }
+
     fn order(&self) -> Vec<usize> {
         let (count, now) = (self.servers.len(), Instant::now());
-        let mut standing = self.standing.lock().expect("no holder panics");
+        let mut standing = self.standing();
         let mut order: Vec<usize> = (0..count).map(|step| (standing.next + step) % count).collect();
         order.sort_by_key(|&server| standing.suspect_until[server] > now);
         if self.role == Role::Gateway {
@@ -109,7 +136,7 @@ impl<Server> Endpoints<Server> {
 
     fn record(&self, passed_over: &[usize], best: usize) {
         let now = Instant::now();
-        let mut standing = self.standing.lock().expect("no holder panics");
+        let mut standing = self.standing();
         for &server in passed_over {
             standing.suspect_until[server] = now + SUSPICION;
         }

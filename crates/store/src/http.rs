@@ -1,6 +1,6 @@
 //! The HTTP client under both S3 and etcd.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use reqwest::{Certificate, ClientBuilder, Url};
 
@@ -27,6 +27,14 @@ pub fn parse_endpoints(what: &str, lists: &[impl AsRef<str>]) -> Result<Vec<Stri
     items.filter(|item| !item.is_empty()).map(parse).collect()
 }
 
+/// Whether others on the network can read and forge what goes to this address.
+pub fn is_exposed(endpoint: &str) -> bool {
+    let is_local = |host: &str| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    };
+    Url::parse(endpoint).is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_local))
+}
+
 /// A client that notices dead servers in seconds. It trusts the authorities in the file that the variable
 /// `authorities` names, or else the system's. This reads files, so it blocks.
 pub fn client(endpoints: &[String], settings: &Settings, authorities: &str) -> Result<ClientBuilder> {
@@ -40,6 +48,8 @@ pub fn client(endpoints: &[String], settings: &Settings, authorities: &str) -> R
     #[cfg(target_os = "linux")]
     let builder = builder.tcp_user_timeout(DEAD_PATH_TIMEOUT);
     let plain = !endpoints.is_empty() && endpoints.iter().all(|endpoint| endpoint.starts_with("http:"));
+    // A proxy that is set for other programs would see the cluster's key.
+    let builder = if plain { builder.no_proxy() } else { builder };
     Ok(match settings.file(authorities)? {
         Some(pem) => match Certificate::from_pem_bundle(&pem) {
             Ok(certificates) if !certificates.is_empty() => builder.tls_certs_only(certificates),

@@ -13,6 +13,14 @@ use crate::{Error, Result, error::Kind, http, settings::Settings};
 /// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
 const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
 
+/// None stands for Amazon's.
+pub fn endpoints(settings: &Settings) -> Result<Vec<String>> {
+    let listed = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
+        .into_iter()
+        .find_map(|name| Some(http::parse_endpoints(name, &[settings.get(name)?])));
+    Ok(listed.transpose()?.unwrap_or_default())
+}
+
 pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc<dyn ObjectStore>>> {
     let has_keys =
         settings.get("AWS_ACCESS_KEY_ID").is_some() && settings.get("AWS_SECRET_ACCESS_KEY").is_some();
@@ -22,10 +30,7 @@ pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc
         );
         return Err(Error::refused(place, advice));
     }
-    let listed = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
-        .into_iter()
-        .find_map(|name| Some(http::parse_endpoints(name, &[settings.get(name)?])));
-    let endpoints = listed.transpose()?.unwrap_or_default();
+    let endpoints = endpoints(settings)?;
     let client =
         http::client(&endpoints, settings, "AWS_CA_BUNDLE")?.http1_only().pool_max_idle_per_host(4).build();
     let client = client.map_err(|error| Error::caused_by(Kind::Refused, place, &error))?;

@@ -15,6 +15,7 @@ use crate::{
     location::Location,
     log::{DirectoryLog, EtcdLog, NamedLogs},
     objects::Objects,
+    s3,
     settings::Settings,
     store::Parts,
 };
@@ -83,10 +84,24 @@ impl Site {
         }
         let store = self.assemble(descriptor.clone()).await?;
         store.log().read(u64::MAX).await?;
+        self.warn_of_plain_http(&descriptor)?;
         if moved {
             self.save(descriptor, Save::Replace).await?;
         }
         Ok(store)
+    }
+
+    fn warn_of_plain_http(&self, descriptor: &Descriptor) -> Result<()> {
+        let exposed = |endpoints: &[String]| endpoints.iter().any(|endpoint| http::is_exposed(endpoint));
+        if matches!(self.location, Location::S3 { .. }) && exposed(&s3::endpoints(&self.settings)?) {
+            tracing::warn!(
+                "S3 is reached over http://, so whoever can watch the network can read the cluster's key"
+            );
+        }
+        if exposed(&descriptor.etcd) {
+            tracing::warn!("etcd is reached over http://, so whoever is on that network can rewrite the log");
+        }
+        Ok(())
     }
 
     fn absent(&self) -> Error {

@@ -74,6 +74,15 @@ impl Store {
         self.0.objects.get_stored(name, range).await
     }
 
+    /// Like [`Store::get_range`], but takes the first "not found" for an answer, though a bucket that is
+    /// restarting may be wrong. It is for callers that have somewhere else to look, or that will ask again.
+    pub async fn look_for_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        self.0.objects.get(name, Some(range)).await
+    }
+
     /// Deletes an object, if it exists.
     pub async fn delete(&self, name: &str) -> Result<()> {
         self.0.objects.delete(name).await

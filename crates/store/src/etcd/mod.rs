@@ -2,7 +2,10 @@
 
 mod messages;
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{Mutex, Once},
+    time::Duration,
+};
 
 use bytes::{BufMut, Bytes};
 use messages::{Compaction, Login, Session};
@@ -13,7 +16,7 @@ use prost::Message;
 use crate::{
     Error, Result,
     endpoints::{Endpoints, Patience, Role},
-    error::Kind,
+    error::{Kind, optional},
     http,
     settings::Settings,
 };
@@ -33,6 +36,7 @@ pub struct Client {
     members: Endpoints<Member>,
     login: Option<Login>,
     place: String,
+    warning: Once,
 }
 
 struct Member {
@@ -59,7 +63,13 @@ impl Client {
         let login = settings.get("KAHN_ETCD_USER").map(|name| Login { name: name.into(), password });
         let members = urls.into_iter().map(|url| Member { url, token: Mutex::default() }).collect();
         let http = builder.build().map_err(refused)?;
-        Ok(Self { http, members: Endpoints::new(members, Role::ConsensusMember), login, place })
+        Ok(Self {
+            http,
+            members: Endpoints::new(members, Role::ConsensusMember),
+            login,
+            place,
+            warning: Once::new(),
+        })
     }
 
     pub fn place(&self) -> &str {
@@ -72,8 +82,18 @@ impl Client {
     }
 
     /// Lets etcd reuse the space of what was overwritten or deleted before `revision`.
-    pub async fn forget_history(&self, revision: i64) -> Result<()> {
-        crate::error::optional(self.call::<()>("KV/Compact", &Compaction { revision }).await).map(drop)
+    ///
+    /// Some versions let only their `root` do that. The log works without it, and the next call makes up for this one.
+    pub async fn forget_history(&self, revision: i64) {
+        if let Err(error) = optional(self.call::<()>("KV/Compact", &Compaction { revision }).await)
+            && !error.is_transient()
+        {
+            self.warning.call_once(|| {
+                tracing::warn!(
+                    "{error}: etcd's history will fill it, unless it has --auto-compaction-retention"
+                );
+            });
+        }
     }
 
     async fn call<Reply: Message + Default>(&self, method: &str, request: &impl Message) -> Result<Reply> {

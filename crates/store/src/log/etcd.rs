@@ -6,7 +6,7 @@
 //! | `trimmed` | the index of the snapshot, or 0 |
 //! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
@@ -29,6 +29,9 @@ pub struct EtcdLog {
     etcd: Arc<Client>,
     keys: Keys,
     large: Objects,
+    /// The names of the large record, and of the large snapshot, that were stored last. A call that is repeated
+    /// because etcd failed it must not put their keys again.
+    stored: [Mutex<String>; 2],
 }
 
 struct Keys {
@@ -73,7 +76,7 @@ impl EtcdLog {
     }
 
     pub fn new(etcd: Arc<Client>, cluster: &str, large: Objects) -> Self {
-        Self { etcd, keys: Keys::new(cluster), large }
+        Self { etcd, keys: Keys::new(cluster), large, stored: Default::default() }
     }
 
     pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
@@ -98,7 +101,7 @@ impl EtcdLog {
 
     pub async fn read(&self, from: u64) -> Result<Tail> {
         let mut tail = Tail::default();
-        let (mut next, since) = (from, tokio::time::Instant::now());
+        let (mut next, mut doubt) = (from, self.large.doubt());
         loop {
             let (last, page) = self.page(next).await?;
             let wanted = next;
@@ -112,7 +115,7 @@ impl EtcdLog {
                         (Page::Trimmed { index, .. }, Slot::Snapshot(snapshot)) => index > snapshot,
                         (Page::Records(_), _) => false,
                     };
-                    if !overtaken && !self.large.doubt_denial(since).await {
+                    if !overtaken && !doubt.remains().await {
                         return Err(Error::corrupt(format!("{slot} of the log"), error));
                     }
                 }
@@ -143,7 +146,7 @@ impl EtcdLog {
         if trimmed < index {
             return Err(beyond_the_end(self.etcd.place(), index));
         }
-        self.etcd.forget_history(outcome.revision()).await?;
+        self.etcd.forget_history(outcome.revision()).await;
         self.collect(trimmed).await
     }
 
@@ -208,10 +211,21 @@ impl EtcdLog {
             [&[INLINE], &bytes[..]].concat()
         } else {
             let digest = fingerprint(slot, bytes.clone()).await?;
-            self.large.put(&large_name(slot, &digest), vec![bytes]).await?;
+            self.store_once(slot, large_name(slot, &digest), bytes).await?;
             [&[POINTER], &digest[..]].concat()
         };
         Ok([&slot.header(&payload), &payload[..]].concat().into())
+    }
+
+    /// The object is collected only once its slot is trimmed, and then nothing can point to it any more.
+    async fn store_once(&self, slot: Slot, name: String, bytes: Bytes) -> Result<()> {
+        let stored =
+            || self.stored[usize::from(matches!(slot, Slot::Snapshot(_)))].lock().expect("no holder panics");
+        if *stored() != name {
+            self.large.put(&name, vec![bytes]).await?;
+            *stored() = name;
+        }
+        Ok(())
     }
 
     async fn unseal(&self, slot: Slot, frame: Bytes) -> Result<Bytes> {

@@ -19,7 +19,7 @@ use futures_util::{FutureExt, TryStreamExt, future::BoxFuture};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use tokio::time::timeout;
 
-use super::{Objects, passing, patience};
+use super::{Objects, errors::passing, patience};
 use crate::{Error, Result, error::Kind, files};
 
 /// Large objects are seldom read soon, and pages that are used again cost less than new ones.

@@ -1,13 +1,20 @@
 //! The one object of a bucket that has a fixed key, may be replaced, and whose absence matters.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use object_store::{
     Error::{AlreadyExists, NotFound, PermissionDenied},
     ObjectStore, ObjectStoreExt, PutMode,
     path::Path,
 };
 
-use super::{Objects, passing, patience};
+use super::{
+    Objects,
+    errors::{convert_at_opening, passing},
+    patience,
+};
 use crate::{Result, endpoints::Patience};
 
 impl Objects {
@@ -29,16 +36,24 @@ impl Objects {
     /// stored another object and shown it.
     pub async fn get_or_prove_absent(&self, name: &str) -> Result<Bytes> {
         let (path, place) = self.locate(name)?;
-        let (path, prefix) = (&path, &self.prefix);
-        let attempt = |server| async move {
-            match read(server, path).await {
-                Err(NotFound { .. }) => check_health(server, prefix).await?,
-                result => return result,
-            }
-            read(server, path).await
+        let attempt = |server| {
+            read_or_prove_absent(server, &path, &self.prefix)
+                .map_err(|error| convert_at_opening(&place, error))
         };
-        self.call(&place, patience(0), attempt).await
+        self.servers.call(&place, patience(0), attempt).await
     }
+}
+
+async fn read_or_prove_absent(
+    server: &Arc<dyn ObjectStore>,
+    path: &Path,
+    prefix: &Path,
+) -> object_store::Result<Bytes> {
+    match read(server, path).await {
+        Err(NotFound { .. }) => check_health(server, prefix).await?,
+        result => return result,
+    }
+    read(server, path).await
 }
 
 async fn read(server: &dyn ObjectStore, path: &Path) -> object_store::Result<Bytes> {

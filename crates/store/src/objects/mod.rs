@@ -2,6 +2,8 @@
 
 mod copies;
 mod descriptor;
+mod errors;
+mod folders;
 
 use std::{
     collections::HashSet,
@@ -12,18 +14,17 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
+use futures_util::{StreamExt, TryFutureExt};
 use object_store::{
     GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path,
 };
-use percent_encoding::percent_decode_str;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
+use self::errors::{Doubt, convert};
 use crate::{
     Error, Result,
     endpoints::{Endpoints, Patience, Role},
-    error::{Kind, optional},
-    files,
+    error::optional,
     location::Location,
     s3,
     settings::Settings,
@@ -31,11 +32,6 @@ use crate::{
 
 /// A download that has gone this long without a byte is given up.
 const SILENCE: Duration = Duration::from_secs(5);
-/// How long a bucket must deny a stored object for it to count as lost.
-const DISBELIEF: Duration = Duration::from_secs(20);
-/// A listing takes as long as the store is large.
-const LISTING: Patience =
-    Patience { ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
 
 /// How long to wait for a call that moves `bytes`: another server is asked below 20 MB/s, and the call
 /// fails below 1 MB/s.
@@ -136,88 +132,20 @@ impl Objects {
 
     /// Reads part of an object that is known to have been stored.
     pub async fn get_stored(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let since = Instant::now();
+        let mut doubt = self.doubt();
         loop {
             match self.get(name, Some(range.clone())).await {
-                Err(error) if error.is_not_found() && self.doubt_denial(since).await => {}
+                Err(error) if error.is_not_found() && doubt.remains().await => {}
                 result => return result,
             }
         }
     }
 
-    /// An S3 cluster that is restarting says for a while that its objects don't exist. Returns, after a
-    /// pause, whether a read that began at `since` and was denied should be made again.
-    pub async fn doubt_denial(&self, since: Instant) -> bool {
-        let is_doubtful = self.directory.is_none() && since.elapsed() < DISBELIEF;
-        if is_doubtful {
-            sleep(DISBELIEF / 50).await;
-        }
-        is_doubtful
+    pub fn doubt(&self) -> Doubt {
+        Doubt::new(self.directory.is_none())
     }
 
     pub async fn delete_key(&self, path: &Path, place: &str) -> Result<()> {
         optional(self.call(place, patience(0), |server| server.delete(path)).await).map(drop)
-    }
-
-    fn local_path(&self, path: &Path) -> Option<std::path::PathBuf> {
-        let below = path.prefix_match(&self.prefix).into_iter().flatten();
-        Some(below.fold(self.directory.clone()?, |directory, part| directory.join(part.as_ref())))
-    }
-
-    pub async fn remove_directory(&self, folder: &str) -> Result<()> {
-        let (path, place) = self.locate(folder)?;
-        let Some(directory) = self.local_path(&path) else { return Ok(()) };
-        let remove = move || optional(crate::error::At::at(std::fs::remove_dir_all(&directory), &directory));
-        files::off_thread(place, remove).await.map(drop)
-    }
-
-    pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let (path, place) = match folder.trim_end_matches('/') {
-            "" => (self.prefix.clone(), self.place.clone()),
-            folder => self.locate(folder)?,
-        };
-        if let Some(directory) = self.local_path(&path) {
-            // object_store stages a put as "name#1". A '#' in a caller's name is escaped.
-            let sweep = move || {
-                files::sweep(&directory, |name| name.contains('#'));
-                Ok(())
-            };
-            files::off_thread(&place, sweep).await?;
-        }
-        let start = self.prefix.as_ref().len();
-        let name = |path: Path| {
-            let key = path.as_ref()[start..].trim_start_matches('/');
-            percent_decode_str(key.split_once("~/").map_or(key, |(plain, _)| plain))
-                .decode_utf8_lossy()
-                .into_owned()
-        };
-        let listing =
-            |server: &dyn ObjectStore| server.list(Some(&path)).map_ok(|object| name(object.location));
-        let mut names: Vec<String> =
-            self.call(&place, LISTING, |server| listing(server).try_collect()).await?;
-        names.sort_unstable();
-        names.dedup();
-        Ok(names)
-    }
-}
-
-/// Makes any error one that may pass, for a server that denies an object which it has just stored.
-fn passing(error: object_store::Error) -> object_store::Error {
-    object_store::Error::Generic { store: "S3", source: error.into() }
-}
-
-fn convert(place: &str, error: object_store::Error) -> Error {
-    use object_store::Error::{InvalidPath, NotFound, PermissionDenied, Unauthenticated};
-    match error {
-        NotFound { source, .. } if source.to_string().contains("NoSuchBucket") => {
-            Error::refused(place, "the bucket doesn't exist")
-        }
-        NotFound { .. } => Error::new(Kind::NotFound, place, "not found"),
-        InvalidPath { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Error::refused(place, error),
-        // object_store has no variant for this, in either back end.
-        _ if ["InvalidRange", "range was invalid"].iter().any(|text| error.to_string().contains(text)) => {
-            Error::corrupt(place, "it ends before the bytes wanted")
-        }
-        _ => Error::caused_by(Kind::Unavailable, place, &error),
     }
 }

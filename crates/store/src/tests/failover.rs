@@ -160,3 +160,14 @@ async fn a_put_that_is_repeated_after_failing_leaves_its_first_key_alone() {
     assert!(files.get_key(path, place, None).await.unwrap_err().is_not_found());
     assert!(files.get("a", None).await.unwrap() == bytes);
 }
+
+#[tokio::test]
+async fn an_append_that_etcd_fails_stores_its_large_record_once() {
+    let Some(fixture) = Fixture::s3_and_etcd().await else { return };
+    let (log, record) = (fixture.store.log(), noise(1 << 20));
+    fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::HangUp));
+    assert!(log.append(1, record.clone()).await.unwrap_err().is_transient());
+    fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
+    fixture.s3_relays.iter().for_each(|relay| relay.set(Behaviour::HangUp));
+    assert!(log.append(1, record).await.unwrap());
+}

@@ -6,6 +6,7 @@ mod log;
 mod objects;
 mod opening;
 mod relay;
+mod replies;
 
 use bytes::Bytes;
 use relay::Relay;

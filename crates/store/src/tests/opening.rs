@@ -124,3 +124,9 @@ fn s3_without_keys_is_refused_rather_than_asking_the_cloud() {
     let error = crate::s3::clients("s3://bucket", "bucket", &Default::default()).unwrap_err();
     assert!(error.to_string().contains("AWS_ACCESS_KEY_ID"));
 }
+
+#[test]
+fn only_plain_http_to_another_machine_is_exposed() {
+    let endpoints = ["http://192.0.2.1:9000", "https://192.0.2.1", "http://[::1]:1", "http://localhost:2379"];
+    assert_eq!(endpoints.map(crate::http::is_exposed), [true, false, false, false]);
+}

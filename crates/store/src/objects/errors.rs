@@ -1,0 +1,84 @@
+//! What `object_store`'s errors mean for a caller: above all, whether to try again.
+
+use std::time::Duration;
+
+use object_store::Error::{InvalidPath, NotFound, PermissionDenied, Unauthenticated};
+use tokio::time::{Instant, sleep};
+
+use crate::{Error, error::Kind};
+
+/// How long a bucket must deny a stored object for it to count as lost.
+const DISBELIEF: Duration = Duration::from_secs(20);
+
+pub fn convert(place: &str, error: object_store::Error) -> Error {
+    match error {
+        // The bucket was there when the store was opened, and a server that restarts can deny it.
+        _ if has_code(&error, "NoSuchBucket") => Error::unavailable(place, "the server denies the bucket"),
+        // This is a 403 too, but passes when a clock is set.
+        _ if has_code(&error, "RequestTimeTooSkewed") => {
+            Error::unavailable(place, "this machine's date is too far from the S3 server's")
+        }
+        NotFound { .. } => Error::new(Kind::NotFound, place, "not found"),
+        InvalidPath { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Error::refused(place, error),
+        // object_store has no variant for this, in either back end.
+        _ if has_code(&error, "InvalidRange") || error.to_string().contains("range was invalid") => {
+            Error::corrupt(place, "it ends before the bytes wanted")
+        }
+        _ => Error::caused_by(Kind::Unavailable, place, &error),
+    }
+}
+
+/// Like [`convert`], for a bucket that has yet to be seen.
+pub fn convert_at_opening(place: &str, error: object_store::Error) -> Error {
+    match has_code(&error, "NoSuchBucket") {
+        true => Error::refused(place, "the bucket doesn't exist"),
+        false => convert(place, error),
+    }
+}
+
+/// Makes any error one that may pass, for a server that denies an object which it has just stored.
+pub fn passing(error: object_store::Error) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source: error.into() }
+}
+
+/// The message quotes S3's reply, and also the object's name, in which `<` is escaped.
+fn has_code(error: &object_store::Error, code: &str) -> bool {
+    error.to_string().contains(&format!("<Code>{code}</Code>"))
+}
+
+/// An S3 cluster that is restarting says for a while that its objects don't exist.
+pub struct Doubt {
+    is_warranted: bool,
+    /// Not the start of the read, which may have waited for the server to come back.
+    first_denial: Option<Instant>,
+}
+
+impl Doubt {
+    pub fn new(is_warranted: bool) -> Self {
+        Self { is_warranted, first_denial: None }
+    }
+
+    /// Returns, after a pause, whether a read that has just been denied should be made again.
+    pub async fn remains(&mut self) -> bool {
+        let since = self.first_denial.get_or_insert_with(Instant::now);
+        let remains = self.is_warranted && since.elapsed() < DISBELIEF;
+        if remains {
+            sleep(DISBELIEF / 50).await;
+        }
+        remains
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_denial_after_a_long_wait_is_doubted_in_full() {
+        let mut doubt = Doubt::new(true);
+        sleep(2 * DISBELIEF).await;
+        let denied = Instant::now();
+        while doubt.remains().await {}
+        assert!(denied.elapsed() >= DISBELIEF);
+    }
+}
