@@ -7,11 +7,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use kahn_recordings::vdif::{FrameHeader, Framer};
+use kahn_recordings::vdif::{FrameHeader, Framer, unix_second};
 use kahn_recordings::{Position, Reader, Sample};
 
 use crate::Refused;
-use crate::capture::packet::epoch_start;
 
 const LAST_EPOCH: u8 = 63;
 const REORDER_BY: Duration = Duration::from_millis(50);
@@ -70,7 +69,7 @@ impl Antennas {
         let now = SystemTime::UNIX_EPOCH.elapsed()?;
         let start = Instant::now() + Duration::from_secs(1) - Duration::new(0, now.subsec_nanos());
         let first_second = now.as_secs() + 1;
-        let epoch = (0..=LAST_EPOCH).rfind(|&epoch| epoch_start(epoch) <= first_second);
+        let epoch = (0..=LAST_EPOCH).rfind(|&epoch| unix_second(epoch, 0) <= first_second);
         let epoch = epoch.context("this machine's clock is before 2000")?;
         let (mut frame, mut packet, rate) = (Vec::new(), Vec::new(), u64::from(self.sample_rate));
         for first in (0..self.samples).step_by(samples.len()) {
@@ -84,7 +83,7 @@ impl Antennas {
                 }
                 frame.clear();
                 framer.write(&samples, &mut frame)?;
-                let second = (first_second - epoch_start(epoch) + first / rate) as u32;
+                let second = (first_second - unix_second(epoch, 0) + first / rate) as u32;
                 let (number, station) = ((first % rate / frame_samples) as u32, antenna.station);
                 packet.clear();
                 FrameHeader { epoch, second, number, station, ..FrameHeader::parse(&frame)? }

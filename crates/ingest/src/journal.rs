@@ -55,7 +55,8 @@ impl Journal {
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
     /// of them, and whether they reach the stream's end.
     ///
-    /// An offset gives the same bytes to every reader, or an error. The call may be cancelled and repeated.
+    /// An offset gives the same bytes to every reader, or an error, which is never final: a server or
+    /// a spool may come back with them. The call may be cancelled and repeated.
     pub async fn read(
         &self,
         folder: &str,

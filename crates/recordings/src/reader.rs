@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Sample, dada, vdif};
+use crate::{SAMPLE_RATE, Sample, dada, vdif};
 
 /// The most bytes that a reader takes from a file at once, and so the longest frame or header.
 pub(crate) const BUFFER_BYTES: usize = 1 << 20;
@@ -44,6 +44,14 @@ pub struct Description {
     pub complex: bool,
     /// Bits in a real or an imaginary part, as stored.
     pub bits: usize,
+    /// The time of sample 0, in nanoseconds of Unix time, if the file tells.
+    pub start: Option<u64>,
+}
+
+/// The Unix nanosecond that is `samples` after a second.
+pub(crate) fn instant(second: u64, samples: u64, sample_rate: Option<f64>) -> Option<u64> {
+    let later = samples as f64 * 1e9 / sample_rate.unwrap_or(SAMPLE_RATE.into());
+    second.checked_mul(1_000_000_000)?.checked_add(later.round() as u64)
 }
 
 /// A place in a stream. The default is its start.

@@ -36,6 +36,9 @@ pub struct Recording {
     /// Plays what there is of a file that was cut short, instead of refusing it.
     #[serde(default)]
     pub allow_truncated: bool,
+    /// Lets an observation play it beside recordings whose timestamps start at another time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ignore_start: bool,
     /// The most blocks to play; by default all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub blocks: Option<u64>,
@@ -71,6 +74,25 @@ impl Recording {
             );
         }
         Ok(reader)
+    }
+
+    /// Refuses recordings that are to be played side by side, if their files start at different times. One that
+    /// cannot be opened is left for its process to refuse.
+    pub fn check_in_step<'a>(recordings: impl IntoIterator<Item = &'a Self>) -> Result<()> {
+        let timed = recordings.into_iter().filter(|recording| !recording.ignore_start);
+        let mut starts = timed.filter_map(|each| Some((each, each.open_reader().ok()?.description().start?)));
+        let Some((first, first_start)) = starts.next() else { return Ok(()) };
+        for (other, start) in starts {
+            let apart = Duration::from_nanos(start.abs_diff(first_start));
+            ensure!(
+                apart.as_secs_f64() * first.rate() < 0.5,
+                "{} and {} start {apart:?} apart, so their samples would not line up. Cut them to one start; \
+                 or if only a timestamp is wrong, give that input `ignore_start = true` in an array file",
+                first.path.display(),
+                other.path.display()
+            );
+        }
+        Ok(())
     }
 
     fn rate(&self) -> f64 {

@@ -98,6 +98,31 @@ async fn garbage_is_refused() {
 }
 
 #[tokio::test]
+async fn no_damaged_handshake_gets_in() {
+    let ((listener, credentials), (mouth, recorder)) = (listen().await, bare_listener().await);
+    let mut random = fastrand::Rng::with_seed(1);
+    for encrypted in BOTH_PATHS {
+        let mut opening = Vec::with_capacity(4096);
+        tokio::select! {
+            _ = dial(mouth, &credentials, encrypted) => panic!("nobody has answered"),
+            read = async { recorder.accept().await?.0.read_buf(&mut opening).await } => read.unwrap(),
+        };
+        for _ in 0..1000 {
+            let mut garbage = opening.clone();
+            garbage.extend((0..random.usize(..200)).map(|_| random.u8(..)));
+            for _ in 0..random.usize(..4) {
+                garbage[random.usize(..opening.len())] = random.u8(..);
+            }
+            let mut socket = TcpStream::connect(listener.local_addr()).await.unwrap();
+            socket.write_all(&garbage).await.unwrap();
+            _ = socket.shutdown().await;
+            assert_hung_up_on(&mut socket).await;
+        }
+        assert_next_is_a_member(&listener, &credentials, encrypted).await;
+    }
+}
+
+#[tokio::test]
 async fn the_servers_own_proof_does_not_admit_a_client() {
     let (listener, credentials) = listen().await;
     let mut socket = TcpStream::connect(listener.local_addr()).await.unwrap();

@@ -93,6 +93,7 @@ class Cluster:
             if layout.spools:
                 self.disks[host] = Disk(self.data / host)
                 line = [kahn, "spool", str(self.data / host / "spool"), "--store", self.store]
+                line += ["--machine", host]
                 self.spools.append(Server(self.hosts, host, [*line, "--listen", f"{host}:{SPOOL_PORT}"]))
         self.workers = [Worker(self.hosts, host, kahn, self.store, self.record) for host in hosts]
 

@@ -3,7 +3,7 @@
 mod clock;
 mod held;
 mod inbox;
-pub mod packet;
+mod packet;
 mod peer;
 mod recorder;
 

@@ -2,9 +2,8 @@
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use jiff::{civil::date, tz::TimeZone};
 use kahn_recordings::Sample;
-use kahn_recordings::vdif::FrameHeader;
+use kahn_recordings::vdif::{FrameHeader, unix_second};
 
 /// Shorter frames would cost more to hold than their samples do.
 const FEWEST_SAMPLES: usize = 64;
@@ -17,12 +16,6 @@ pub struct Frame {
     /// The bytes that the antenna would have given from the Unix epoch to the first sample.
     pub position: u64,
     pub samples: Bytes,
-}
-
-/// The Unix second at which a VDIF epoch starts.
-pub fn epoch_start(epoch: u8) -> u64 {
-    let day = date(2000 + i16::from(epoch / 2), if epoch.is_multiple_of(2) { 1 } else { 7 }, 1);
-    TimeZone::UTC.to_timestamp(day.into()).expect("the year is in range").as_second() as u64
 }
 
 pub fn bytes_per_second(sample_rate: u32) -> u64 {
@@ -45,7 +38,7 @@ pub fn parse(packet: &[u8], sample_rate: u32) -> Result<Frame> {
 
     let mut samples = vec![0; count * size_of::<Sample>()];
     format.unpack(packet, 0, 0, bytemuck::cast_slice_mut(&mut samples));
-    let second = epoch_start(header.epoch) + u64::from(header.second);
+    let second = unix_second(header.epoch, header.second);
     let position = second * bytes_per_second(sample_rate) + first * size_of::<Sample>() as u64;
     Ok(Frame { station: header.station, position, samples: samples.into() })
 }

@@ -124,8 +124,8 @@ impl Lane {
             Some(bytes) => bytes,
             // Spools also hand the store what too few of them can hold.
             None => {
-                let bytes =
-                    self.store.get_range(&name, range).await.context("no copy of them is within reach")?;
+                let bytes = self.store.look_for_range(&name, range).await;
+                let bytes = bytes.context("no copy of them is within reach")?;
                 ensure!(is_intact(&bytes), "the journal's object {name} is corrupt");
                 bytes
             }

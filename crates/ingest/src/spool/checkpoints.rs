@@ -5,12 +5,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use super::protocol::{Reply, Request};
 use super::roster::is_checkpoints;
-use super::{Reply, Request};
 use crate::Journal;
 use crate::wire::LONGEST_PAYLOAD;
 
@@ -20,6 +20,13 @@ const DELETES_AT_ONCE: usize = 8;
 /// take checkpoints, if there are enough of them.
 #[derive(Clone, Copy)]
 pub struct Objects<'a>(pub(crate) &'a Journal);
+
+enum Search {
+    Found(Bytes),
+    Absent,
+    /// This many spools did not say.
+    Silent(usize),
+}
 
 /// A checkpoint object's folder, and its name there.
 fn split(name: &str) -> Option<(&str, &str)> {
@@ -40,12 +47,28 @@ impl Objects<'_> {
 
     /// Returns `None` if these bytes are nowhere. While a spool that may have them is down, that is an error.
     pub async fn get(self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        let Journal { store, spools, .. } = self.0;
-        match store.get_range(name, range.clone()).await {
-            Err(error) if error.is_not_found() || error.is_corrupt() => {}
-            found => return Ok(Some(found?)),
+        let store = &self.0.store;
+        // A bucket's "not found" takes long to be sure of, so that comes last.
+        if let Some(place) = split(name) {
+            if let Ok(bytes) = store.look_for_range(name, range.clone()).await {
+                return Ok(Some(bytes));
+            }
+            match self.ask_spools(place, range.clone()).await? {
+                Search::Found(bytes) => return Ok(Some(bytes)),
+                Search::Absent => {}
+                Search::Silent(spools) => {
+                    bail!("{name} is not within reach, and {spools} of the spools are down")
+                }
+            }
         }
-        let Some((folder, object)) = split(name) else { return Ok(None) };
+        match store.get_range(name, range).await {
+            Err(error) if error.is_not_found() || error.is_corrupt() => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    async fn ask_spools(self, (folder, object): (&str, &str), range: Range<u64>) -> Result<Search> {
+        let spools = &self.0.spools;
         // Its holders may have joined a moment ago.
         spools.roster().await?.refresh().await?;
         let mut holders = spools.ranked(folder, object).await?;
@@ -54,13 +77,12 @@ impl Objects<'_> {
         for holder in &holders {
             let request = Request::Get { folder: folder.into(), object: object.into(), range: range.clone() };
             match spools.call(holder, request, &[]).await {
-                Ok((Reply::Done, bytes)) => return Ok(Some(bytes)),
+                Ok((Reply::Done, bytes)) => return Ok(Search::Found(bytes)),
                 Ok(_) => {}
                 Err(_) => silent += 1,
             }
         }
-        ensure!(silent == 0, "{name} is not within reach, and {silent} of the spools are down");
-        Ok(None)
+        Ok(if silent == 0 { Search::Absent } else { Search::Silent(silent) })
     }
 
     /// For collecting garbage. What is on a spool that is down is left out.

@@ -14,8 +14,9 @@ use kahn_transport::Stream;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
+use super::protocol::{Reply, Request, Room};
 use super::roster::{self, Holder, Roster};
-use super::{COPIES, Reply, Request, Room, SpoolStatus};
+use super::{COPIES, SpoolStatus};
 use crate::replica::Replica;
 use crate::{Complaints, wire};
 

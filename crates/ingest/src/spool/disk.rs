@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode, utf8_percent_encode};
 use tempfile::NamedTempFile;
 
-use super::Room;
+use super::protocol::Room;
 use crate::Refused;
 
 const FORMAT: &str = "kahn spool 1";
@@ -160,6 +160,15 @@ impl Disk {
         self.delete(folder, &self.objects(folder)?)?;
         Ok(fs::remove_dir_all(self.directory(folder))?)
     }
+}
+
+/// Does work on a disk without holding up the runtime.
+pub async fn blocking<T: Send + 'static>(
+    disk: &Arc<Disk>,
+    work: impl FnOnce(&Disk) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let disk = disk.clone();
+    tokio::task::spawn_blocking(move || work(&disk)).await?
 }
 
 fn file_name(name: &str) -> String {

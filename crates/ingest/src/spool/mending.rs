@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::disk::Disk;
+use super::COPIES;
+use super::disk::{Disk, blocking};
+use super::protocol::{Reply, Request};
 use super::roster::{Holder, is_checkpoints, stay};
-use super::{COPIES, Reply, Request, blocking};
 use crate::Journal;
 use crate::lane::ObjectId;
 

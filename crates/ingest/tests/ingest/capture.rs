@@ -1,11 +1,12 @@
 use std::fs::File;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use kahn_ingest::{Antenna, Antennas, Capture, Refused};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
+use crate::garbage::fuzz;
 use crate::{JOB, Site, free_address, noise, read_all};
 
 /// Slow enough that no socket overflows on a busy machine.
@@ -134,4 +135,15 @@ async fn a_capture_that_disagrees_on_the_start_is_refused() {
     let starting = |start| Capture { start: Some(start), ..capture(free_address(), None, 0) };
     starting(1000).run(&site.journal(), JOB).await.unwrap();
     assert!(starting(1001).run(&site.journal(), JOB).await.unwrap_err().is::<Refused>());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn garbage_from_a_peer_does_a_capture_no_harm() {
+    let (site, a) = (Site::new().await, free_address());
+    site.capture(capture(a, Some(free_address()), 1));
+    while TcpStream::connect(a).is_err() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(fuzz(&site, a, &postcard::to_extend(JOB, Vec::new()).unwrap()).await > 100);
+    site.assert_journalled(&site.send(antennas(&[a], 1), 3).await).await;
 }

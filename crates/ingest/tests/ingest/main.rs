@@ -1,6 +1,7 @@
 //! The journal and its writers, through the public interface.
 
 mod capture;
+mod garbage;
 mod journal;
 mod spool;
 

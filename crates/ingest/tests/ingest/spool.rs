@@ -7,6 +7,7 @@ use kahn_ingest::{Feed, Refused, Spool};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::garbage::fuzz;
 use crate::{JOB, Site, noise, read_all};
 
 const OBJECTS: usize = 6;
@@ -246,4 +247,28 @@ async fn only_an_empty_directory_or_an_idle_spool_of_this_cluster_is_served() {
     cluster.stop(0).await;
     refuses(&stranger, cluster.spool(0)).await;
     refuses(&cluster.site, Spool { directory: stranger.directory.path().into(), ..cluster.spool(0) }).await;
+}
+
+#[tokio::test]
+async fn unnamed_spools_on_one_machine_are_one_copy_whatever_their_addresses() {
+    let mut cluster = Cluster::new(0).await;
+    for number in 0..3 {
+        let listen = ([127, 0, 0, 1 + number as u8], 0).into();
+        cluster.start(number, Spool { listen, machine: None, ..cluster.spool(number) }).await;
+    }
+    cluster.feed().await;
+    assert_eq!(cluster.site.objects().await.len(), OBJECTS);
+}
+
+#[tokio::test]
+async fn garbage_does_a_spool_no_harm() {
+    let (mut cluster, listen) = (Cluster::new(2).await, crate::free_address());
+    cluster.start(2, Spool { listen, ..cluster.spool(2) }).await;
+    let bytes = cluster.feed_to_spools().await;
+    let label = std::fs::read_to_string(cluster.spool(2).directory.join("spool")).unwrap();
+    let id: u64 = label.split_whitespace().last().unwrap().parse().unwrap();
+    assert!(fuzz(&cluster.site, listen, &postcard::to_extend(&id, Vec::new()).unwrap()).await > 100);
+    cluster.destroy(0).await;
+    cluster.destroy(1).await;
+    cluster.assert_reads(&bytes).await;
 }

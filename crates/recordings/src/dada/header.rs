@@ -5,6 +5,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use jiff::{civil::DateTime, tz::TimeZone};
 
 use crate::reader::BUFFER_BYTES;
 
@@ -31,6 +32,8 @@ pub(super) struct Header {
     pub stated_bytes: Option<u64>,
     /// `OBS_OFFSET`: the bytes of the observation that come before these.
     pub observation_offset: u64,
+    /// `UTC_START`, the time of the observation's first byte, as a Unix second.
+    pub observation_start: Option<u64>,
     pub layout: Layout,
 }
 
@@ -118,9 +121,15 @@ impl Header {
             header_bytes,
             stated_bytes: text.number("FILE_SIZE")?.filter(|&bytes| bytes > 0),
             observation_offset: text.number("OBS_OFFSET")?.unwrap_or(0),
+            observation_start: text.word("UTC_START").and_then(unix_second),
             layout: text.layout()?,
         })
     }
+}
+
+fn unix_second(time: &str) -> Option<u64> {
+    let time = DateTime::strptime("%Y-%m-%d-%H:%M:%S", time).ok()?;
+    TimeZone::UTC.to_timestamp(time).ok()?.as_second().try_into().ok()
 }
 
 /// The header of a file with one stream of 8+8-bit samples.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::header::{Header, Layout};
 use crate::packing::Packing;
-use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, TRUNCATION_ADVICE, check_choice};
+use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, TRUNCATION_ADVICE, check_choice, instant};
 use crate::{Description, SAMPLE_RATE, Sample, Selection};
 
 /// The most headers in a stream: a night of files of three seconds.
@@ -63,7 +63,9 @@ impl Stream {
                 .with_context(|| format!("its sequel {}", later.display()))?;
         }
         let samples = this.segments.last().map_or(0, Segment::end);
-        Ok((this, Description { samples, sample_rate, complex, bits: 8 }))
+        let earlier = first.observation_offset / this.step_bytes();
+        let start = first.observation_start.and_then(|second| instant(second, earlier, sample_rate));
+        Ok((this, Description { samples, sample_rate, complex, bits: 8, start }))
     }
 
     fn step_bytes(&self) -> u64 {

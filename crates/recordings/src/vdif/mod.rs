@@ -4,7 +4,9 @@ mod file;
 mod framer;
 mod header;
 mod stream;
+mod time;
 
 pub use framer::Framer;
 pub use header::{FrameFormat, FrameHeader};
 pub(crate) use stream::Stream;
+pub use time::unix_second;

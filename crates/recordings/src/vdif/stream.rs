@@ -7,9 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::FrameHeader;
 use super::file::FrameFile;
-use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, check_choice};
+use super::{FrameHeader, unix_second};
+use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, check_choice, instant};
 use crate::{Description, Position, Sample, Selection};
 
 /// How many valid frames at the start of a file are searched for a thread, and how many invalid ones at
@@ -131,9 +131,12 @@ impl Stream {
         stream.slot(&last).with_context(|| stream.frames.place(last_index))?;
         let FrameFile { format, frame_samples, .. } = stream.frames;
         let samples = (stream.frames_until(end) + 1).checked_mul(frame_samples).filter(|&all| all < 1 << 62);
+        let sample_rate = frames_per_second.map(|frames| (frames * frame_samples) as f64);
+        let second = unix_second(first.epoch, start.second);
         let description = Description {
+            start: instant(second, u64::from(start.number) * frame_samples, sample_rate),
             samples: samples.context("its timestamps span an impossible time")?,
-            sample_rate: frames_per_second.map(|frames| (frames * frame_samples) as f64),
+            sample_rate,
             complex: format.complex,
             bits: format.bits,
         };

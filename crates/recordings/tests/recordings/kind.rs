@@ -3,7 +3,8 @@ use std::time::Duration;
 use anyhow::Result;
 use kahn_process::engine::{Blocked, OutputPort, Ports, Process, Queue, TokenSizes};
 use kahn_process::{PortCounts, Registry};
-use kahn_recordings::{BLOCK_SAMPLES, Sample};
+use kahn_recordings::vdif::FrameHeader;
+use kahn_recordings::{BLOCK_SAMPLES, Recording, Sample};
 use serde_json::{Value, json};
 
 use crate::dada::dada;
@@ -94,4 +95,18 @@ fn what_cannot_be_an_antenna_is_refused_when_declared() {
         play(json!({ "path": fast, "sample_rate": 16e6 }))[3..5],
         [Sample { re: 1, im: 1 }, Sample::default()]
     );
+}
+
+#[test]
+fn recordings_that_start_apart_are_not_played_side_by_side() {
+    let (folder, samples) = (Folder::new(), noise(BLOCK_SAMPLES));
+    let [vdif, dada, late] =
+        ["a.vdif", "b.dada", "c.vdif"].map(|name| Recording::new(folder.recording(name, &samples)));
+    // Its first frame was lost.
+    let bytes = std::fs::read(&late.path).unwrap();
+    std::fs::write(&late.path, &bytes[FrameHeader::parse(&bytes).unwrap().format.frame_bytes..]).unwrap();
+    Recording::check_in_step([&vdif, &dada]).unwrap();
+    let refusal = Recording::check_in_step([&dada, &vdif, &late]).unwrap_err().to_string();
+    assert!(refusal.contains("b.dada") && refusal.contains("c.vdif start 1.6ms apart"), "{refusal}");
+    Recording::check_in_step([&vdif, &Recording { ignore_start: true, ..late }]).unwrap();
 }

@@ -24,7 +24,8 @@ def spools_survive_any_two(kahn: str, hosts: Hosts, folder: Path) -> Findings:
     shutil.rmtree(site.store / "lost+found")
 
     def spool(site: Site, host: str) -> Server:
-        return site.serve(host, "spool", str(site.folder / host / "spool"), "--listen", f"{host}:0")
+        flags = ["--listen", f"{host}:0", "--machine", host]
+        return site.serve(host, "spool", str(site.folder / host / "spool"), *flags)
 
     site.submit()
     spools = [spool(site, host) for host in machines]
