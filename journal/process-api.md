@@ -51,3 +51,14 @@ I expected about 15 ns for a 64-byte `add` firing. The first version took 75 ns,
 
 Copies specialised for exactly 8 and 64 bytes were part of a trial that reached 44 ns a firing. They were dropped: they fit the
 benchmark's sizes and nobody else's, and editing in place avoids the cost instead of trimming it.
+
+## Long tokens through in-place stages
+
+At 4 KiB the chains made only 1.7 times timely's hops. A hop took 133 ns, of which the addition is about 55. Four cores, alternating
+with timely (18.6 to 21.5 M hops/s):
+
+| step | M hops/s |
+| --- | --- |
+| every long token read, consumed, fired and written, which counts its references twice | 30.0 |
+| moved from queue to queue, and edited on the way | 36.0 to 37.3 |
+| and a source's burst of 31 KiB instead of 15, which halves the clock readings and wake-ups | 40.4 to 42.6 |

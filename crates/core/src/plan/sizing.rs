@@ -56,7 +56,9 @@ impl Planner<'_> {
                 Beyond::Store { .. } | Beyond::Journal { .. } => None,
                 Beyond::Reader(_) => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
                 _ if let Some(stated) = self.channel(end.channel).capacity => Some((true, stated)),
-                Beyond::Writer { .. } => Some((false, REMOTE_CAPACITY.max(2 * heaviest).min(self.deepest(end)))),
+                Beyond::Writer { .. } => {
+                    Some((false, REMOTE_CAPACITY.max(2 * heaviest).min(self.deepest(end))))
+                }
                 Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
             }
         };

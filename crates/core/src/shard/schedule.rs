@@ -20,8 +20,10 @@ use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
 /// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
 const QUANTUM: Time = 100 * MICROSECOND;
 const QUANTUM_FIRINGS: u64 = 4096;
-/// A source's burst is what travels down a chain together. It fits one page, and the first-level cache.
-const SOURCE_BURST_BYTES: u32 = 15 << 10;
+/// A source's burst is what travels down a chain together. Short tokens fill one page, and long ones the
+/// first-level cache.
+const SHORT_SOURCE_BURST_BYTES: u32 = 15 << 10;
+const LONG_SOURCE_BURST_BYTES: u32 = 31 << 10;
 const STAGE_BURST_BYTES: u32 = 128 << 10;
 /// [`Shard::run`] returns after this long or this many quanta, for messages to be sent and taken.
 const SLICE: Time = 200 * MICROSECOND;
@@ -288,7 +290,13 @@ impl Shard {
         let most = if slot.cut.is_logging() || self.is_auditing { 1 } else { QUANTUM_FIRINGS.min(allowed) };
         let quantum = Quantum {
             firings: (QUANTUM / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
-            bytes: if slot.ports.inputs.is_empty() { SOURCE_BURST_BYTES } else { STAGE_BURST_BYTES },
+            bytes: match (&slot.ports.inputs[..], &slot.ports.outputs[..]) {
+                ([], [output, ..]) if self.ends[output.queue].footprint.sizes.largest >= 1 << 10 => {
+                    LONG_SOURCE_BURST_BYTES
+                }
+                ([], _) => SHORT_SOURCE_BURST_BYTES,
+                _ => STAGE_BURST_BYTES,
+            },
             elapsed,
         };
         let process = slot.process.as_mut().expect("a ready process is in its slot");
