@@ -229,7 +229,9 @@ async fn read_message(reader: &mut ReadHalf<Stream>) -> io::Result<(RunId, u32, 
     let (run, thread, mut message): (RunId, u32, Message) = wire::read(reader).await?;
     if let Some(batch) = message.batch_mut() {
         let mut tokens = vec![];
-        for mut token in batch.long_token_lengths().map(Filling::new).collect::<Vec<_>>() {
+        // One at a time, so that memory is taken for what comes and not for what is claimed.
+        for length in batch.long_token_lengths() {
+            let mut token = Filling::new(length);
             while token.has_remaining_mut() {
                 if reader.read_buf(&mut token).await? == 0 {
                     return Err(io::ErrorKind::UnexpectedEof.into());

@@ -65,3 +65,38 @@ pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unp
     stream.read_exact(&mut frame).await?;
     postcard::from_bytes(&frame).map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use kahn_core::control::Control;
+    use kahn_core::ledger::RunId;
+    use kahn_core::shard::Message;
+
+    use super::*;
+
+    /// Small numbers make valid variants and lengths, and 0xff makes huge ones.
+    fn garbage(random: &mut fastrand::Rng) -> Vec<u8> {
+        let mut body = Vec::new();
+        for _ in 0..random.usize(..40) {
+            match random.u8(..20) {
+                0 => body.extend([0xff; 4].into_iter().chain([random.u8(..16)])),
+                1 => body.push(random.u8(..)),
+                bound => body.push(random.u8(..bound)),
+            }
+        }
+        let length = if random.u8(..100) == 0 { random.u32(LONGEST_FRAME + 1..) } else { body.len() as u32 };
+        [&length.to_le_bytes()[..], &body].concat()
+    }
+
+    #[tokio::test]
+    async fn garbage_never_panics_or_takes_the_memory_that_it_claims() {
+        let (mut random, mut taken) = (fastrand::Rng::with_seed(1), [0; 3]);
+        for _ in 0..100_000 {
+            let frame = garbage(&mut random);
+            taken[0] += usize::from(read::<(u32, Greeting)>(&mut &frame[..]).await.is_ok());
+            taken[1] += usize::from(read::<Control>(&mut &frame[..]).await.is_ok());
+            taken[2] += usize::from(read::<(RunId, u32, Message)>(&mut &frame[..]).await.is_ok());
+        }
+        assert!(taken.iter().all(|taken| (1000..99_000).contains(taken)), "{taken:?}");
+    }
+}

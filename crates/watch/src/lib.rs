@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod access;
+mod connections;
 mod episodes;
 mod job;
 mod lag;

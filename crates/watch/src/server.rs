@@ -24,7 +24,7 @@ use tokio::task::LocalSet;
 
 use crate::job::JobView;
 use crate::observer::{Cluster, Observer, Snapshot, Wanted};
-use crate::{Access, metrics};
+use crate::{Access, connections, metrics};
 
 macro_rules! assets {
     ($($media:literal: $($file:literal)*;)*) => {
@@ -82,7 +82,7 @@ pub async fn serve(listener: TcpListener, access: Access, store: &str) -> Result
     };
     let tasks = LocalSet::new();
     tokio::select! {
-        result = axum::serve(listener, routes(server, access)) => Ok(result?),
+        never = connections::accept(listener, routes(server, access)) => match never {},
         () = tasks.run_until(observing) => Ok(()),
     }
 }
