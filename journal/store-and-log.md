@@ -96,3 +96,16 @@ made goes straight to a spare. Giving every attempt a random key would need no m
 The same review found that a restarting MinIO's "no such key" for the descriptor would let `kahn init` make a second cluster
 over the first. Waiting 20 s, as reads of known objects do, would make every first `init` and every mistyped store that slow. A
 denial now counts only from a server that has just stored a trial object and shown it, which costs three calls.
+
+## What a reading against the servers' behaviour found
+
+None of these had been seen in a run.
+
+- With the HTTP client's retries off, nothing backed off: callers came back every 200 ms, each time to every server. The pause
+  is now in `Endpoints`, after a call that all servers failed, so that no caller can forget it. Putting it in the callers
+  would have meant three copies, one of them in the simulated core.
+- S3 says `RequestTimeTooSkewed` with a 403. Every 403 was final, and so was `NoSuchBucket`, and a final error ends a capture
+  with all that it holds. Both may pass now, except for a bucket that is missing when the store is opened.
+- An append that etcd failed was repeated whole, so a large record's key was put again after all.
+- The 20 s of doubting a denial ran from the start of the read, which a wait for the server could use up. It also delayed every
+  read of a checkpoint that was on spools, since the bucket was asked first.

@@ -64,7 +64,7 @@ pub enum Command {
     /// Delete a stopped job and all that it has saved
     Rm(JobArgument),
 
-    /// Send standard input to a live source
+    /// Send standard input, or a command's output, to a live source
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
     Capture(live::Capture),

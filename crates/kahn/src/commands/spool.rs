@@ -27,7 +27,7 @@ pub struct Spool {
     /// Where others reach it; across machines use 0.0.0.0:PORT. Port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
-    /// Spools with the same name never count as two copies [default: the IP address]
+    /// Spools with the same name never count as two copies [default: one for each running kernel]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
     /// The most to hold [default: all but 256MiB of the file system]

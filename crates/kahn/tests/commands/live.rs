@@ -60,6 +60,20 @@ fn a_feed_needs_no_worker_and_resumes_after_a_crash() {
 }
 
 #[test]
+fn a_producer_that_dies_leaves_its_stream_open() {
+    let scene = submitted();
+    let produce = |flags, script| {
+        Running::start(scene.command(&format!("feed night antenna_0 {flags} -- sh -c")).arg(script))
+    };
+    produce("", "printf abc; kill -9 $$").expect(1).complains_of(&["SIGKILL", "stays open"]);
+    scene.expect(2, "feed night antenna_0 -- ./absent").complains_of(&["./absent"]);
+    produce("--offset 3 --keep-open", "printf de").expect(0);
+    assert_eq!(produce("--offset 5 --acks", "printf f").expect(0).text(), "5\n6\n");
+    scene.expect(0, RUN);
+    assert_eq!(scene.expect(0, "cat night out").text(), "abcdef");
+}
+
+#[test]
 fn a_feed_that_cannot_write_says_so_in_an_event_and_then_goes_on() {
     let (scene, bytes) = (submitted(), vec![9; 200_000]);
     fs::write(scene.path("input"), &bytes).unwrap();

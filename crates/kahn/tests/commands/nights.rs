@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 
+use jiff::{Timestamp, ToSpan, Unit};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -25,7 +26,7 @@ antennas = [
 
 /// Submits a night, and starts its capture and its antenna. A sink is added that saves what was captured,
 /// since a busy machine may lose packets.
-fn begin(scene: &Scene, name: &str, start: &str) -> [Running; 2] {
+fn begin(scene: &Scene, name: &str, start: Timestamp, flags: &str) -> [Running; 2] {
     let observe = format!("observe --array array.toml --name {name} --start {start} --seconds 3600");
     let printed = scene.expect(0, &format!("{observe} --integration {INTEGRATION} --print")).out;
     let mut network: Value = serde_json::from_slice(&printed).unwrap();
@@ -37,8 +38,9 @@ fn begin(scene: &Scene, name: &str, start: &str) -> [Running; 2] {
     let [listen, peer] =
         [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|free| free.local_addr().unwrap());
     let streams = "--stations 2 --sample-rate 1000000";
-    let capture =
-        scene.start(&format!("capture {name} --listen {listen} --peer {peer} --senders 127.0.0.1 {streams}"));
+    let capture = scene.start(&format!(
+        "capture {name} --listen {listen} --peer {peer} --senders 127.0.0.1 {streams} {flags}"
+    ));
     eventually("the capture", || TcpStream::connect(listen).ok());
     [capture, scene.start(&format!("antenna-sim --to {listen} {streams} --seconds 120"))]
 }
@@ -68,14 +70,19 @@ fn two_nights_run_on_one_cluster_and_the_first_is_removed() {
     scene.expect(0, "observe --antennas 1 --seconds 30 --record tapes");
     let workers = [(); 3].map(|()| scene.start("worker --threads 1"));
 
-    let [capture, _antenna] = begin(&scene, "monday", "2027-01-04T14:00:00Z");
+    let now = || Timestamp::now().round(Unit::Second).unwrap();
+    let yesterday = now() - 25.hours();
+    let [capture, _antenna] = begin(&scene, "monday", yesterday, &format!("--start {}", now()));
     scene.await_saved("monday", "gains", 3 * 256 * 8);
     assert!(scene.expect(0, "stop monday").text().contains("antenna_* wrote at most"));
     capture.expect(0).complains_of(&["was stopped", "--start"]);
     let monday = assert_right(&scene, "monday");
 
-    let _inputs = begin(&scene, "tuesday", "2027-01-05T15:00:00Z");
+    let today = now() - 1.second();
+    let _inputs = begin(&scene, "tuesday", today, "");
     scene.await_saved("tuesday", "gains", 0);
+    let other = "capture tuesday --listen 127.0.0.1:0 --senders 127.0.0.1 --stations 2 --start 1";
+    scene.expect(2, other).complains_of(&[&format!("began at second {}", today.as_second())]);
     scene.expect(0, "rm monday");
     let entries = walkdir::WalkDir::new(scene.path("kahn-store")).into_iter().flatten();
     let remains: Vec<_> =
@@ -86,10 +93,8 @@ fn two_nights_run_on_one_cluster_and_the_first_is_removed() {
     signal(workers[1].id(), Signal::KILL);
     stop.expect(0);
     let tuesday = assert_right(&scene, "tuesday");
-    assert_eq!(
-        tuesday["site"]["start"].as_f64(),
-        monday["site"]["start"].as_f64().map(|start| start + 25.0 * 3600.0)
-    );
+    let starts = [&monday, &tuesday].map(|night| night["site"]["start"].as_f64());
+    assert_eq!(starts, [yesterday, today].map(|start| Some(start.as_second() as f64)));
     assert_ne!(tuesday["beams"], monday["beams"]);
 
     scene.expect(0, "export tuesday part --sink visibilities_*,gains --offset 48 --length 48");

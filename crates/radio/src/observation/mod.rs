@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use kahn_network::Network;
 use kahn_process::prelude::*;
-use kahn_recordings::{SAMPLE_RATE, Writer};
+use kahn_recordings::{Recording, SAMPLE_RATE, Writer};
 
 use self::array_file::ArrayFile;
 use self::inputs::Input;
@@ -172,6 +172,10 @@ impl Observation {
         let antennas = inputs.len();
         let inputs = recordings.unwrap_or(inputs);
         ensure!(inputs.len() == antennas, "--input has {} recordings, for {antennas} antennas", inputs.len());
+        Recording::check_in_step(inputs.iter().filter_map(|input| match input {
+            Input::Recording(recording) => Some(&**recording),
+            _ => None,
+        }))?;
 
         let positions = instrument.layout.positions();
         let simulation = Simulation { seed: self.seed, antennas, radius: array_radius(&positions) };

@@ -1,0 +1,136 @@
+//! `capture`: journalling antennas' packets.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use jiff::Timestamp;
+use kahn_client::{Client, bad_input};
+use kahn_ingest::Journal;
+use kahn_network::{ByteSize, Network};
+
+use super::{Streams, blame, check_source, parse_seconds};
+use crate::commands::JobArgument;
+use crate::journal_events::with_stall_events;
+use crate::terminal::note;
+
+const LOOK_AT_JOB_EVERY: Duration = Duration::from_secs(1);
+const NUMBER: &str = "{}";
+
+#[derive(Args)]
+pub struct Capture {
+    #[command(flatten)]
+    job: JobArgument,
+    /// Where to take packets, and over TCP the peer's questions
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// Where the other capture of these stations listens
+    #[arg(long, value_name = "ADDR")]
+    peer: Option<SocketAddr>,
+    /// The only addresses from which to take packets, with commas between
+    #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
+    senders: Vec<IpAddr>,
+    #[command(flatten)]
+    streams: Streams,
+    /// The live source of each station, with {} for its number
+    #[arg(long, value_name = "NAME", default_value = "antenna_{}")]
+    source: String,
+    /// The time of the first sample, as a Unix second or like 2027-01-05T14:00:00Z [default: the array file's
+    /// start, or else the second in which antennas are first heard]
+    #[arg(long, value_name = "TIME", value_parser = parse_start)]
+    start: Option<u64>,
+    /// End the streams after this long [default: go on until the job has finished]
+    #[arg(long, value_name = "S", value_parser = parse_seconds)]
+    seconds: Option<Duration>,
+    /// How many seconds late a packet may be
+    #[arg(long, value_name = "S", default_value = "0.3", value_parser = parse_seconds)]
+    lateness: Duration,
+    /// The most samples to hold while the journal cannot be written
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
+    memory: ByteSize,
+}
+
+impl Capture {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.job.store.open().await?;
+        let (name, stations) = (&self.job.name, &self.streams.stations);
+        if stations.len() > 1 && !self.source.contains(NUMBER) {
+            bail!(bad_input(format!("with several stations, --source needs {NUMBER} for the number")));
+        }
+        let source = |&station: &u16| (station, self.source.replace(NUMBER, &station.to_string()));
+        let job = client.job(name)?;
+        let capture = kahn_ingest::Capture {
+            listen: self.listen,
+            peer: self.peer,
+            senders: self.senders,
+            stations: stations.iter().map(source).collect(),
+            sample_rate: self.streams.sample_rate,
+            start: choose_start(&client.network(job).await?, self.start)?,
+            samples: self.seconds.map(|seconds| self.streams.samples(seconds)),
+            lateness: self.lateness,
+            memory: self.memory.0,
+        };
+        capture.stations.values().try_for_each(|source| check_source(job, source))?;
+        let (journal, folder) = (Journal::new(client.store().clone()), job.submission.folder.clone());
+        let (reporter, first) =
+            (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
+        let captured = with_stall_events(&reporter, (name, &first), &journal, capture.run(&journal, &folder));
+        tokio::select! {
+            captured = captured => captured.map_err(blame)?,
+            finished = until_final(&mut client, name) => finished?,
+        }
+        client.refresh().await?;
+        match client.job(name)? {
+            job if job.stopping.is_some() => {
+                note(format!("job `{name}` was stopped, and needs no more samples"))
+            }
+            job if job.state.is_final() => note(format!("job `{name}` needs no more samples")),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// An observation takes its first sample to be from its array's `start`, and turns its phases from there.
+fn choose_start(network: &Network, given: Option<u64>) -> Result<Option<u64>> {
+    let instrument = network.processes.iter().find(|process| process.kind == "instrument");
+    let Some(array) = instrument.and_then(|instrument| instrument.params.get("site")?["start"].as_f64())
+    else {
+        return Ok(given);
+    };
+    let starts = format!("the job's array starts at Unix second {array}");
+    match given {
+        Some(given) if given as f64 != array => {
+            note(format!("{starts}; with another --start, its phases are wrong"))
+        }
+        Some(_) => {}
+        None if array.fract() != 0.0 => {
+            bail!(bad_input(format!("{starts}, and a capture on a whole second")))
+        }
+        None => {
+            let ago = Timestamp::now().as_second() - array as i64;
+            note(match ago {
+                ..0 => format!("{starts}, in {} s; packets from before then are dropped", -ago),
+                _ => format!("{starts}, {ago} s ago; whatever no capture has taken since is a gap"),
+            });
+        }
+    }
+    Ok(given.or(Some(array as u64)))
+}
+
+/// A job that has failed, or was cancelled, may be resumed and will then want what came meanwhile.
+async fn until_final(client: &mut Client, name: &str) -> Result<()> {
+    while !client.poll(name).await?.state.is_final() {
+        tokio::time::sleep(LOOK_AT_JOB_EVERY).await;
+    }
+    Ok(())
+}
+
+fn parse_start(text: &str) -> Result<u64> {
+    text.parse().or_else(|_| {
+        let time: Timestamp = text.parse()?;
+        anyhow::ensure!(time.subsec_nanosecond() == 0, "it must be a whole second");
+        Ok(time.as_second().try_into()?)
+    })
+}

@@ -1,0 +1,117 @@
+//! `feed`: journalling standard input, or what a program writes.
+
+use std::ffi::OsString;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use kahn_client::{Client, bad_input};
+use kahn_ingest::{Journal, Progress, Refused};
+use tokio::process::Command;
+
+use super::{blame, check_source};
+use crate::commands::JobArgument;
+use crate::journal_events::with_stall_events;
+use crate::terminal::Output;
+
+/// A pipe's usual 64 KiB costs a hand-over between threads for each.
+const PIPE_BYTES: usize = 1 << 20;
+
+#[derive(Args)]
+pub struct Feed {
+    #[command(flatten)]
+    job: JobArgument,
+    /// The name of a `live` process
+    source: String,
+    /// Where the input starts in the source's stream; bytes that it already has are skipped
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    offset: u64,
+    /// Print how many of the stream's bytes are durable, at the start and whenever that grows
+    #[arg(long)]
+    acks: bool,
+    /// Don't end the stream at the end of the input
+    #[arg(long)]
+    keep_open: bool,
+    /// Feed this command's output in place of standard input, and end the stream only if it exits 0
+    #[arg(last = true, value_name = "COMMAND")]
+    producer: Vec<OsString>,
+}
+
+impl Feed {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.job.store.open().await?;
+        let (name, source) = (&self.job.name, &self.source);
+        let job = client.job(name)?;
+        check_source(job, source)?;
+        let folder = job.submission.folder.clone();
+        let (mut output, mut printed, mut has_gaps) = (Output::open()?, None, false);
+        let acknowledge = |Progress { durable, gap_bytes, .. }| {
+            has_gaps = gap_bytes > 0;
+            if self.acks && printed.replace(durable) != Some(durable) {
+                // Samples matter more than whoever was listening.
+                output.line(durable).ok();
+            }
+        };
+        let journal = Journal::new(client.store().clone());
+        let (reporter, fed) = (client.clone(), self.journal_input(&journal, &folder, acknowledge));
+        let told = async {
+            journal.wait_for_end(&folder, source).await.ok()?;
+            news_of_stop(&mut client, &journal, name, source).await
+        };
+        // A stop must also reach a feeder whose input is quiet.
+        let fed = tokio::select! {
+            biased;
+            fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
+            Some(news) = told => bail!(news),
+        };
+        // Bytes for which a stop has put a gap are skipped like any that the source has, but are not durable.
+        if fed.as_ref().map_or_else(|error| error.is::<Refused>(), |()| has_gaps)
+            && let Some(news) = news_of_stop(&mut client, &journal, name, source).await
+        {
+            bail!(news);
+        }
+        fed.map_err(blame)
+    }
+
+    async fn journal_input(
+        &self,
+        journal: &Journal,
+        folder: &str,
+        acknowledge: impl FnMut(Progress),
+    ) -> Result<()> {
+        let (feed, source) =
+            (kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open }, &self.source);
+        let [program, arguments @ ..] = &self.producer[..] else {
+            rustix::pipe::fcntl_setpipe_size(std::io::stdin(), PIPE_BYTES).ok();
+            return feed.run(journal, folder, source, tokio::io::stdin(), acknowledge).await;
+        };
+        let name = program.display();
+        let producer =
+            Command::new(program).args(arguments).stdout(Stdio::piped()).kill_on_drop(true).spawn();
+        let mut producer = producer.map_err(|error| bad_input(format!("cannot run {name}: {error}")))?;
+        let output = producer.stdout.take().context("its output is piped")?;
+        rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES).ok();
+        kahn_ingest::Feed { keep_open: true, ..feed }
+            .run(journal, folder, source, output, acknowledge)
+            .await?;
+        let status = producer.wait().await?;
+        ensure!(
+            status.success(),
+            "{name} failed ({status}); what it wrote is durable, and `{source}` stays open"
+        );
+        feed.run(journal, folder, source, tokio::io::empty(), |_| {}).await
+    }
+}
+
+/// What to tell a feeder, if a stop has ended its stream.
+async fn news_of_stop(client: &mut Client, journal: &Journal, name: &str, source: &str) -> Option<String> {
+    client.refresh().await.ok()?;
+    let job = client.job(name).ok().filter(|job| job.stopping.is_some())?;
+    let progress = journal.progress(&job.submission.folder).await.ok()?;
+    let Progress { durable: length, gap_bytes, .. } =
+        *progress.get(source).filter(|progress| progress.ended)?;
+    let position = job.stop_positions().and_then(|positions| positions.get(source)?.bytes);
+    let used = position.map_or(length, |position| position.min(length));
+    let gaps = if gap_bytes > 0 { format!(" ({gap_bytes} of them in gaps)") } else { String::new() };
+    Some(format!("job `{name}` was stopped: `{source}` ends after {used} bytes{gaps}, and takes no more"))
+}
