@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kahn_core::budget::Budget;
@@ -31,6 +31,9 @@ use crate::{links, memory, timings};
 
 /// How often lanes in long firings are looked at while there are runs.
 const WATCH_PERIOD: Duration = Duration::from_millis(20);
+/// While every look finds them asleep, the period doubles up to this.
+const LONGEST_WATCH_PERIOD: Duration = Duration::from_millis(320);
+const FOLLOW_PERIOD: Duration = Duration::from_secs(2);
 /// A worker that has had no runs for this long gives back all the memory that it can.
 const REST_AFTER: Duration = Duration::from_millis(1500);
 /// Under the 30 s after which service managers commonly kill.
@@ -193,15 +196,21 @@ async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: 
     let has_runs = |runs: &Runs| !runs.is_empty();
     loop {
         if tokio::time::timeout(REST_AFTER, runs.wait_for(has_runs)).await.is_err() {
+            lanes.renew();
+            // The old threads take a moment to end.
+            tokio::time::sleep(5 * WATCH_PERIOD).await;
             memory::rest(&budget);
             _ = runs.wait_for(has_runs).await;
         }
-        for look in (0u64..).take_while(|_| has_runs(&runs.borrow())) {
-            if look % 100 == 0 {
+        let (mut period, mut follow_at) = (WATCH_PERIOD, Instant::now());
+        while has_runs(&runs.borrow()) {
+            if Instant::now() >= follow_at {
                 memory::follow(&budget);
+                follow_at = Instant::now() + FOLLOW_PERIOD;
             }
-            tokio::time::sleep(WATCH_PERIOD).await;
+            tokio::time::sleep(period).await;
             lanes.watch();
+            period = if lanes.is_any_busy() { WATCH_PERIOD } else { (2 * period).min(LONGEST_WATCH_PERIOD) };
         }
     }
 }

@@ -135,6 +135,25 @@ impl Lanes {
         self.lanes.len() as u32
     }
 
+    /// Gives each lane that has no shards a new thread. What the kinds kept for the old one goes with it.
+    pub fn renew(self: &Arc<Self>) {
+        for (index, lane) in self.lanes.iter().enumerate() {
+            let old = lock(&lane.thread).clone();
+            if let (Some(old), Ok(shards)) = (old, lane.shards.try_lock())
+                && shards.is_empty()
+                && self.give_new_thread(index).is_ok()
+            {
+                old.unpark();
+            }
+        }
+    }
+
+    pub fn is_any_busy(&self) -> bool {
+        self.lanes
+            .iter()
+            .any(|lane| lane.firing_since.load(Relaxed) > 0 || lane.running_since.load(Relaxed) > 0)
+    }
+
     /// Keeps the timers of lanes in long firings going, and names processes that don't return.
     pub fn watch(self: &Arc<Self>) {
         for (index, lane) in self.lanes.iter().enumerate() {
@@ -211,6 +230,9 @@ impl Lanes {
                 drop(shards);
                 std::thread::park_timeout(self.clock.until(wake_at));
                 (shards, idle_runs) = (lock(&lane.shards), 0);
+                if !lane.is_driven_here() {
+                    return;
+                }
                 continue;
             };
             let Some((relocked, was_busy)) = self.take_turn(lane, shards, run) else { return lane.wake() };
