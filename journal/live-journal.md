@@ -111,3 +111,11 @@ of their own, so a stale mount is the suspect, but the cause is not known.
 
 On a full store, acknowledgements stopped with "No space left on device", resumed when space was freed, and the sink
 equalled the input.
+
+## A start that is long ago
+
+A capture now starts at its array's `start` unless told otherwise, since any other second gives wrong phases. That made a slow
+path matter: a gap advanced by a quarter of a stream's memory for each commit, so catching up on hours outlasted the memory
+for new packets, and a year had not been caught up after 30 s. Now the hole before the first packets is one question to the peer,
+whose answer is capped, and one gap. Doing so for every hole was simpler, but then antennas whose clocks jumped ahead for half a
+second would have turned the rest of the night into a gap for good.

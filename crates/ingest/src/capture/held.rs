@@ -66,14 +66,17 @@ impl Held {
         frames.take_while(move |(position, _)| *position < positions.end)
     }
 
-    /// The next positions, at most `most` and all below `overdue`, that have to be settled. They stay near
-    /// enough to the journal's end that their frames are sure of room.
-    pub fn unsettled(&self, overdue: u64, most: u64) -> Option<Range<u64>> {
+    /// The next positions, all below `overdue`, that have to be settled: at most `most`, or else one hole from
+    /// before antennas were `first_heard`. A later hole may be a clock's passing mistake, and is not given up at once.
+    /// They start near enough to the journal's end that their frames are sure of room.
+    pub fn unsettled(&self, overdue: u64, first_heard: u64, most: u64) -> Option<Range<u64>> {
         let start = self.settled.max(self.journalled?);
         let end =
             overdue.min(start.saturating_add(most)).min(self.journalled?.saturating_add(self.capacity / 4))
                 & !1;
-        (start < end).then_some(start..end)
+        let next_frame = self.frames.range(start..).next().map_or(u64::MAX, |(position, _)| *position);
+        let hole_end = next_frame.min(first_heard).min(overdue) & !1;
+        (start < end).then_some(start..end.max(hole_end))
     }
 
     /// The stretches of these positions that no frame has.
@@ -145,6 +148,15 @@ mod tests {
         held.release(26);
         held.insert(20, "late".into());
         assert_eq!(held.frames_in(0..99).count(), 1);
+    }
+
+    #[test]
+    fn only_the_hole_before_the_first_packets_is_settled_whole() {
+        let mut held = Held::new(1 << 20);
+        held.release(0);
+        held.insert(1 << 40, "late".into());
+        assert_eq!(held.unsettled(1 << 50, 1 << 41, 100), Some(0..1 << 40));
+        assert_eq!(held.unsettled(1 << 50, 0, 100), Some(0..100));
     }
 
     #[test]

@@ -26,8 +26,25 @@ struct Question {
     missing: Vec<Range<u64>>,
 }
 
-/// Frames, by position.
+/// Frames, by position. They stop once they come to [`BYTES_PER_QUESTION`].
 type Answer = Vec<(u64, Bytes)>;
+
+fn first_frames<'a>(frames: impl Iterator<Item = (u64, &'a Bytes)>) -> Answer {
+    let mut bytes = 0;
+    let has_room = |(_, samples): &(u64, &Bytes)| {
+        let had_room = bytes < BYTES_PER_QUESTION;
+        bytes += samples.len() as u64;
+        had_room
+    };
+    frames.take_while(has_room).map(|(position, samples)| (position, samples.clone())).collect()
+}
+
+/// The position after which the peer may have more, if its answer is full.
+fn cut_short_at(answer: &Answer) -> Option<u64> {
+    let bytes: u64 = answer.iter().map(|(_, samples)| samples.len() as u64).sum();
+    let (position, samples) = answer.last().filter(|_| bytes >= BYTES_PER_QUESTION)?;
+    Some(position + samples.len() as u64)
+}
 
 pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<()> {
     let find = move |question: Question| {
@@ -36,8 +53,7 @@ pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<
         let held = received.streams.get(&question.station);
         let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
         let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
-        let answer: Answer = frames.map(|(position, samples)| (position, samples.clone())).collect();
-        Ok((answer, Vec::new()))
+        Ok((first_frames(frames), Vec::new()))
     };
     wire::serve(listener, move |question, _| std::future::ready(find(question))).await
 }
@@ -88,15 +104,19 @@ pub async fn settle(inbox: &Inbox, lateness: Duration, mut peer: Option<Peer>) -
     let stations: Vec<_> = inbox.lock().streams.keys().copied().collect();
     loop {
         sleep(SETTLE_EVERY).await;
-        let overdue = {
+        let (overdue, first_heard) = {
             let clock = &inbox.lock().clock;
-            clock.time(Instant::now()).map_or(0, |time| time.saturating_sub(clock.span(lateness)))
+            let overdue =
+                clock.time(Instant::now()).map_or(0, |time| time.saturating_sub(clock.span(lateness)));
+            (overdue, clock.first.unwrap_or(0))
         };
         // One failure stands for the whole round, which would otherwise take a timeout for each stream.
         let mut has_failed = false;
         for &station in &stations {
             loop {
-                let Some(positions) = inbox.lock().of(station).unsettled(overdue, BYTES_PER_QUESTION) else {
+                let Some(mut positions) =
+                    inbox.lock().of(station).unsettled(overdue, first_heard, BYTES_PER_QUESTION)
+                else {
                     break;
                 };
                 let missing = inbox.lock().of(station).missing(positions.clone());
@@ -106,6 +126,8 @@ pub async fn settle(inbox: &Inbox, lateness: Duration, mut peer: Option<Peer>) -
                     if has_failed && !peer.is_given_up() {
                         break;
                     }
+                    positions.end =
+                        positions.end.min(answer.as_ref().and_then(cut_short_at).unwrap_or(u64::MAX));
                     for (position, samples) in answer.into_iter().flatten() {
                         inbox.lock().of(station).insert(position, samples);
                     }
@@ -113,5 +135,18 @@ pub async fn settle(inbox: &Inbox, lateness: Duration, mut peer: Option<Peer>) -
                 inbox.lock().of(station).settled = positions.end;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_answer_says_where_to_ask_from() {
+        let frame = Bytes::from(vec![0; 3 << 19]);
+        let answer = |frames: u64| first_frames((0..frames).map(|number| (number << 30, &frame)));
+        assert_eq!((answer(2).len(), cut_short_at(&answer(2))), (2, None));
+        assert_eq!((answer(99).len(), cut_short_at(&answer(99))), (3, Some((2 << 30) + (3 << 19))));
     }
 }

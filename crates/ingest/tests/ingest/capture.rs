@@ -1,10 +1,10 @@
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use kahn_ingest::{Antenna, Antennas, Capture, Refused};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::garbage::fuzz;
 use crate::{JOB, Site, free_address, noise, read_all};
@@ -146,4 +146,25 @@ async fn garbage_from_a_peer_does_a_capture_no_harm() {
     }
     assert!(fuzz(&site, a, &postcard::to_extend(JOB, Vec::new()).unwrap()).await > 100);
     site.assert_journalled(&site.send(antennas(&[a], 1), 3).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_long_ago_is_one_gap_and_costs_no_packet() {
+    const YEAR: u64 = 365 * 86_400;
+    let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
+    let start = Some(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() - YEAR);
+    for (listen, peer) in [(a, b), (b, a)] {
+        site.capture(Capture { start, samples: None, ..capture(listen, Some(peer), 0) });
+    }
+    let sent = site.send(antennas(&[a, b], 1), 3).await.remove(0);
+    let journal = site.journal();
+    let find = async {
+        for offset in (YEAR..).map(|second| second * sent.len() as u64) {
+            let length = sent.len() as u64;
+            if journal.read(JOB, "0", offset, length, length).await.unwrap().0 == sent {
+                return;
+            }
+        }
+    };
+    timeout(Duration::from_secs(30), find).await.expect("the second that was sent is in the journal");
 }
