@@ -68,7 +68,7 @@ for machine in $(seq 8 $last); do
         keep "$machine" spool "$KAHN" spool "${SPOOLS:-$data}/spool$machine" --listen "$(address "$machine"):7600"
     fi
 done
-until (($(on 0 "$KAHN" workers | wc -l) > workers + 2)); do sleep 1; done
+until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done
 
 on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "$@" >/dev/null &
 measuring=$!
