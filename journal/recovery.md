@@ -10,7 +10,7 @@ about that begins a new run. The cost is one rollback for a network fault that l
 second try. A pair of workers that keeps failing is settled by leaving one out, with a doubling ban against flapping.
 
 Connections are one-way, opened by whoever has something to send. One shared connection would halve the sockets, but
-needs a tie-break when both dial at once.
+needs a tie-break when both dial at once. (It needs none, and they are now shared: see [scale.md](scale.md).)
 
 ## The job is the unit
 

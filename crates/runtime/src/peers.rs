@@ -65,7 +65,7 @@ impl Peers {
         let patience = LEAST_PATIENCE.max(PATIENCE_PER_WORKER * workers.len() as u32);
         let served = connection.clone();
         self.runtime.spawn(async move {
-            let stream = peers.dial(to, patience).await;
+            let stream = dial(peers.id, to, &peers.credentials, patience).await;
             peers.serve(to.id, served, stream).await;
         });
         connection
@@ -78,28 +78,6 @@ impl Peers {
             let connection = Connection::new();
             lock(&self.connections).insert(from, connection.clone());
             self.serve(from, connection, stream.set_patience(patience).map(|()| stream)).await;
-        }
-    }
-
-    /// No message is sent until the other has answered, so until then a failure loses nothing.
-    async fn dial(&self, to: Contact, patience: Duration) -> io::Result<Stream> {
-        let began = Instant::now();
-        loop {
-            let attempt = async {
-                let greeting = Greeting::Shards { from: self.id, to: to.id, patience };
-                let mut stream = wire::connect(to, &self.credentials, greeting).await?;
-                stream.set_patience(patience)?;
-                let is_meant = wire::read::<WorkerId>(&mut stream).await? == to.id;
-                if is_meant { Ok(stream) } else { Err(io::Error::from(io::ErrorKind::ConnectionRefused)) }
-            };
-            match attempt.await {
-                Err(error)
-                    if error.kind() != io::ErrorKind::ConnectionRefused && began.elapsed() < patience / 2 =>
-                {
-                    tokio::time::sleep(REDIAL_AFTER).await
-                }
-                outcome => return outcome,
-            }
         }
     }
 
@@ -116,6 +94,33 @@ impl Peers {
         let mut connections = lock(&self.connections);
         if connections.get(&peer).is_some_and(|known| Arc::ptr_eq(&known.0, &connection.0)) {
             connections.remove(&peer);
+        }
+    }
+}
+
+/// No message is sent until the other has answered, so until then a failure loses nothing.
+async fn dial(
+    from: WorkerId,
+    to: Contact,
+    credentials: &Credentials,
+    patience: Duration,
+) -> io::Result<Stream> {
+    let began = Instant::now();
+    loop {
+        let attempt = async {
+            let greeting = Greeting::Shards { from, to: to.id, patience };
+            let mut stream = wire::connect(to, credentials, greeting).await?;
+            stream.set_patience(patience)?;
+            let is_meant = wire::read::<WorkerId>(&mut stream).await? == to.id;
+            if is_meant { Ok(stream) } else { Err(io::Error::from(io::ErrorKind::ConnectionRefused)) }
+        };
+        match attempt.await {
+            Err(error)
+                if error.kind() != io::ErrorKind::ConnectionRefused && began.elapsed() < patience / 2 =>
+            {
+                tokio::time::sleep(REDIAL_AFTER).await
+            }
+            outcome => return outcome,
         }
     }
 }
@@ -244,4 +249,37 @@ async fn read_message(reader: &mut ReadHalf<Stream>) -> io::Result<(RunId, u32, 
         }
     }
     Ok((run, thread, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_transport::Listener;
+
+    use super::*;
+
+    /// Dials worker 7, at an address where some connections are dropped before a worker answers with this id.
+    async fn dial_past(dropped: usize, id: WorkerId) -> io::Result<()> {
+        let credentials = Credentials::generate();
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).await?;
+        let to = Contact { id: 7, address: listener.local_addr() };
+        let answering = async {
+            for _ in 0..dropped {
+                wire::read_greeting(&mut listener.accept().await?).await?;
+            }
+            let mut stream = listener.accept().await?;
+            wire::read_greeting(&mut stream).await?;
+            wire::write(&mut stream, &id).await.map(|()| stream)
+        };
+        tokio::try_join!(dial(1, to, &credentials, Duration::from_secs(60)), answering).map(drop)
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_fails_to_open_is_dialled_again() {
+        dial_past(3, 7).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn another_worker_at_the_address_is_a_refusal() {
+        assert_eq!(dial_past(0, 8).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
 }
