@@ -109,3 +109,13 @@ None of these had been seen in a run.
 - An append that etcd failed was repeated whole, so a large record's key was put again after all.
 - The 20 s of doubting a denial ran from the start of the read, which a wait for the server could use up. It also delayed every
   read of a checkpoint that was on spools, since the bucket was asked first.
+
+## Locks that outlive a MinIO server
+
+A job stood still for 85 s on one committed object, after a MinIO server fell silent. MinIO answers a put before it has unlocked
+the key, and a dead server's locks last one to two minutes. That is probably what the unexplained hang above was too. A put now
+counts only after a `HEAD` on the same server, which needs the lock to be free; if that hangs, the bytes go to a spare key.
+
+Healing a wiped disk takes locks too. With curl alone, a power cut during a heal blocked 3 of 1,500 objects for up to 85 s. No
+client can avoid those but by keeping everything twice, which would double the load on the store for a rare double fault. So
+`cat` and `export` wait 150 s for an object that the log names, and a job that needs one pauses.

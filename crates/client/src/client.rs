@@ -119,7 +119,11 @@ impl Client {
 
     /// Reads bytes that the log names, and checks them.
     pub async fn read_extent(&self, extent: &Extent) -> Result<Bytes> {
-        let bytes = self.patience.retry(|| self.store.get_range(&extent.object, extent.range.clone())).await;
+        let bytes = self
+            .patience
+            .for_object()
+            .retry(|| self.store.get_range(&extent.object, extent.range.clone()))
+            .await;
         let bytes = bytes.with_context(|| format!("the object {} cannot be read", extent.object))?;
         extent.verify(&bytes)?;
         Ok(bytes)

@@ -118,7 +118,7 @@ struct Read {
 impl Read {
     async fn fetch(self, store: Store, patience: Patience) -> Result<Vec<(Segment, Bytes)>> {
         let Self { object, range: whole, segments } = self;
-        let fetched = patience.retry(|| store.get_range(&object, whole.clone())).await;
+        let fetched = patience.for_object().retry(|| store.get_range(&object, whole.clone())).await;
         let fetched = fetched.with_context(|| format!("the object {object} cannot be read"))?;
         let verify = |(segment, range): (Segment, Range<u64>)| {
             let bytes =

@@ -11,6 +11,12 @@ impl Patience {
     pub const BRIEF: Self = Self(Duration::from_secs(15));
     pub const ENDLESS: Self = Self(Duration::MAX);
 
+    /// For an object that the log names. When a MinIO server dies, those that it had locked can't be read for up to
+    /// two minutes, while all else works.
+    pub fn for_object(self) -> Self {
+        Self(self.0.max(Duration::from_secs(150)))
+    }
+
     pub async fn retry<T, F>(self, call: impl Fn() -> F) -> kahn_store::Result<T>
     where
         F: Future<Output = kahn_store::Result<T>>,
