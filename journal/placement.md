@@ -38,8 +38,40 @@ split into tiles.
 | 1,000 × 1 | 17 ms | 3.44 | 0 to 3 | 0 to 1 |
 
 Where 256 correlators do not divide evenly, antennas make up the difference, and that does rest on the declared
-costs. Past about 285 threads one frequency channel is more than a thread's share, and only splitting the
-correlator can help.
+costs. Past about 285 threads one frequency channel is more than a thread's share.
+
+## Unlike machines
+
+Machines differ by a factor of two, and most in the correlator. Cutting one line by accumulated work gave a slow machine a
+whole correlator whenever the cut happened to fall there. So a cluster that is mostly one process now leaves the line, and goes
+to the worker that would finish it first.
+
+| question | chosen | rejected, without building |
+| --- | --- | --- |
+| What is timed? | 4 ms of plain arithmetic, and 4 ms of the real kernel | a table of instruction sets: it knows nothing of clocks, or of users' kinds |
+| Whose timing counts? | the median of all workers with that processor and instruction set | each worker's own: 32 workers that start together on one machine disturb each other, and the error would last all run |
+| One speed, or one for each kind? | one, for the job's mix. Every worker gets the same mix, except where the heaviest stage needs the fastest anyway | a matrix, which slicing cannot use |
+
+On one Zen 4 core the kernel's sample, then of 192 antennas, took 0.23 ms with AVX-512, 0.40 ms with AVX2 and 3.95 ms with
+neither. It is now of 320, where packing counts for less. What the timings miss is [corrected while the job runs](balancing.md).
+
+Sockets were free in the first model. The corner turn measures 1.3 ns a byte, so the price of a crossing went from 0.4 to
+0.8 ns, and a process with 40 or more ports pays its half in advance. Slicing 120 stations over more workers than that cuts
+every one, so placement also tries keeping them whole, and takes the better.
+
+The busiest thread's modelled load, with crossings, times the cluster's total speed, at a2f2a08. Lower is better, and 32 like
+workers give 36.4. These are computed from declared costs, not timed.
+
+| workers | speeds, in equal numbers | load | correlators on each |
+| --- | --- | --- | --- |
+| 25 | 1, 0.7, 0.45 | 36.4 | 14 or 15, 10, 6 |
+| 100 | 1, 0.45 | 42.3 | 4, 2 |
+| 400 | 1 | 42.8 | 0 or 1 |
+| 400 | 1, 0.9, 0.45 | 46.5 (56.5 with stations cut) | 1, 0 or 1, 0 |
+| 400 | 1, 0.45 | 62.1 | 1 or 2, 0 |
+
+The correlator was not split. In the worst row the busiest machine needs 0.21 of its core for each unit of pace, so the model
+allows over four times real time, where the aim is two. A split would also send each channel's packets to several workers.
 
 ## What went wrong on the way
 

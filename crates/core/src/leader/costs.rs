@@ -106,3 +106,54 @@ impl Costs {
         (0..workers.len()).map(correction).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kahn_network::GraphProcess;
+    use kahn_network::placement::Seat;
+
+    use super::super::gauge::Gauge;
+    use super::*;
+    use crate::shard::{Load, ProcessLoad};
+
+    /// The costs and the speeds that are learnt from like processes, each on its own worker for a second.
+    fn learnt(firings_and_milliseconds: [(u64, Time); 4]) -> ([f64; 4], [f64; 4]) {
+        let process = GraphProcess {
+            name: String::new(),
+            kind: String::new(),
+            params: Default::default(),
+            group: None,
+            role: Default::default(),
+            inputs: vec![],
+            outputs: vec![],
+            state_bytes: 0,
+            table_bytes: 0,
+            scratch_bytes: 0,
+            cost: 0.0,
+            saved: None,
+        };
+        let mut graph = Graph { name: String::new(), processes: vec![process; 4], channels: vec![] };
+        let (mut costs, mut gauge) = (Costs::new(&graph), Gauge::new(0, &graph, 4));
+        let places = [0, 1, 2, 3].map(|worker| Place { seat: Seat { worker, thread: 0 }, index: 0 });
+        gauge.begin(SECOND, &graph);
+        for (Place { seat, .. }, (firings, milliseconds)) in places.into_iter().zip(firings_and_milliseconds)
+        {
+            let busy = milliseconds * SECOND / 1000;
+            let processes = vec![(seat.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
+            gauge.take(
+                Load { seat, elapsed: SECOND, busy, is_late: None, processes, written: vec![] },
+                SECOND,
+            );
+        }
+        let workers = [0, 1, 2, 3].map(|id| (Contact { id, address: ([127, 0, 0, 1], 0).into() }, 1.0));
+        costs.learn(&mut graph, &gauge.whole(), &places, &workers);
+        ([0, 1, 2, 3].map(|index| graph.processes[index].cost), [0, 1, 2, 3].map(|id| costs.correction(id)))
+    }
+
+    #[test]
+    fn slower_firings_mean_a_slow_worker_and_more_firings_a_heavy_process() {
+        let usual = (10, 250);
+        assert_eq!(learnt([usual, usual, usual, (10, 500)]), ([0.25; 4], [1.0, 1.0, 1.0, 0.5]));
+        assert_eq!(learnt([usual, usual, usual, (20, 500)]), ([0.25, 0.25, 0.25, 0.5], [1.0; 4]));
+    }
+}

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use kahn_kinds::{Add, ByteSize, Count, Sink, Zip};
 use kahn_network::Graph;
-use kahn_network::placement::{DoesNotFit, Host, Seat, place};
+use kahn_network::placement::{DoesNotFit, Host, Seat, bottleneck, place, place_around};
 
 use crate::shapes::{Sketch, StandIn, cut_channels, hosts, imbalance, observation, shares};
 
@@ -146,4 +146,39 @@ fn a_refusal_names_what_does_not_fit() {
     graph.processes.iter_mut().for_each(|process| process.group = Some("all".into()));
     assert!(refusal(&graph, [2; 4]).starts_with("group `all` needs 4.0 GiB"));
     assert_eq!(place(&graph, &[0; 4], &[]), Err(DoesNotFit::NoWorkers));
+}
+
+#[test]
+fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
+    let mut graph = chains(200, 40, 4096, false).graph();
+    let heat = |name: &str| {
+        1.0 / (1.0
+            + name
+                .trim_start_matches(['c', 'o', 'u', 't'])
+                .split('-')
+                .next()
+                .unwrap()
+                .parse::<f64>()
+                .unwrap())
+    };
+    let heats: Vec<f64> = graph.processes.iter().map(|process| heat(&process.name)).collect();
+    graph.processes.iter_mut().zip(&heats).for_each(|(process, heat)| process.cost *= heat);
+    graph.channels.iter_mut().for_each(|channel| channel.traffic *= heats[channel.writer as usize]);
+    for (threads, hottest_cuts) in [(4, 0), (16, 2)] {
+        let hosts = hosts(1, threads);
+        let seats = place_small(&graph, &hosts);
+        assert_eq!(["c0-", "c2-"].map(|chain| cut_channels(&graph, &seats, chain)), [hottest_cuts, 0]);
+        assert!(imbalance(&graph, &seats, &hosts) < 1.1);
+    }
+}
+
+#[test]
+fn survivors_keep_their_processes_and_share_those_of_the_lost() {
+    let graph = observation(1.0).graph();
+    let before = place_small(&graph, &hosts(100, 1));
+    let kept: Vec<_> = before.iter().map(|seat| (seat.worker < 99).then_some(seat.worker as usize)).collect();
+    let after = place_around(&graph, &vec![4096; kept.len()], &hosts(99, 1), &kept).unwrap();
+    assert!(before.iter().zip(&after).all(|(before, after)| before == after || before.worker == 99));
+    let slowing = bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1));
+    assert!(slowing < 1.15, "{slowing}");
 }
