@@ -72,7 +72,8 @@ impl Piece {
         chunks
     }
 
-    pub(crate) fn decode(bytes: &Bytes) -> Result<Self> {
+    /// Reads a stored piece.
+    pub fn decode(bytes: &Bytes) -> Result<Self> {
         let (mut piece, mut rest) = decode::<Piece>(bytes)?;
         match &mut piece {
             Piece::Cut(cut) => cut.state = bytes.slice_ref(rest),

@@ -24,6 +24,8 @@ pub enum Occasion {
     Start,
     /// A piece of a checkpoint is restored.
     Restore,
+    /// A shard is ready to go.
+    Ready,
     /// A process ends or gets stuck.
     Over,
 }
@@ -85,7 +87,7 @@ impl Trap {
                 (Commit, 1),
             ]
             .into_iter()
-            .chain([(Start, 6), (Restore, 10), (Over, 4)])
+            .chain([(Start, 6), (Restore, 10), (Ready, 6), (Over, 4)])
             .collect::<Vec<_>>(),
         );
         let deaths =

@@ -63,8 +63,15 @@ struct Timed<K> {
     kind: K,
 }
 
+impl<K> Timed<K> {
+    fn take_time(&self) {
+        METER.with_borrow_mut(|meter| meter.spent += meter.paces[self.id[0]][self.id[1]].fire());
+    }
+}
+
 impl<K: Kind> Kind for Timed<K> {
     const NAME: &str = K::NAME;
+    const EDITS_IN_PLACE: bool = K::EDITS_IN_PLACE;
     type State = K::State;
     type Input = K::Input;
 
@@ -81,8 +88,13 @@ impl<K: Kind> Kind for Timed<K> {
     }
 
     fn fire(&mut self, state: &mut K::State, input: K::Input, writes: &mut Writes) -> Result<()> {
-        METER.with_borrow_mut(|meter| meter.spent += meter.paces[self.id[0]][self.id[1]].fire());
+        self.take_time();
         self.kind.fire(state, input, writes)
+    }
+
+    fn edit(&mut self, state: &mut K::State, token: &mut [u8]) {
+        self.take_time();
+        self.kind.edit(state, token)
     }
 
     fn due(&self, state: &K::State) -> Option<Duration> {

@@ -90,6 +90,7 @@ impl Builder<'_> {
             18 => self.starve(),
             19 => self.comb(),
             20 if self.random.bool() => self.hoard(),
+            21 if self.random.u32(..4) == 0 => self.linger(),
             _ => {
                 let source = self.source();
                 self.streams.push(source);
@@ -145,6 +146,21 @@ impl Builder<'_> {
             let nothing = self.add("slice", json!({ "skip": FOR_EVER }), [busy]);
             self.ignore(nothing);
         }
+    }
+
+    /// A backlog of many pages that outlives several checkpoints, while a stage that edits in place passes
+    /// some of it on.
+    fn linger(&mut self) {
+        let (gulp, rounds, size) = (40, self.random.u64(4..10), pick(self.random, &[512, 1016, 1016, 2048]));
+        let (tokens, seconds) = (gulp * rounds, self.random.u64(2..6));
+        let source =
+            self.add("count", json!({ "tokens": tokens, "size": size, "rate": tokens / seconds }), []);
+        let clock = self.add("count", json!({ "tokens": rounds, "rate": rounds as f64 / 8.0 }), []);
+        let add = self.add("add", json!({}), []);
+        let zip = self.add("zip", json!({ "counts": [1, gulp] }), [clock]);
+        self.network.connect_named(source, &add).capacity(tokens * size);
+        self.network.connect_named(add, format!("{zip}.1")).capacity(gulp / 2 * size);
+        self.streams.push(zip);
     }
 
     /// A backlog without end, on a cycle that no sink ever waits on.

@@ -7,24 +7,24 @@ use kahn_core::checkpoint::{Piece, PieceEntry};
 use kahn_core::ledger::{self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record};
 use kahn_core::ledger::{RunChange, SavedObject};
 use kahn_core::time::Time;
-use serde::de::DeserializeOwned;
 
 use super::Checker;
 use super::picture::from_least;
+use super::tokens::RightTokens;
 use crate::Tally;
 
 type Objects = BTreeMap<String, Bytes>;
 
-fn read<'a>(objects: &'a Objects, extent: &Extent) -> &'a [u8] {
+fn read(objects: &Objects, extent: &Extent) -> Bytes {
     let object =
         objects.get(&extent.object).unwrap_or_else(|| panic!("the object {} is missing", extent.object));
-    let bytes = &object[extent.range.start as usize..extent.range.end as usize];
-    extent.verify(bytes).expect("the store holds what the log names");
+    let bytes = object.slice(extent.range.start as usize..extent.range.end as usize);
+    extent.verify(&bytes).expect("the store holds what the log names");
     bytes
 }
 
-fn read_part<T: DeserializeOwned>(objects: &Objects, extent: &Extent) -> T {
-    postcard::from_bytes(&read(objects, extent)[1..]).expect("a part of a checkpoint follows its version")
+fn read_manifest(objects: &Objects, extent: &Extent) -> Vec<PieceEntry> {
+    postcard::from_bytes(&read(objects, extent)[1..]).expect("a manifest follows its version")
 }
 
 impl Checker<'_> {
@@ -95,6 +95,7 @@ impl Checker<'_> {
                 assert!(self.job().stop_positions().is_none(), "the stop's positions are chosen twice");
                 let stops =
                     positions.iter().map(|(name, position)| (name.clone(), position.tokens)).collect();
+                self.right_tokens = RightTokens::new(self.workload, &stops);
                 let Some(right) = self.workload.right_if_stopped(&stops) else {
                     return self.is_endless = true;
                 };
@@ -135,18 +136,23 @@ impl Checker<'_> {
     /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
     fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
         let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
-        self.needed = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
-        for entry in
-            checkpoint.manifests.iter().flat_map(|manifest| read_part::<Vec<PieceEntry>>(objects, manifest))
-        {
-            match read_part(objects, &entry.extent) {
+        let manifests = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
+        let needed_before = std::mem::replace(&mut self.needed, manifests);
+        for entry in checkpoint.manifests.iter().flat_map(|manifest| read_manifest(objects, manifest)) {
+            match Piece::decode(&read(objects, &entry.extent)).expect("a piece can be read") {
                 Piece::Cut(cut) => {
                     assert!(cuts.insert(entry.process, cut).is_none(), "a process is cut twice")
                 }
-                Piece::Tokens { .. } => spans.extend(entry.tokens),
+                Piece::Tokens { channel, first, batch } => {
+                    let span = entry.tokens.expect("the manifest lists the tokens");
+                    assert_eq!((span.channel, &span.indexes), (channel, &(first..first + batch.len())));
+                    self.right_tokens.check(channel, first, &batch);
+                    spans.push(span);
+                }
             }
             self.needed.insert(entry.extent.object);
         }
+        let keeps_tokens = self.needed.intersection(&needed_before).next().is_some();
         assert_eq!(cuts.len(), self.workload.graph.processes.len(), "a checkpoint lacks cuts");
         spans.sort_by_key(|span| span.indexes.start);
         for (id, channel) in (0..).zip(&self.workload.graph.channels) {
@@ -161,6 +167,7 @@ impl Checker<'_> {
             assert!(cuts[id].written.bytes <= sink.position.bytes, "a checkpoint is ahead of {}", sink.name);
         }
         self.tally.add("checkpoints", 1);
+        self.tally.add("checkpoints that keep earlier tokens", keeps_tokens.into());
         self.tally.add("checkpoints with tokens", (!spans.is_empty()).into());
     }
 
@@ -195,7 +202,7 @@ impl Checker<'_> {
         }
 
         let earlier = |chapter: &Chapter| {
-            Some(ledger::decode(read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
+            Some(ledger::decode(&read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
         };
         let chapters: Vec<Chapter> = std::iter::successors(Some(job.recent.clone()), earlier).collect();
         let mut lengths = vec![0; self.right.outputs.len()];

@@ -4,11 +4,13 @@
 //! - `causes`: nothing grows, and nothing is reported, without cause.
 //! - `promptness`: no deadlock lasts, and no sink waits in silence.
 //! - `durable`: what the log and the store hold is right, and stays so.
+//! - `tokens`: which tokens a checkpoint must hold.
 
 mod causes;
 mod durable;
 mod picture;
 mod promptness;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,6 +23,7 @@ use kahn_core::shard::Shard;
 use kahn_core::time::Time;
 
 use self::picture::Picture;
+use self::tokens::RightTokens;
 use crate::Tally;
 use crate::scenario::{Right, Scenario, Workload};
 
@@ -30,6 +33,7 @@ pub struct Checker<'a> {
     workload: &'a Workload,
     /// What the job must save, which a stop changes.
     right: Right,
+    right_tokens: RightTokens<'a>,
     /// A stop has left the job with no end, so there is no more to learn from it.
     pub is_endless: bool,
     trace: bool,
@@ -59,6 +63,7 @@ impl<'a> Checker<'a> {
             scenario,
             workload,
             right: workload.right.clone(),
+            right_tokens: RightTokens::new(workload, &BTreeMap::new()),
             is_endless: false,
             begun: vec![],
             trace,

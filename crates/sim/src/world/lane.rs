@@ -217,6 +217,7 @@ impl World<'_> {
         }
         for report in shard.outbox().reports.drain(..) {
             match &report {
+                Report::Ready => self.occasion(Occasion::Ready, Some(index)),
                 Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
                 Report::Piece { .. } => {
                     self.checkers.iter_mut().for_each(|checker| checker.note_piece(self.now));

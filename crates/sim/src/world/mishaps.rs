@@ -91,7 +91,13 @@ impl World<'_> {
             until
         });
         match fault {
-            Fault::Crash => self.restart(machine, until),
+            Fault::Crash => {
+                // A thread that stands still as the next run starts gets all of that run's first mail at once.
+                let freeze =
+                    Trap { occasion: Occasion::Ready, skips: 0, delay: 0, fault: Fault::Freeze, length };
+                mishaps.traps.extend((sides % 4 == 0).then_some(freeze));
+                self.restart(machine, until);
+            }
             Fault::Drain => {
                 worker.into_iter().for_each(|worker| worker.absence = Some(length));
                 self.machines[machine].worker.into_iter().for_each(|worker| self.give(worker, Input::Drain));
