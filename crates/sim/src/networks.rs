@@ -159,7 +159,7 @@ impl Builder<'_> {
         let add = self.add("add", json!({}), []);
         let zip = self.add("zip", json!({ "counts": [1, gulp] }), [clock]);
         self.network.connect_named(source, &add).capacity(tokens * size);
-        self.network.connect_named(add, format!("{zip}.1")).capacity(gulp / 2 * size);
+        self.network.connect_named(add, format!("{zip}.1")).capacity(self.random.u64(16 << 10..20 << 10));
         self.streams.push(zip);
     }
 

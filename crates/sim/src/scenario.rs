@@ -115,7 +115,10 @@ impl Workload {
 
         METER.set(Meter { paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1], spent: 0 });
         let right = Right::of(&graph, &feeds, &BTreeMap::new(), MOST_FIRINGS)?;
-        let paces = METER.take().paces[job].iter().map(|counted| draw_pace(random, counted.fired)).collect();
+        // Only quick firings come in bursts of whole pages.
+        let longest_quick = pick(random, &[2, 120, 120]) * MICROSECOND;
+        let pace = |counted: &Pace| draw_pace(random, counted.fired, longest_quick);
+        let paces = METER.take().paces[job].iter().map(pace).collect();
         let options =
             JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
         Some(Self { network, graph, feeds, right, paces, options })
@@ -144,12 +147,12 @@ impl Workload {
     }
 }
 
-fn draw_pace(random: &mut Rng, needed: u64) -> Pace {
+fn draw_pace(random: &mut Rng, needed: u64, longest_quick: Time) -> Pace {
     let slow = (spread(random, 100 * MILLISECOND, 2 * SECOND) / needed.max(20)).max(100 * MICROSECOND);
     let (firing_time, nap) = match random.u32(..100) {
         0 => (slow, Some((random.u64(1..=needed.max(1)), spread(random, SECOND / 2, 8 * SECOND)))),
         1..20 => (slow, None),
-        _ => (spread(random, MICROSECOND, 120 * MICROSECOND), None),
+        _ => (spread(random, MICROSECOND / 2, longest_quick), None),
     };
     Pace { firing_time, nap, needed, fired: 0 }
 }
