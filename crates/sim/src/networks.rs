@@ -90,7 +90,7 @@ impl Builder<'_> {
             18 => self.starve(),
             19 => self.comb(),
             20 if self.random.bool() => self.hoard(),
-            21 if self.random.bool() => self.linger(),
+            21 if self.random.u32(..4) == 0 => self.linger(),
             _ => {
                 let source = self.source();
                 self.streams.push(source);
@@ -151,11 +151,11 @@ impl Builder<'_> {
     /// A backlog of many pages that outlives several checkpoints, while a stage that edits in place passes
     /// some of it on.
     fn linger(&mut self) {
-        let (gulp, rounds, size) = (40, self.random.u64(4..10), pick(self.random, &[1016, 1016, 1016, 2048]));
-        let (tokens, seconds) = (gulp * rounds, self.random.u64(2..6));
+        let (gulp, rounds, size) = (40, self.random.u64(10..20), pick(self.random, &[1016, 1016, 1016, 2048]));
+        let (tokens, seconds) = (gulp * rounds, self.random.u64(4..9));
         let source =
             self.add("count", json!({ "tokens": tokens, "size": size, "rate": tokens / seconds }), []);
-        let clock = self.add("count", json!({ "tokens": rounds, "rate": rounds as f64 / 8.0 }), []);
+        let clock = self.add("count", json!({ "tokens": rounds, "rate": rounds as f64 / 20.0 }), []);
         // Left to placement, these two mostly share a thread.
         let groups = std::mem::take(&mut self.groups);
         let add = self.add("add", json!({}), []);

@@ -1,9 +1,9 @@
 //! The tokens of one channel that are held in one place.
 
-use std::cell::Cell;
 mod pages;
 mod sizes;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
@@ -210,7 +210,11 @@ impl Queue {
 
     /// Copies out tokens from index `first` on: `at_least` of them, and more while they weigh no more than
     /// `weight` in all and lie below index `end`.
+    ///
+    /// # Panics
+    /// If the first has left the queue.
     pub fn copy(&self, first: u64, end: u64, at_least: u64, weight: u64) -> Batch {
+        assert!(first >= self.head, "tokens that have left cannot be copied");
         let (mut batch, mut room) = (Batch::default(), weight);
         let (mut index, mut cursor) = match self.bookmark.get() {
             (index, at) if self.head < index && index <= first => {
