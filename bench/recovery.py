@@ -89,7 +89,9 @@ def pause(blow: signal.Signals, hit_leader: bool) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=5)
-    parser.add_argument("--freeze", action="store_true", help="stop the worker instead, so that it fails silently")
+    parser.add_argument(
+        "--freeze", action="store_true", help="stop the worker instead, so that it fails silently"
+    )
     options = parser.parse_args()
     print(cpu_model())
     blow = signal.SIGSTOP if options.freeze else signal.SIGKILL

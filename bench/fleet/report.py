@@ -66,7 +66,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", type=Path, help="NAME.json")
     parser.add_argument("machines", type=Path, help="a folder that holds each machine's report folder")
-    parser.add_argument("--since", type=float, default=0, help="leave this many first seconds out of the loads")
+    parser.add_argument(
+        "--since", type=float, default=0, help="leave this many first seconds out of the loads"
+    )
     options = parser.parse_args()
     run = json.loads(options.run.read_text())
     summarize(run)
