@@ -20,8 +20,10 @@ const PERIOD_PER_ITEM: Time = 4 * MICROSECOND;
 const CALM_PERIOD: Time = SECOND;
 /// The least part of the time that a move must save.
 const LEAST_GAIN: f64 = 0.08;
-/// An imbalance that no placement would mend is left alone for this long, unless it gets worse.
-const RESIGNATION: Time = 30 * SECOND;
+/// An imbalance that no placement would mend is left alone for this many times the price of a move, unless
+/// it gets worse.
+const RESIGNED_PRICES: f64 = 20.0;
+const LONGEST_RESIGNATION: Time = 60 * SECOND;
 /// What a new run costs beyond the time until it goes: opening connections, and filling queues.
 const LEAST_WARM_UP: Time = 50 * MILLISECOND;
 const WARM_UP_PER_WORKER: Time = 5 * MILLISECOND;
@@ -173,7 +175,11 @@ impl Driver {
         tracing::debug!("evenness is {evenness:.2}, and a move would save {gain:.2}; {replay} ns of replay");
         imbalance.mendable = (gain / (1.0 - evenness)).min(1.0);
         match seats.filter(|_| gain >= LEAST_GAIN) {
-            None => (balance.imbalance, balance.resigned) = (None, (evenness, now + RESIGNATION)),
+            None => {
+                let resignation =
+                    LONGEST_RESIGNATION.min((RESIGNED_PRICES * balance.price(replay, 0.0)) as Time);
+                (balance.imbalance, balance.resigned) = (None, (evenness, now + resignation));
+            }
             Some(seats) if balance.is_worth_moving(now, replay, doublings) => {
                 self.doublings = (doublings + 1.0).min(MOST_DOUBLINGS);
                 let cause = format!("the mean thread was {:.0}% as busy as the busiest", 100.0 * evenness);
