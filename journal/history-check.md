@@ -41,7 +41,7 @@ Other work kept the 32 cores at a load of 50 to 300 throughout, which lengthens 
 | 7, 8 | **Saved output, acknowledged input and a snapshot of the log were lost**: a put repeated under one name, then cut short, makes MinIO delete the first | puts are conditional: [store-and-log.md](store-and-log.md) |
 | 7 | A job whose journal had lost an object blamed a quiet source | changed; no later run has lost one |
 
-## Still broken at 521fe70
+## At 521fe70
 
 | seed | store | faults | verdict |
 | --- | --- | --- | --- |
@@ -59,7 +59,48 @@ restarted, and so takes new names, never waited 20 s. The guess is that MinIO ke
 fresh name for each attempt should cure both. Of the other pauses in seeds 9 and 10,
 the one examined was a replay, whose positions advanced.
 
+## Spools, capture, full disks and damage
+
+Random faults are a poor test of these: a journal is trimmed within seconds, so a wiped spool seldom holds anything that is
+needed. They became **trials**, each with one order of events. The spool trial feeds with no worker up, checks that the
+store didn't take the bytes, cuts all power, and then tries all ten pairs of five machines from copies. The capture trial
+has its own sender, since `antenna-sim` shares the decoder's beliefs and can't lose packets to one capture alone.
+
+All five held at once, so three were run against a weakened product, by wrapping the binary:
+
+| weakening | evidence against |
+| --- | --- |
+| spools under `eatmydata` | 10 of 51: every pair |
+| captures without `--peer` | 14 of 20 |
+| the stranger among `--senders` | 12 of 20 |
+| `cat` always exits 0 | 24 of 226 |
+
+Clock jumps, garbage and spools also joined the random runs. Their first runs, at 67ee0b0, found:
+
+| failure | outcome |
+| --- | --- |
+| A job launched while the leader's date was behind waited for its whole age again, here 37 s | fixed in d406b55 |
+| `status` said "no worker is up" of a saving job whose leader's date was behind | fixed in f68e57c |
+| Three jobs that had saved everything stayed `running` for 45 to 60 s and more, while calls on their old objects hung | fixed. `pauses_end` had stopped counting at the last byte, and now counts until the job stops |
+
+## Long runs on everything at once
+
+Six workers, three etcd members and four MinIO servers on loop devices, at 200 tokens a second, on 26 shared cores.
+
+| seed | commit | faults | load | verdict |
+| --- | --- | --- | --- | --- |
+| 31, spools | 67ee0b0 | 47 | 170 to 300 | all held. Worst: replacement 6.4 s, resumption 5.6 s, untouched job 2.4 s |
+| 41, spools, clocks | 0a71475 | 80 | mostly 400 to 700 | `skewed` had saved a right 85% when time ran out. One replacement of 10.9 s. One paused worker died of SIGHUP, in the second in which the check's shell exited |
+| 42, clocks | 0a71475 | 71 | the same | output identical. Three replays over 17 s; one job still for 85 s; one replacement over 13 s, with no answer from the store |
+| 43, spools, clocks | 0a71475 | 66 | the same | `skewed` had saved a right 84%. Two replays over 17 s |
+RERUNS
+**MinIO's locks outlive a silent server.** The 85 s were one journal object that MinIO would not serve after a server was
+destroyed. Seed 3, the short run on four servers, met the same at fdbd79e: its last `cat` got no answer in 30 s, and the
+object read back whole once the disks were mounted again. `curl` alone shows it: wipe one server, cut its power while it heals,
+and 3 of 1,500 acknowledged objects hang until about 85 s later. Fresh names help a put, but a read has only one name. The
+check's limits were left as they were.
+
 ## Real machines
 
-Not done: two requests for a cluster, of 16 and of 13 machines, were refused for lack of capacity. `check.py worker`,
-`record` and `judge` have been tried together only on loopback, with no faults.
+Not done: five requests for a cluster, of 12 to 16 machines, were refused for lack of capacity. `check.py worker` and
+`record` have been tried on 14 network namespaces, for a few seconds and two faults.
