@@ -65,7 +65,8 @@ on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1
     if ((senders)); then
-        keep "$machine" spool "$KAHN" spool "${SPOOLS:-$data}/spool$machine" --listen "$(address "$machine"):7600"
+        keep "$machine" spool "$KAHN" spool "${SPOOLS:-$data}/spool$machine" \
+            --listen "$(address "$machine"):7600" --machine "m$machine"
     fi
 done
 until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done
