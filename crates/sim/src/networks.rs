@@ -151,7 +151,8 @@ impl Builder<'_> {
     /// A backlog of many pages that outlives several checkpoints, while a stage that edits in place passes
     /// some of it on.
     fn linger(&mut self) {
-        let (gulp, rounds, size) = (40, self.random.u64(10..20), pick(self.random, &[1016, 1016, 1016, 2048]));
+        let (gulp, rounds, size) =
+            (40, self.random.u64(10..20), pick(self.random, &[1016, 1016, 1016, 2048]));
         let (tokens, seconds) = (gulp * rounds, self.random.u64(4..9));
         let source =
             self.add("count", json!({ "tokens": tokens, "size": size, "rate": tokens / seconds }), []);
