@@ -56,6 +56,30 @@ in 16 bits, which halves the multiplications. Small quads cannot saturate it. Ea
 by the Cauchy-Schwarz inequality, the longest run that cannot overflow: 64, 32, 16 or, for any small data, 4
 quads. Other quads use `vpmaddwd`. The usual AVX2 peak, 117 G MAC/s here, would be 29 G CMAC/s.
 
+**Pairing with AVX2** came later (2144bc4). I had assumed that one addition for each multiplication fills all four
+pipes. Loops on registers showed that it doesn't, in billions of plain `vpmaddubsw` equivalents a second:
+
+| loop | rate |
+| --- | --- |
+| multiplications alone, or beside additions that don't wait for them | 7.39 |
+| each product added to a sum, in 136 orders and spacings | 6.22 at best, usually 6.04 |
+| Winograd's pairs of real terms, 4 rows by 2 vectors, with loads | 7.09 |
+| **Winograd's pairs of complex terms, 1 row by 4 vectors, with loads** | 6.95 |
+
+All three take six instructions for each complex term; the pairs only have fewer multiplications among them.
+`vpmaddubsw` saturates unless both factors are within 90. On a simulated array of 1,200 the median antenna has an RMS of
+9.9 and the loudest 12.8, and pairs of Gauss's operands reach 92 in the median time sample, so they were of no use. Complex
+pairs add only plain parts, which reach about 76. They need a subtraction, which `vpdpbusd` lacks, so AVX-512 keeps Gauss's.
+
+| one thread, RMS 10, ms | plain | paired |
+| --- | --- | --- |
+| Zen 4, fastest call | 13.7 to 14.1 | 12.2 to 12.6 |
+| Zen 3, median call | 15.9 to 16.1 | 14.6, 14.8 and 16.6 |
+| Zen 3, each of 32 threads | 26.7 to 30.3 | 27.6 to 30.1 |
+
+So the gain is a tenth on a core of its own, and is lost in the noise on 32 virtual cores, which seem to share their pipes. A
+block that is too loud for it takes the plain kernel, as does the beamformer, whose weights are too large.
+
 **Strassen** was not built. One level saves at most 0.7 ms, off the diagonal. It has 7/4 as many operands to pack
 and fits 4/7 as many columns in the cache, which by estimate costs 0.55 ms, and it needs an RMS of 8 or less.
 
@@ -109,11 +133,12 @@ Beams are the same product, with beams as rows, times as columns and antennas as
 kernels. Weights are scaled to 52, the largest that counts as small. 32 beams take 0.6 ms with AVX-512, 1.1 to
 1.2 ms with AVX2 and 6 ms on the portable path. The correlator's packed operands are of no use here, as they
 interleave times and not antennas. Working on 48 to 288 times at once, to stay in the second-level cache, was no
-faster than on all 1,024, on one thread or on 32. Conjugating and checking the weights took 10% of the time;
+faster than on all 1,024, on one thread or on 32. Working on 240 antennas at once is no faster alone either, but
+saves 7% in the observation ([observation-speed.md](observation-speed.md)). Conjugating and checking the weights took 10% of the time;
 swapping the samples' parts while transposing gives the same powers for nothing.
 
 ## Tests
 
 Every path is compared with plain `i64` arithmetic, on both sides of each limit and with steady signals, which
-meet the Cauchy-Schwarz bound. Loosening any one of five limits (small, medium, the energy bound, the safe run and
-the carry threshold) made a test fail.
+meet the Cauchy-Schwarz bound. Loosening any one of seven limits (small, medium, the energy bound, the safe run,
+the carry threshold, and the paired AVX2 kernel's two) made a test fail.

@@ -1,0 +1,74 @@
+# Where the observation's time goes
+
+## The problem
+
+At the baseline a worker took 161 ms over a block on an idle Zen 4, of which the correlator took 72. Every other stage
+took two to six times as long as its kernel does alone, and one run of two was a fifth slower for no known reason.
+
+Unless it says otherwise, a figure is milliseconds of CPU for each worker and block, by `perf`, at full size over 120
+blocks (`--seed 5`), on a Zen 4 that other jobs were using. Variants were compared within one run, eight workers each, so
+that they met the same noise. Like variants then differ by about 5% in any one function.
+
+## The first touch of memory
+
+Clearing fresh pages took 35 ms in some runs and 6 to 8 in others. On an idle Zen 3 it was 9.8% of the first run on a new
+virtual machine, and 0.4 to 0.5% of the five that followed. The pages are huge, and each is cleared once; what varies is
+presumably whether the host has yet to supply them. Two thirds of that memory is the dump queues, which the workload fixes.
+Touching it before the job starts would only hide the cost. So the first run after a rest is the slow one, and two runs that
+are compared need another before them.
+
+## Workers in step
+
+On the busy machine the stages took little longer than their kernels alone, and a block took 130 ms of CPU, the first
+touch aside: *less* than on the idle one. On the idle Zen 3 each stage that mainly moves data ran at about 3 GB/s a thread, as does the correlator's read-out
+when 32 threads do nothing else. Counting the workers that were in the correlator, every 20 ms, showed why:
+
+    before  8 9 8 9 9 10 10 10 11 10 10 9 12 13 10 6 6 5 5 6 5 4 2 1 1 2 1 1 0 1 2 1 2 1 1 0 2 13 8 9 9 10 11 9 9 4 5 6 4 2 1 0 6
+    after   2 7 9 9 9 10 8 8 8 4 6 8 9 9 8 7 8 8 10 7 6 7 6 7 6 4 4 3 4 9 10 10 7 9 4 7 9 7 7 5 5 8 7 7 9 9 7 8 8 10 8 5 6
+
+The last station's packets wake every beamformer of every worker at once. The packers have no credit until the last of those
+has read, and each was followed by its correlator. So all workers did arithmetic together, and then all copied together.
+
+Since 89303b9 a process whose firings take 6 ms or more waits in a line of its own, and after each the others get as long
+again on average, by a random share. All beamformers then fire first and free the packers, and correlators alternate with
+antennas. The price is that a correlator no longer finds its packets in the cache (0.4 ms).
+
+The gain in speed on an idle machine has not been measured.
+
+## Passes over memory
+
+| change | before | after | |
+| --- | --- | --- | --- |
+| the packer doesn't clear its packets (1ed787e) | 9.5 | 10.2 | all copying and clearing, in separate runs: `memcpy` now took the misses |
+| the packer copies with vectors and prefetches, not `memcpy` | 4.0 | 2.2 | |
+| it also writes past the cache (adc532e) | 2.2 | **1.5** | the socket's copy gains 0.2 |
+| the calibrator prefetches | 2.7 | 2.5 | |
+| it also writes past the cache (adc532e) | 2.5 | **2.3** | |
+| the beamformer transposes 240 antennas at a time (bd89516) | 11.1 | **10.5** | all transposing, packing and adding to tiles, the correlator's too |
+| the generator prefetches its output | 4.1 | 4.2 | not kept |
+| the power sums prefetch | 1.3 | 1.9 | not kept |
+| three times as many spare tokens | 1.7 | 0.8 | all clearing; not worth 64 MiB more on every thread |
+
+The generators also read one period of the tones instead of a block of them, which is a quarter of what they read. That made
+no difference that could be measured here.
+
+## What is left
+
+| part | ms |
+| --- | --- |
+| the inner loop of the correlator and the beamformer | 60; its limit at 3.7 GHz is 53 |
+| their transposing, packing and adding to tiles | 10.5 |
+| generator, channelizer, power sums, calibrator, packer | 4.2, 4.6, 1.4, 2.3, 1.5 |
+| the kernel, mostly for sockets, without the first touch | 24 |
+| solver, other copies, the allocator and the runtime | about 22 |
+
+## With AVX2 only
+
+`cargo run --release -p kahn-dsp --example peak -- 32` gave 69.7 to 73.2 G MAC/s a core on the Zen 3, just before each run.
+With four real products for each of 600.5 complex ones a sample, that allows 58 to 61 MB/s a core. Six runs of 120 blocks
+(baseline and 633fd84 by turns) reached 66, 78 and 73% of that, and 81, 79 and 73%. The runtime's own share was 3.6 to 4.2%.
+
+## Detection off
+
+The first comparison with capacities given never finished. Stated capacities were cut down to fit the discretionary part,
+and it is a detected deadlock that restores them. With detection off they may now take three quarters of the free memory.
