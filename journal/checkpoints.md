@@ -36,7 +36,52 @@ turn would write up to a block of every antenna (630 MB) that its readers were a
 **A reader that ends after its cut spoils the checkpoint.** The alternative is to save its input up to the last token
 read, with a stuck mark after it. That is more protocol for a case that each process can cause only once.
 
-Immediate checkpoints (patience zero) have not been measured against these.
+## Patient against immediate
+
+Patience makes checkpoints small but rare: the observation gets one for each integration, so a failure can replay 12 s of sky
+or more. Cutting at once might replay less. `1691f48` does so: a process cuts as soon as its markers have come, whatever is
+queued before them and whatever its state costs. It was measured against its parent, `67ee0b0`.
+
+Both had the newer rule of patience (`1992120`) applied. `c429414` has the scripts, `bench/rivals/{build,round}.sh`. The machine
+was idle, with 32 Zen 3 cores and the store on its disk. Cells give the median and range of three alternating runs. All runs
+of a workload saved the same bytes, by each sink's length and CRC-32. The killed worker never led, and was not replaced.
+"New output" is the first new record of one sink, and "lost" is the difference of the medians.
+
+**The observation**, at two thirds of full size to fit the time: 800 antennas and 240 blocks (25 s of sky), on 32 workers of
+one thread and 2 GiB. It saves 3,366 MB. The kill comes when `beam_0` has 144 blocks. Full size was not measured.
+
+| | patient | immediate |
+| --- | --- | --- |
+| checkpoints written, MB | 26.9 each time | 28,700 (27,600 to 41,200) |
+| all that is written but output, MB | 84 (83 to 85) | 28,700 (27,700 to 41,200) |
+| seconds | 51.2 (51.0 to 57.3) | 78.0 (63.4 to 82.8) |
+| MB/s per core | 61.4 (54.9 to 61.7) | 40.3 (38.0 to 49.6) |
+| kill: all run again, s | 0.19 (0.16 to 0.22) | 1.82 (1.38 to 2.21) |
+| kill: new output, s | 12.6 (12.2 to 12.8) | 42.4 (33.6 to 44.7) |
+| kill: whole run, s | 68.0 (67.7 to 69.5) | 109.9 (109.5 to 111.4) |
+| kill: seconds lost | 16.8 | 31.9 |
+
+**Skewed traffic**: the network of `bench/skew.py`, with four phases of 800,000 tokens, on 16 workers of two threads and 4 GiB.
+Each `zip` reduces 16 tokens, so that output flows. The kill comes half-way through the third phase. These commits move no processes.
+
+| | patient | immediate |
+| --- | --- | --- |
+| checkpoints written, MB | 5.4 (4.3 to 9.9) | 9.3 (9.0 to 10.6) |
+| seconds | 8.1 (8.0 to 8.4) | 8.1 (7.9 to 9.2) |
+| kill: all run again, s | 0.04 (0.04 to 0.05) | 0.03 (0.03 to 0.05) |
+| kill: new output, s | 0.64 (0.59 to 0.74) | 1.61 (1.55 to 1.66) |
+| kill: whole run, s | 10.6 (10.6 to 11.4) | 11.7 (11.7 to 12.0) |
+| kill: seconds lost | 2.5 | 3.6 |
+
+**Patience stays.** The guess that immediate checkpoints would at least recover sooner was wrong. They are limited by the store:
+each writes the dump queues and the accumulators, over 10 GB, so there were only two or three in a run, against two patient ones.
+The workers used about the same CPU time (1,540 s against 1,494 s) and waited for the rest. A faster store would narrow the gap,
+but not the thousandfold bytes.
+
+With shallow queues the throughput is the same. New output still came a second later, probably because an immediate checkpoint
+restores a backlog that a patient one has already worked off; that was not profiled.
+
+Patience is limited by the replay. All run again in 0.2 s, but 48 blocks are then computed a second time before anything new is saved.
 
 ## A wrong checkpoint that no test had caught
 
