@@ -104,7 +104,8 @@ impl Leader {
     pub fn receive(&mut self, io: &mut Io, link: Link, message: Control) {
         let is_member = self.members.hear(link, io.now);
         match message {
-            Control::Hello(profile) => {
+            // A worker that has a dead leader's address dials itself, and may have won by the time it hears that.
+            Control::Hello(profile) if self.members.link_of(profile.contact.id) != Some(Link::Own) => {
                 if let Some(earlier) = self.members.link_of(profile.contact.id) {
                     self.lose(io, earlier, "lost touch with the leader");
                 }

@@ -255,8 +255,11 @@ impl Job {
                 }
             }
             JobChange::InRun(run, change) if is_live && *run == self.run => self.apply_in_run(change, time),
+            // The chapter may be that of a job which has since been removed, and whose name this one has taken.
             JobChange::CloseChapter { extent, first_output, first_event, outputs, events }
-                if (*first_output, *first_event) == (self.recent.first_output, self.recent.first_event) =>
+                if extent.object.starts_with(&format!("{}/", self.submission.folder))
+                    && (*first_output, *first_event)
+                        == (self.recent.first_output, self.recent.first_event) =>
             {
                 let recent = &mut self.recent;
                 recent.earlier.splice(..0, recent.previous.replace(extent.clone()));
