@@ -219,6 +219,8 @@ impl Shard {
             _ => None,
         }));
         self.finish(over);
+        // Before any message of a checkpoint: a first credit may drop tokens that the writer would be saving.
+        self.send_credit();
     }
 }
 

@@ -19,8 +19,9 @@ use std::sync::Arc;
 use kahn_core::budget::Budget;
 use kahn_core::ledger::{Job, Ledger, RunId};
 use kahn_core::plan::ShardPlan;
-use kahn_core::shard::Shard;
+use kahn_core::shard::{ChannelMessage, Message, Shard, WaveMessage};
 use kahn_core::time::Time;
+use kahn_network::placement::Seat;
 
 use self::picture::Picture;
 use self::tokens::RightTokens;
@@ -41,6 +42,8 @@ pub struct Checker<'a> {
     /// The job's runs, by the log.
     pub begun: Vec<RunId>,
     runs: BTreeMap<RunId, Picture<'a>>,
+    /// The writers' ends that have been sent credit.
+    credited: BTreeSet<(RunId, Seat, u32)>,
     ledger: Ledger,
     /// The objects of the committed checkpoint.
     needed: BTreeSet<String>,
@@ -69,6 +72,7 @@ impl<'a> Checker<'a> {
             trace,
             tally,
             runs,
+            credited: BTreeSet::new(),
             ledger: Ledger { index, ..Ledger::default() },
             needed,
             reported,
@@ -100,6 +104,18 @@ impl<'a> Checker<'a> {
     pub fn observe(&mut self, now: Time, run: RunId, shard: &Shard) {
         if self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
+        }
+    }
+
+    /// A first credit makes the writer drop what the reader already has, so it must not be saving that by then.
+    pub fn note_message(&mut self, run: RunId, to: Seat, message: &Message) {
+        match *message {
+            Message::Channel(end, ChannelMessage::Credit(_)) => drop(self.credited.insert((run, to, end))),
+            Message::Channel(end, ChannelMessage::Wave(_, WaveMessage::SaveRest)) => assert!(
+                self.credited.contains(&(run, to, end)),
+                "a writer is asked to save tokens before it knows where its reader is"
+            ),
+            _ => {}
         }
     }
 
