@@ -1,0 +1,48 @@
+# Balancing a running job
+
+## The problem
+
+Declared costs say nothing of traffic. `bench/skew.py` switches one stream among 256 like branches by Zipf's law, and ranks them
+afresh in each phase. The hottest branch takes 16% of the work, which is 2.6 of 16 threads, so it must also be cut.
+
+## A move is a rollback
+
+Moving one live process would touch credit, markers and probes at both ends of each of its channels, and every proof that
+they rest on. A restart from a checkpoint needs no new protocol, and the simulator's checks cover it as they stand. For 13,500
+processes the pause is 20 to 60 ms. So the whole job is placed again, with measured costs in the place of declared ones.
+
+What a move loses is the work since its checkpoint began. With 36 GB in the dump queues, nothing of that is written or read:
+the checkpoint waits for the gates to read up to their markers, and the restarted job makes the backlog again. That is 2 to 6 s
+of sky. The leader knows only the upper bound, the checkpoint's whole duration, and charges that. So a full-size observation
+that is 10% out of balance is moved after two or three minutes, and a light job after half a second.
+
+Holding the sources after their cut would lose nothing, but the gates' verdicts need later samples, so it would end in writing
+the backlog. A move without a rollback would keep the backlog where it is and move only stateless stages; it was not built.
+
+## When
+
+Nobody knows how long a skew will last, so this is the problem of renting or buying: move once the imbalance has cost what the
+move will. Each move doubles the next one's price, and time in balance undoes that. On an overloaded machine, where times by
+the clock mean little, that keeps moves rare.
+
+## Slow machine or heavy process?
+
+A process on a slow machine looks heavy. Placing afresh by that measure sends it elsewhere with too much room, and gives the slow
+machine a full share again. So processes of one kind and declared cost are compared by time for each firing, across three or more
+workers, and what they have in common on a worker is put down to the worker. Only firings of 50 µs or more count. A kind whose
+firings cost more on some data is misread; the doubling limits the harm.
+
+## What went wrong on the way
+
+These were on six cores of a busy machine, so only large differences mean anything.
+
+| first attempt | what it gave | now |
+| --- | --- | --- |
+| A move waited for an ordinary checkpoint | Queues of 8-byte tokens stood for seconds of work, so each checkpoint used up its 1 s of patience, and the first move came after 3 s | An urgent checkpoint saves a small backlog at once: 10 to 50 ms |
+| Each branch's queue held 512 KiB (before d2aab81) | 16 million tokens in all. Work reached the threads in bursts seconds apart, a window showed one branch as all of the load, and there were 12 moves in 17 s | A writer's ports share 262,144 tokens, with at least 2,048 each: 4 or 5 moves for three phases |
+| An imbalance that could not be mended was left alone for 30 s (before bc6f56c) | The next change of hot branches went unnoticed for 11 s | 20 times the price of a move |
+| A stopped run's pages stayed with their thread for up to a second | A worker of 64 MiB reached 73 MiB, in 6 of 120 runs of a memory test | They are let go at once, and no move restores a backlog over a sixteenth of a worker's memory: 1 of 144 still passed the cap, in an urgent checkpoint, so those now save at most a 32nd at once |
+
+Switching tokens of 1 KiB (`--input-size 1024`) gave over 100% of the even load's throughput, but only because the even load became
+a third slower. The benchmark keeps 8 bytes, where the even load is fastest.
+
