@@ -105,16 +105,8 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
     let timings = timings::take(&registry);
-    let mut node = Node::new(
-        NodeConfig {
-            contact,
-            threads: config.threads * crate::lane::lanes_per_thread(),
-            budget,
-            registry,
-            timings,
-        },
-        clock.moment(),
-    );
+    let mut node =
+        Node::new(NodeConfig { contact, threads: config.threads, budget, registry, timings }, clock.moment());
     let (links, requests) = Default::default();
     let mut driver = Driver {
         storage: Storage::new(store),

@@ -23,7 +23,7 @@ impl Lanes {
     pub fn post(&self, thread: u32, mail: impl IntoIterator<Item = Mail>) {
         let Some(lane) = self.lanes.get(thread as usize) else { return };
         lock(&lane.inbox).extend(mail);
-        if self.thieves.is_empty() { lane.wake() } else { self.offer(lane) }
+        lane.wake();
     }
 
     /// Leaves mail, and deals with it at once for any lane that is in a long firing.

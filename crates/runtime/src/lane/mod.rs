@@ -5,7 +5,6 @@
 //! If the firing doesn't return, a new thread takes the lane over, so that other runs go on.
 
 mod mail;
-mod stealing;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -22,7 +21,6 @@ use kahn_core::time::{Clock, NEVER, SECOND, Time};
 use kahn_process::Registry;
 
 pub(crate) use self::mail::Mail;
-pub(crate) use self::stealing::lanes_per_thread;
 use crate::clock::RealClock;
 use crate::memory;
 use crate::peers::{Connection, Peers};
@@ -65,14 +63,11 @@ struct Lane {
     running_since: AtomicU64,
     run: AtomicU64,
     process: AtomicU32,
-    claim: stealing::Claim,
 }
 
 /// All of a worker's lanes.
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
-    /// Empty if each lane has its own thread.
-    thieves: Vec<stealing::Thief>,
     registry: Arc<Registry>,
     pub peers: Arc<Peers>,
     inputs: Inputs,
@@ -102,16 +97,12 @@ impl Lanes {
         clock: RealClock,
     ) -> std::io::Result<Arc<Self>> {
         let lanes = Arc::new_cyclic(|lanes| Self {
-            lanes: (0..threads * lanes_per_thread()).map(|_| Lane::default()).collect(),
-            thieves: (0..threads).filter(|_| lanes_per_thread() > 1).map(|_| Default::default()).collect(),
+            lanes: (0..threads).map(|_| Lane::default()).collect(),
             registry,
             peers: peers(lanes.clone()),
             inputs,
             clock,
         });
-        if !lanes.thieves.is_empty() {
-            return lanes.start_thieves().map(|()| lanes);
-        }
         (0..threads as usize).try_for_each(|index| lanes.give_new_thread(index))?;
         Ok(lanes)
     }
@@ -162,8 +153,7 @@ impl Lanes {
                 (1..self.clock.now().saturating_sub(TAKE_OVER_AFTER))
                     .contains(&lane.firing_since.load(SeqCst))
             };
-            if self.thieves.is_empty()
-                && is_overdue()
+            if is_overdue()
                 && let Ok(shards) = lane.shards.try_lock()
                 && is_overdue()
                 && shards.values().any(|hosted| !hosted.is_busy)
