@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import memory
+from . import memory, minio
 from .clock import Clock
 from .disk import Disk
 from .hosts import Hosts
@@ -120,6 +120,5 @@ class Cluster:
             line = ["minio", "server", "--address", f"{host}:9000", "--certs-dir", str(self.data / "certs")]
             line += drives if len(hosts) > 1 else [f"{self.data / host}/minio"]
             self.minio.append(Server(self.hosts, host, line))
-        signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"kahn:{secret}"]
-        signing += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        await_success("curl", "--silent", "--fail", *signing, "--request", "PUT", f"{endpoints[0]}/kahn")
+        bucket = f"{endpoints[0]}/kahn"
+        await_true(lambda: minio.curl("--fail", "--request", "PUT", bucket).returncode == 0, "the bucket")

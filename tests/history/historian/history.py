@@ -102,10 +102,14 @@ class History:
             times.append(end)
         return itertools.pairwise(times)
 
-    def calms(self) -> Iterator[tuple[Span, str]]:
-        """The spans with no fault in force, each with the kind of the fault before it."""
+    def calms(self, job: workload.Job) -> Iterator[tuple[Span, str]]:
+        """The spans with no fault in force, each with the kind of the fault before it.
+
+        For a job whose object MinIO withholds, the fault that left the lock is still in force.
+        """
+        withheld = [entry | {"kind": "a withheld object"} for entry in self.of("withheld", job.name)]
         since, kind = self.origin, "the start"
-        for fault in self.faults:
+        for fault in sorted(self.faults + withheld, key=span_of):
             if fault["start"] > since:
                 yield (since, fault["start"]), kind
             if fault["time"] > since:

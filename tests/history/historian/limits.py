@@ -7,5 +7,7 @@ UNTOUCHED_SECONDS = 4
 REPLACE_SECONDS = 10
 # After a fault, servers of the store must also restart or elect, and TCP must retry.
 RESUME_SECONDS = 15
+# MinIO expires a silent server's locks after a minute, and looks for them once a minute.
+WITHHELD_SECONDS = 120
 # A job with no leader shows as paused after 10 s.
 EXPLAIN_SECONDS = 12

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 import zlib
 from collections.abc import Callable, Iterator
 
@@ -113,8 +114,8 @@ def memory_is_bounded(history: History) -> Findings:
 
 
 def pauses_end(history: History) -> Findings:
-    calms = list(history.calms())
     for job in history.jobs:
+        calms = list(history.calms(job))
         for gap in history.gaps(job):
             for calm, kind in calms:
                 if (still := overlap(gap, calm)) > 0:
@@ -122,6 +123,16 @@ def pauses_end(history: History) -> Findings:
                     what = f"seconds that {job.name} stood still from {history.at(max(gap[0], calm[0]))}"
                     limit = limits.STALL_SECONDS if settled else limits.RESUME_SECONDS
                     yield at_most(still, limit, f"{what}, with no fault since {kind}")
+
+
+def store_serves_again(history: History) -> Findings:
+    """This one is MinIO's to keep. It bounds what `pauses_end` excuses, to a lock that a fault can have left."""
+    for entry in history.entries["withheld"]:
+        faults = [
+            fault["time"] for fault in history.faults if fault["store"] and fault["start"] < entry["start"]
+        ]
+        what = f"seconds after a fault of the store that it withheld {entry['objects'][0]}"
+        yield at_most(entry["time"] - max(faults, default=-math.inf), limits.WITHHELD_SECONDS, what)
 
 
 def pauses_are_explained(history: History) -> Findings:
@@ -215,6 +226,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     stalls_are_short,
     memory_is_bounded,
     pauses_end,
+    store_serves_again,
     pauses_are_explained,
     lost_workers_are_replaced,
     untouched_jobs_go_on,

@@ -10,6 +10,7 @@
 | exit | command, job, start, code, errors |
 | followed | job, sink, and the length and crc32 of all that a follower gave |
 | events, members, why | what `events`, `workers` and `why` printed |
+| withheld | job, start, and the `objects` of it that MinIO, asked by curl, did not serve from then to `time` |
 | memory | peak, limit |
 """
 

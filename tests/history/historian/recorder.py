@@ -9,11 +9,12 @@ import zlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import IO, Any, cast
 
-from . import workload
+from . import minio, workload
 from .limits import STALL_SECONDS
 from .record import Entry, Writer
 from .workload import Job
@@ -88,6 +89,17 @@ class Recorder:
         for job, status in list(self.statuses.items()):
             if status["state"] == "running" and time.time() > self.advanced_at[job] + STALL_SECONDS:
                 self.record.note("why", job=job, answer=(self.ask("why", job, "out") or b"").decode())
+
+    def probe_store(self, job: str) -> None:
+        """While the job stands still, notes for how long MinIO serves one of its objects to nobody."""
+        stalled = job in self.statuses and time.time() > self.advanced_at[job] + STALL_SECONDS
+        if stalled and self.statuses[job]["state"] not in STOPPED:
+            start, objects = time.time(), minio.withheld(self.store, job)
+            end, stuck = time.time(), objects
+            while stuck and not self.over.is_set() and (stuck := sorted(minio.hanging(stuck))):
+                end = time.time()
+            if objects:
+                self.record.note("withheld", job=job, start=start, time=end, objects=objects)
 
     def read(self, job: str, sink: str, offset: int = 0, most: int | None = None) -> None:
         start = time.time()
@@ -180,8 +192,14 @@ class Recorder:
         """Returns when every job has stopped, or should have."""
         self.record.note("run", **self.plan)
         dice = Random(self.plan["seed"])
-        routines = [(self.poll_jobs, 0.3), (self.poll_members, 1), (lambda: self.audit(dice), 0.7)]
+        routines: list[tuple[Callable[[], None], float]] = [
+            (self.poll_jobs, 0.3),
+            (self.poll_members, 1),
+            (lambda: self.audit(dice), 0.7),
+        ]
         routines += [(self.kill_feeders, 6.1), (self.ask_why, 3)]
+        if self.store.startswith("s3://"):
+            routines += [(partial(self.probe_store, job.name), 1) for job in self.jobs]
         with ThreadPoolExecutor(4 * len(self.jobs) + len(routines)) as pool:
             background: list[Future[None]] = [pool.submit(self.repeat, *routine) for routine in routines]
             users = [pool.submit(self.use, job, pool) for job in self.jobs]
