@@ -45,6 +45,10 @@ pub enum Control {
     Prepare(Box<WorkerPlan>),
     /// To a worker: something for all its shards of a run.
     Direct(RunId, Directive),
+    /// To a worker: drop a run, but keep what can carry on.
+    Salvage(RunId),
+    /// From a worker: what it kept.
+    Salvaged(RunId, Vec<crate::shard::Offer>),
     /// To a worker: drop a run.
     Stop(RunId),
     /// From a client.

@@ -84,6 +84,7 @@ pub(super) struct Driver {
     /// It ran out of memory on these workers, because other jobs held it.
     pub crowded_out_of: Vec<Contact>,
     last_usage: Usage,
+    pub salvage: Option<super::salvage::Salvage>,
 }
 
 impl Driver {
@@ -109,6 +110,7 @@ impl Driver {
             audit: None,
             crowded_out_of: vec![],
             last_usage: Usage::default(),
+            salvage: None,
         };
         driver.fetch(context, network, Fetching::Network);
         driver.begin(context);
@@ -181,7 +183,9 @@ impl Driver {
     fn halt(&mut self, context: &mut Context, next: Phase) {
         self.last_usage = self.usage();
         if let Phase::Placed(placed) = std::mem::replace(&mut self.phase, next) {
-            placed.links.keys().for_each(|&link| context.io.send(link, Control::Stop(self.run)));
+            let is_salvaged = self.salvage.as_ref().is_some_and(|salvage| salvage.run == self.run);
+            let halt = if is_salvaged { Control::Salvage } else { Control::Stop };
+            placed.links.keys().for_each(|&link| context.io.send(link, halt(self.run)));
             context.members.release(context.io.now, &self.name);
         }
     }
@@ -208,7 +212,17 @@ impl Driver {
     }
 
     pub fn lose_worker(&mut self, context: &mut Context, link: Link, contact: Contact, how: &str) {
-        if matches!(&self.phase, Phase::Placed(placed) if placed.links.contains_key(&link)) {
+        self.salvage.iter_mut().for_each(|salvage| _ = salvage.awaited.remove(&link));
+        if let Phase::Placed(placed) = &self.phase
+            && placed.links.contains_key(&link)
+        {
+            let awaited = placed.links.keys().copied().filter(|other| *other != link).collect();
+            self.salvage = self.audit.is_none().then(|| super::salvage::Salvage {
+                run: self.run,
+                awaited,
+                began: context.io.now,
+                offers: Default::default(),
+            });
             self.restart(context, format!("worker {} {how}", contact.address));
             self.pause.iter_mut().for_each(|pause| pause.lost.push(contact.address.to_string()));
         }

@@ -75,6 +75,15 @@ impl Driver {
         if tried_at.is_some_and(|tried_at| now < tried_at + RETRY && context.members.changed_at <= tried_at) {
             return;
         }
+        if self
+            .salvage
+            .as_ref()
+            .is_some_and(|salvage| !salvage.awaited.is_empty() && now < salvage.began + SECOND)
+        {
+            return;
+        }
+        let salvage =
+            self.salvage.take().filter(|salvage| now < salvage.began + 2 * SECOND && !pieces.is_empty());
         let Some(loaded) = &self.loaded else {
             let is_loading = |(name, fetching): &(String, Fetching)| {
                 *name == self.name && matches!(fetching, Fetching::Network(_))
@@ -116,18 +125,34 @@ impl Driver {
         let workers: Vec<Contact> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let is_shared = chosen.iter().any(|(_, member)| !member.reserved.is_empty());
         let links: Vec<Link> = chosen.iter().map(|&(link, _)| link).collect();
-        match (Planner {
-            job,
-            graph,
-            classes: &loaded.classes,
-            stages: &loaded.stages,
-            pieces,
-            workers: &workers,
-            hosts: &hosts,
-            audit: self.audit.is_some(),
-        })
-        .plan()
-        {
+        let plan = |pieces, pins| {
+            Planner {
+                job,
+                graph,
+                classes: &loaded.classes,
+                stages: &loaded.stages,
+                pieces,
+                workers: &workers,
+                hosts: &hosts,
+                audit: self.audit.is_some(),
+                pins,
+            }
+            .plan()
+        };
+        let (mixed, no_pins) = (
+            salvage
+                .filter(|_| job.stopping.is_none())
+                .map(|salvage| salvage.choose(job, graph, pieces, &links)),
+            BTreeMap::new(),
+        );
+        let partial = mixed.as_ref().and_then(|(pieces, pins)| {
+            let planned = plan(pieces, pins);
+            let mut kinds = BTreeMap::<&str, u32>::new();
+            pins.keys().for_each(|&id| *kinds.entry(&graph.processes[id as usize].kind).or_default() += 1);
+            tracing::info!("carrying on ({}): {kinds:?}", planned.is_ok());
+            planned.ok()
+        });
+        match partial.map_or_else(|| plan(pieces, &no_pins), Ok) {
             Ok((Layout { places, reserved }, plans)) => {
                 self.crowded_out_of.clear();
                 let mut busy = BTreeMap::new();

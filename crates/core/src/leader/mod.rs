@@ -11,6 +11,7 @@ mod job;
 mod launch;
 mod members;
 mod news;
+mod salvage;
 mod stopping;
 mod waves;
 mod writer;
@@ -105,6 +106,17 @@ impl Leader {
                         |driver| driver.run == run,
                         |driver, context| driver.note_usage(context, link, &usage),
                     );
+                }
+            }
+            Control::Salvaged(run, offers) if is_member => {
+                if let Some(salvage) = self
+                    .drivers
+                    .values_mut()
+                    .filter_map(|driver| driver.salvage.as_mut())
+                    .find(|salvage| salvage.run == run)
+                {
+                    salvage.awaited.remove(&link);
+                    salvage.offers.extend(offers.into_iter().map(|offer| (offer.process, (link, offer))));
                 }
             }
             Control::News(run, news) if is_member => {

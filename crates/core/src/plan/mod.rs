@@ -84,6 +84,8 @@ pub struct ProcessPlan {
     pub stage: StageId,
     /// Its parameters, as JSON.
     pub params: String,
+    /// Whether it carries on from the last run.
+    pub is_salvaged: bool,
     /// The most that its serialized state may take.
     pub state_bytes: u64,
     /// Indexes of ends, by port.

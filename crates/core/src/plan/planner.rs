@@ -44,6 +44,8 @@ pub(crate) struct Planner<'a> {
     pub workers: &'a [Contact],
     pub hosts: &'a [Host],
     pub audit: bool,
+    /// The processes that must stay on their workers.
+    pub pins: &'a BTreeMap<ProcessId, usize>,
 }
 
 impl Planner<'_> {
@@ -81,8 +83,11 @@ impl Planner<'_> {
         for (&(channel, process), &weight) in &restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
-        let seats =
-            placement::place(self.graph, &memory, self.hosts).map_err(|error| Unfit(error.to_string()))?;
+        let seats = placement::place_pinned(self.graph, &memory, self.hosts, self.pins)
+            .map_err(|error| Unfit(error.to_string()))?;
+        if self.pins.iter().any(|(&id, &worker)| seats[id as usize].worker as usize != worker) {
+            return Err(Unfit("a process cannot stay".into()));
+        }
 
         let (mut shards, places) = self.shards(&seats, &restored);
         let mut plans = self.worker_plans(&places, &shards);
@@ -169,6 +174,7 @@ impl Planner<'_> {
                 id,
                 kind: process.kind.clone(),
                 stage: self.stages[id as usize],
+                is_salvaged: self.pins.contains_key(&id),
                 params: serde_json::to_string(&process.params).expect("parameters are JSON"),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 inputs,

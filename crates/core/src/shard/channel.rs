@@ -34,6 +34,7 @@ pub(super) struct End {
     /// Its reader will never read again.
     pub closed: bool,
     pub cut: EndCut,
+    pub retention: super::salvage::Retention,
     owes_credit: bool,
 }
 
@@ -96,6 +97,7 @@ impl End {
             moved_at: 0,
             closed: false,
             cut: EndCut::default(),
+            retention: Default::default(),
             owes_credit: false,
         }
     }
@@ -170,6 +172,7 @@ impl Shard {
 
     /// Passes on the news that a queue has more tokens, or has ended.
     pub(super) fn note_tokens(&mut self, index: usize) {
+        self.retain(index);
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
         end.share.note_fill(queue.weight());
         let Some(reader) = end.reader else {

@@ -80,6 +80,8 @@ pub enum WaveMessage {
 pub enum Order {
     /// A piece of the checkpoint, for the process with this index.
     Restore(u32, Piece, Staged),
+    /// Stop, and report what can carry on.
+    Salvage,
     /// There are no more pieces.
     Arm,
     /// Something that the leader tells every shard.
@@ -180,6 +182,8 @@ pub enum Report {
         /// As in [`Order::Reclaim`].
         squeeze: bool,
     },
+    /// It has stopped: the processes that can carry on, and the memory that holds them.
+    Salvaged(Vec<(super::Offer, Vec<Piece>)>, crate::budget::Account),
     /// Its counters so far.
     Usage(Usage),
     /// Something for the leader.

@@ -10,6 +10,7 @@ pub mod detector;
 mod inspect;
 mod message;
 mod outside;
+mod salvage;
 mod schedule;
 mod share;
 mod sources;
@@ -25,6 +26,7 @@ use kahn_process::engine::{Ending, Ports, Process, Queue};
 
 pub use self::inspect::{ProcessView, QueueView, WaitView};
 pub use self::message::*;
+pub use self::salvage::Offer;
 pub use self::schedule::{Firing, Turn};
 pub use self::start::ShardSeed;
 pub use self::usage::{KindUsage, QueueUsage, StageId, StageUsage, Usage};
@@ -106,6 +108,8 @@ pub struct Shard {
     wave: cut::Wave,
     detector: detector::Detector,
     is_auditing: bool,
+    is_salvaging: bool,
+    is_salvaged: bool,
     token_bytes: u64,
     outbox: Outbox,
 }
@@ -113,6 +117,9 @@ pub struct Shard {
 impl Shard {
     /// Takes a message from another shard.
     pub fn receive(&mut self, now: Time, message: Message) {
+        if self.is_salvaged {
+            return;
+        }
         self.now = now;
         match message {
             Message::Channel(end, message) => self.receive_on_channel(end as usize, message),
@@ -122,10 +129,14 @@ impl Shard {
 
     /// Takes an order from the worker.
     pub fn obey(&mut self, now: Time, order: Order) {
+        if self.is_salvaged {
+            return;
+        }
         self.now = now;
         match order {
             Order::Restore(slot, piece, _staged) => self.restore(slot as usize, piece),
             Order::Arm => self.arm(),
+            Order::Salvage => self.salvage(),
             Order::StagingRoom => self.resume_staging(),
             Order::Reclaim { squeeze } => self.reclaim(squeeze, &[]),
             Order::Fed(end, batch, is_last) => self.take_fed(end as usize, &batch, is_last),
@@ -142,6 +153,9 @@ impl Shard {
 
     /// Does everything that is due except fire processes.
     pub fn attend(&mut self, clock: &impl crate::time::Clock) {
+        if self.is_salvaged {
+            return self.alarms.clear();
+        }
         self.now = clock.now();
         while let Some(&Reverse((due, alarm))) = self.alarms.peek()
             && due <= self.now
@@ -195,7 +209,7 @@ impl Shard {
     }
 
     fn halt(&mut self, why: Notice) {
-        self.started = None;
+        (self.started, self.is_salvaging) = (None, false);
         self.wave.void();
         self.notify(why);
     }

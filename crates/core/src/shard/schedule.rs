@@ -135,6 +135,9 @@ impl Shard {
         if self.slots[index].pace.stick_after_firing {
             self.finish(vec![(index, Ending::Stuck)]);
         }
+        if self.is_salvaging {
+            self.salvage();
+        }
     }
 
     /// Makes a process the next to run.

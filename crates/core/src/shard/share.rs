@@ -188,6 +188,9 @@ impl Shard {
 
     pub(super) fn reclaim(&mut self, squeeze: bool, spared: &[ChannelId]) {
         for index in 0..self.ends.len() {
+            if squeeze {
+                self.give_up_retaining(index);
+            }
             self.retire_if_over(index);
             let end = &self.ends[index];
             let kept = end.share.base.min(KEPT_SHARE);

@@ -36,6 +36,8 @@ pub(super) struct Restoring {
     grown_shares: BTreeMap<usize, u64>,
     over: Vec<(usize, Ending)>,
     failed: bool,
+    /// The slots that carry on from the last run.
+    salvaged: Vec<bool>,
 }
 
 impl Shard {
@@ -54,10 +56,16 @@ impl Shard {
             alarms: Default::default(),
             owed_credit: vec![],
             awaiting_store: Default::default(),
-            restoring: Restoring { reserved: plan.restored, ..Restoring::default() },
+            restoring: Restoring {
+                reserved: plan.restored,
+                salvaged: plan.processes.iter().map(|process| process.is_salvaged).collect(),
+                ..Restoring::default()
+            },
             wave: Default::default(),
             detector: Detector::new(plan.detect),
             is_auditing: plan.audit,
+            is_salvaging: false,
+            is_salvaged: false,
             token_bytes: 0,
             outbox: Default::default(),
         };
@@ -198,6 +206,9 @@ impl Shard {
         for end in 0..self.ends.len() {
             self.ends[end].moved_at = self.now;
             self.owe_credit(end);
+            if self.ends[end].writer.is_some_and(|slot| !self.restoring.salvaged[slot]) {
+                self.begin_retaining(end);
+            }
             // Restored and initial tokens may overfill a queue before its writer has fired at all.
             if let Some(writer) = self.ends[end].writer
                 && self.is_overfull(end)

@@ -54,6 +54,17 @@ struct Run {
     overhead: Option<Account>,
     uploads: Uploads,
     complained_at: Time,
+    /// When it was told to salvage, and how many shards have yet to.
+    salvaging: Option<(Time, usize, Salvaged)>,
+    offers: Vec<crate::shard::Offer>,
+    inherited: Salvaged,
+}
+
+/// The pieces of processes that may carry on.
+#[derive(Default)]
+struct Salvaged {
+    pieces: BTreeMap<(u32, u64), crate::checkpoint::Piece>,
+    accounts: Vec<Account>,
 }
 
 pub(crate) struct Worker {
@@ -61,11 +72,19 @@ pub(crate) struct Worker {
     runs: BTreeMap<RunId, Run>,
     requests: RunRequests,
     news: Vec<Control>,
+    /// By folder, with when to drop it.
+    salvaged: BTreeMap<String, (Time, Salvaged)>,
 }
 
 impl Worker {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, runs: BTreeMap::new(), requests: Requests::default(), news: vec![] }
+        Self {
+            budget,
+            runs: BTreeMap::new(),
+            requests: Requests::default(),
+            news: vec![],
+            salvaged: BTreeMap::new(),
+        }
     }
 
     pub fn owns(&self, ticket: Ticket) -> bool {
@@ -96,7 +115,19 @@ impl Worker {
         match message {
             Control::Prepare(plan) => {
                 let id = plan.run;
+                let mut kept = self.salvaged.remove(&plan.folder).unwrap_or_default().1;
+                let mut inherited = Salvaged::default();
+                for (.., entry) in plan.restore.iter().filter(|(.., entry)| entry.extent.object.is_empty()) {
+                    let key = (entry.process, entry.extent.range.start);
+                    let Some(piece) = kept.pieces.remove(&key) else {
+                        return self.news.push(Control::News(id, News::NoRoom));
+                    };
+                    inherited.pieces.insert(key, piece);
+                }
                 let run = Run {
+                    salvaging: None,
+                    offers: vec![],
+                    inherited,
                     folder: plan.folder.clone(),
                     usage: BTreeMap::new(),
                     overhead: None,
@@ -116,6 +147,18 @@ impl Worker {
                 run.order(io, id, || Order::Directive(directive.clone()));
             }
             Control::Stop(run) => self.stop(io, run),
+            Control::Salvage(id) => {
+                match self.runs.get_mut(&id).filter(|run| matches!(run.phase, Phase::Armed(0))) {
+                    Some(run) => {
+                        run.salvaging = Some((io.now, run.usage.len(), Salvaged::default()));
+                        run.order(io, id, || Order::Salvage);
+                    }
+                    None => {
+                        self.stop(io, id);
+                        self.news.push(Control::Salvaged(id, vec![]));
+                    }
+                }
+            }
             _ => {}
         }
     }
@@ -125,6 +168,7 @@ impl Worker {
             self.stop(io, run);
         }
         self.news.clear();
+        self.salvaged.clear();
     }
 
     fn stop(&mut self, io: &mut Io, id: RunId) {
@@ -141,6 +185,15 @@ impl Worker {
                 if let Phase::Armed(unready) = &mut run.phase {
                     *unready -= 1;
                     self.news.extend((*unready == 0).then_some(Control::News(id, News::Ready)));
+                }
+            }
+            Report::Salvaged(processes, account) => {
+                let Some((_, awaited, salvaged)) = &mut run.salvaging else { return };
+                *awaited -= 1;
+                salvaged.accounts.push(account);
+                for (offer, pieces) in processes {
+                    salvaged.pieces.extend((0..).map(|index| (offer.process, index)).zip(pieces));
+                    run.offers.push(offer);
                 }
             }
             Report::Output(output) => run.uploads.add_output(output),
@@ -200,6 +253,24 @@ impl Worker {
     pub fn advance(&mut self, io: &mut Io) -> Time {
         let mut next = self.requests.retry(io);
         let mut is_short = false;
+        let is_done = |run: &Run| {
+            run.salvaging
+                .as_ref()
+                .is_some_and(|(since, awaited, _)| *awaited == 0 || io.now >= since + SECOND / 2)
+        };
+        for id in self.runs.iter().filter(|(_, run)| is_done(run)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            let run = self.runs.get_mut(&id).expect("it was just found");
+            self.news.push(Control::Salvaged(id, std::mem::take(&mut run.offers)));
+            self.salvaged.insert(
+                run.folder.clone(),
+                (io.now + 3 * SECOND, run.salvaging.take().expect("it is salvaging").2),
+            );
+            self.stop(io, id);
+        }
+        self.salvaged.retain(|_, (until, _)| io.now < *until);
+        if !self.salvaged.is_empty() || self.runs.values().any(|run| run.salvaging.is_some()) {
+            next = next.min(io.now + 10 * POLL);
+        }
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;
@@ -251,6 +322,15 @@ impl Run {
             io.act(Action::StartShard(id, ShardSeed { account: account.split_off(plan.reserved), plan }));
         }
         self.overhead = Some(account);
+        for (thread, slot, entry) in plan.restore.extract_if(.., |(.., entry)| entry.extent.object.is_empty())
+        {
+            let piece = self
+                .inherited
+                .pieces
+                .remove(&(entry.process, entry.extent.range.start))
+                .expect("it was inherited");
+            io.act(Action::Order(id, thread, Order::Restore(slot, piece, budget.stage(0))));
+        }
         self.phase =
             Phase::Restoring(Restore::new(std::mem::take(&mut plan.restore), budget.staging_limit()));
     }

@@ -52,6 +52,16 @@ const MEMORY_WEIGHT: f64 = 0.02;
 /// Seats every process. `memory` has the bytes reserved for each; the largest `scratch_bytes` on each
 /// thread also counts against its host.
 pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Seat>, DoesNotFit> {
+    place_pinned(graph, memory, hosts, &BTreeMap::new())
+}
+
+/// Like [`place`], but keeps some processes on given workers, if they fit there.
+pub fn place_pinned(
+    graph: &Graph,
+    memory: &[u64],
+    hosts: &[Host],
+    pins: &BTreeMap<u32, usize>,
+) -> Result<Vec<Seat>, DoesNotFit> {
     assert_eq!(memory.len(), graph.processes.len(), "each process has a reservation");
     assert!(hosts.iter().all(|host| host.threads > 0 && host.speed > 0.0), "every host can run processes");
     if hosts.is_empty() {
@@ -64,6 +74,13 @@ pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Seat>,
     }
     let speeds: Vec<f64> = hosts.iter().map(|host| host.speed * f64::from(host.threads)).collect();
     deal_groups(&groups, &mut tasks, &speeds);
+    for (&process, &worker) in pins {
+        let group = graph.processes[process as usize].group.as_ref().map(|group| &groups[group.as_str()]);
+        group
+            .unwrap_or(&vec![process as usize])
+            .iter()
+            .for_each(|&member| tasks[member].pinned = Some(worker));
+    }
 
     let links = graph.channels.iter().map(|channel| link(channel, BETWEEN_WORKERS, |process| process));
     let workers = spread(&tasks, &links.collect::<Vec<_>>(), &speeds);

@@ -31,7 +31,7 @@ const REVIEW_PERIOD: Time = 250 * MILLISECOND;
 /// The checkpoint under way.
 #[derive(Default)]
 pub(super) struct Wave {
-    number: u64,
+    pub number: u64,
     is_active: bool,
     /// The last one that was committed, once the order for this one has come.
     committed: Option<u64>,
@@ -77,6 +77,7 @@ impl Shard {
     pub(super) fn order_wave(&mut self, number: u64, committed: u64) {
         if self.join_wave(number) {
             self.wave.committed = Some(committed);
+            self.release_retained(committed);
             self.set_alarm(self.now + REVIEW_PERIOD, Alarm::Patience);
             self.cut_all();
         }
@@ -251,10 +252,8 @@ impl Shard {
         self.wave.is_overdue || guarded(|| Ok(process.is_cheap_to_save())).unwrap_or(true)
     }
 
-    /// Adds to `woken` the readers in this shard that get a marker.
-    fn cut(&mut self, index: usize, woken: &mut Vec<usize>) -> anyhow::Result<()> {
+    pub(super) fn cut_of(&mut self, index: usize) -> anyhow::Result<Cut> {
         let slot = &mut self.slots[index];
-        slot.cut.is_pending = false;
         let state = match &mut slot.process {
             Some(process) => guarded(|| process.sync().and_then(|()| process.save()))?,
             None => vec![],
@@ -275,7 +274,7 @@ impl Shard {
             position: self.queues[end].pushed(),
             grown_share: if self.ends[end].reader.is_none() { self.ends[end].share.grown_limit() } else { 0 },
         };
-        let cut = Cut {
+        Ok(Cut {
             ending: if let Wait::Over(ending) = slot.wait { Some(ending) } else { None },
             inputs: inputs.iter().map(input).collect(),
             outputs: outputs.iter().map(output).collect(),
@@ -284,7 +283,16 @@ impl Shard {
                 _ => Default::default(),
             },
             state: Bytes::from(state),
-        };
+        })
+    }
+
+    /// Adds to `woken` the readers in this shard that get a marker.
+    fn cut(&mut self, index: usize, woken: &mut Vec<usize>) -> anyhow::Result<()> {
+        self.slots[index].cut.is_pending = false;
+        let cut = self.cut_of(index)?;
+        let inputs: Vec<usize> = self.slots[index].ports.inputs.iter().map(|port| port.queue).collect();
+        let outputs: Vec<usize> = self.slots[index].ports.outputs.iter().map(|port| port.queue).collect();
+        outputs.iter().for_each(|&end| self.note_cut(end, self.wave.number));
         let bytes = cut.state.len() + size_of::<PortCut>() * (inputs.len() + outputs.len());
         self.report_piece(index, None, Piece::Cut(cut), bytes as u64);
 
