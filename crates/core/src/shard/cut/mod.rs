@@ -233,22 +233,14 @@ impl Shard {
         {
             return false;
         }
-        let Some(process) = slot.process.as_ref().filter(|_| !slot.cut.is_hurried) else { return true };
-        while let Some(port) = slot.ports.inputs.get(slot.cut.next_input) {
-            let (end, queue) = (&self.ends[port.queue], &self.queues[port.queue]);
-            let unread = |marker: u64| {
-                marker.saturating_sub(queue.head()).saturating_mul(end.footprint.sizes.heaviest())
-            };
-            let is_reached = end
-                .cut
-                .until
-                .is_some_and(|marker| self.wave.is_impatient || unread(marker) <= TRIFLING_WEIGHT);
-            if !is_reached && !end.feedback && end.is_channel() {
-                return false;
-            }
-            slot.cut.next_input += 1;
+        if slot.process.is_none() || slot.cut.is_hurried {
+            return true;
         }
-        self.wave.is_overdue || guarded(|| Ok(process.is_cheap_to_save())).unwrap_or(true)
+        slot.ports
+            .inputs
+            .iter()
+            .map(|port| &self.ends[port.queue])
+            .all(|end| end.cut.until.is_some() || end.feedback || !end.is_channel())
     }
 
     /// Adds to `woken` the readers in this shard that get a marker.
