@@ -19,14 +19,17 @@ MASK, G = 2**64 - 1, 0x9E3779B97F4A7C15
 STAGES = 10
 
 
+def mix(x: int) -> int:
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 & MASK
+    x = (x ^ x >> 27) * 0x94D049BB133111EB & MASK
+    return x ^ x >> 31
+
+
 def digest(values: Iterable[int], size: int) -> int:
     """What `zip` makes of fresh tokens with these values."""
     words, h = size // 8, 0
     for value in values:
-        x = (h + value) & MASK
-        x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 & MASK
-        x = (x ^ x >> 27) * 0x94D049BB133111EB & MASK
-        h = ((x ^ x >> 31) + words * value + G * (words * (words - 1) // 2)) & MASK
+        h = (mix((h + value) & MASK) + words * value + G * (words * (words - 1) // 2)) & MASK
     return h
 
 

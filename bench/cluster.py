@@ -40,14 +40,14 @@ def cpu_model() -> str:
 class Cluster:
     """Workers on one directory store. Make one with `cluster`."""
 
-    def __init__(self, folder: Path, threads: int, memory: str) -> None:
-        self.folder, self.threads, self.memory = folder, threads, memory
+    def __init__(self, folder: Path, threads: int, memory: str, flags: Sequence[str] = ()) -> None:
+        self.folder, self.threads, self.memory, self.flags = folder, threads, memory, flags
         self.store = folder / "store"
         self.workers: list[subprocess.Popen[bytes]] = []
 
     def start_worker(self) -> None:
         size = ["--threads", str(self.threads), "--memory", self.memory]
-        self.workers.append(subprocess.Popen([KAHN, "worker", "--store", str(self.store), *size]))
+        self.workers.append(subprocess.Popen([KAHN, "worker", "--store", str(self.store), *size, *self.flags]))
 
     def kill_worker(self, index: int) -> None:
         worker = self.workers.pop(index)
@@ -91,10 +91,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def cluster(workers: int, threads: int = 1, memory: str = "2GiB") -> Iterator[Cluster]:
+def cluster(workers: int, threads: int = 1, memory: str = "2GiB", flags: Sequence[str] = ()) -> Iterator[Cluster]:
     """Starts workers on a new store in the temporary directory, and removes both afterwards."""
     with tempfile.TemporaryDirectory(prefix="kahn-bench-") as folder:
-        made = Cluster(Path(folder), threads, memory)
+        made = Cluster(Path(folder), threads, memory, flags)
         try:
             for _ in range(workers):
                 made.start_worker()
