@@ -13,6 +13,12 @@ the dump queues are written, and at 60 s a small job with a standing backlog rep
 plus 1 s for each 10 MiB that it holds. A deadline on *missing* markers would undo that, since a light shard downstream
 would give up and hurry the heavy one. Without feedback channels the graph is acyclic, so missing markers always come.
 
+That rule was tuned on 32 workers of 37 antennas each, and failed with fewer. Three antennas earn 4 s, counted from the
+order, but antennas cut only when an integration ends, up to 10 s later. So 90 antennas on 30 workers, in real time, wrote
+915 to 977 MB in every checkpoint, which at full size would be 12 GB every 10 s, five times the output. Now the clock starts
+once the shard's sources have cut, and the rate is a share of 100 MiB/s for the whole job, because the store is shared.
+The same run writes 1.5 to 1.8 MB, and saves the same bytes.
+
 **A kind may ask to be cut at a cheap moment.** Being ahead of a marker is always valid, so antennas and correlators
 wait for an integration boundary, where the accumulators are empty.
 

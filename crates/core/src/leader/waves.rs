@@ -10,6 +10,8 @@ use crate::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 /// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
 const LEAST_REST: Time = 250 * MILLISECOND;
 const REST_PER_WORKER: Time = 20 * MILLISECOND;
+/// A failure replays the rest, so many workers lengthen it only this far.
+const MOST_REST_FOR_WORKERS: Time = 3 * SECOND;
 const REST_PER_PROCESS: Time = 200 * MICROSECOND;
 /// Each worker writes checkpoints at no more than this, on average.
 const BYTES_PER_SECOND: u64 = 20 << 20;
@@ -33,8 +35,8 @@ pub(super) struct Waves {
 
 impl Waves {
     pub fn new(workers: usize, processes: usize) -> Self {
-        let least_rest =
-            LEAST_REST.max(workers as Time * REST_PER_WORKER).max(processes as Time * REST_PER_PROCESS);
+        let for_workers = (workers as Time * REST_PER_WORKER).min(MOST_REST_FOR_WORKERS);
+        let least_rest = LEAST_REST.max(for_workers).max(processes as Time * REST_PER_PROCESS);
         Self {
             workers,
             least_rest,
@@ -61,7 +63,11 @@ impl Waves {
         (now >= self.due).then(|| {
             self.began = now;
             (self.number, self.due, self.parts) = (self.number + 1, NEVER, Some(vec![]));
-            Directive::Checkpoint { wave: self.number, committed: self.committed }
+            Directive::Checkpoint {
+                wave: self.number,
+                committed: self.committed,
+                workers: self.workers as u32,
+            }
         })
     }
 

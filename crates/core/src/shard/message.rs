@@ -106,6 +106,8 @@ pub enum Directive {
         wave: u64,
         /// The number of the last one that was committed, or 0.
         committed: u64,
+        /// How many workers take part.
+        workers: u32,
     },
     /// Give up this checkpoint.
     Abandon(u64),

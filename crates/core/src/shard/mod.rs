@@ -130,7 +130,9 @@ impl Shard {
             Order::Reclaim { squeeze } => self.reclaim(squeeze, &[]),
             Order::Fed(end, batch, is_last) => self.take_fed(end as usize, &batch, is_last),
             Order::Directive(Directive::Go(age)) => self.go(age),
-            Order::Directive(Directive::Checkpoint { wave, committed }) => self.order_wave(wave, committed),
+            Order::Directive(Directive::Checkpoint { wave, committed, workers }) => {
+                self.order_wave(wave, committed, workers)
+            }
             Order::Directive(Directive::Abandon(wave)) => self.abandon_wave(wave),
             Order::Directive(Directive::Stick(processes)) => self.stick(&processes),
             Order::Directive(Directive::Survey { holds }) => self.survey(holds),

@@ -109,7 +109,7 @@ impl Worker {
             Control::Direct(id, directive) => {
                 let Some(run) = self.runs.get_mut(&id) else { return };
                 match directive {
-                    Directive::Checkpoint { wave, committed } => run.uploads.begin_wave(wave, committed),
+                    Directive::Checkpoint { wave, committed, .. } => run.uploads.begin_wave(wave, committed),
                     Directive::Abandon(wave) => run.uploads.abandon_wave(wave),
                     _ => {}
                 }

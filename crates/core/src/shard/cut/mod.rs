@@ -22,8 +22,10 @@ use crate::time::{MILLISECOND, SECOND, Time};
 
 /// Saving this little is cheaper than waiting for it to be read.
 const TRIFLING_WEIGHT: u64 = 512;
-/// A shard waits a second for its queues to be read, and a second more for each this many bytes in them.
+/// A shard waits a second for its queues to be read, and a second more for each this many bytes in them...
 const PATIENT_BYTES_PER_SECOND: u64 = 10 << 20;
+/// ...or for its worker's share of this many, since a backlog that is spread thin still goes to one store.
+const JOB_PATIENT_BYTES_PER_SECOND: u64 = 100 << 20;
 /// The longest wait, for queues or for a state to be cheap to save.
 const MOST_PATIENCE: Time = 120 * SECOND;
 const REVIEW_PERIOD: Time = 250 * MILLISECOND;
@@ -36,6 +38,9 @@ pub(super) struct Wave {
     /// The last one that was committed, once the order for this one has come.
     committed: Option<u64>,
     began: Time,
+    /// When the shard's sources had all cut. Before that, its readers have no marker to read up to.
+    patient_since: Time,
+    patient_bytes_per_second: u64,
     is_impatient: bool,
     is_overdue: bool,
     /// Processes still to cut, and ends with tokens still to save.
@@ -74,9 +79,11 @@ impl CutProgress {
 }
 
 impl Shard {
-    pub(super) fn order_wave(&mut self, number: u64, committed: u64) {
+    pub(super) fn order_wave(&mut self, number: u64, committed: u64, workers: u32) {
         if self.join_wave(number) {
             self.wave.committed = Some(committed);
+            self.wave.patient_bytes_per_second =
+                PATIENT_BYTES_PER_SECOND.min(JOB_PATIENT_BYTES_PER_SECOND / u64::from(workers));
             self.set_alarm(self.now + REVIEW_PERIOD, Alarm::Patience);
             self.cut_all();
         }
@@ -90,6 +97,7 @@ impl Shard {
                 number,
                 is_active: true,
                 began: self.now,
+                patient_since: self.now,
                 unfinished: self.slots.len(),
                 ..Wave::default()
             };
@@ -121,13 +129,16 @@ impl Shard {
     }
 
     pub(super) fn review_patience(&mut self) {
-        if !self.wave.is_active || self.wave.is_overdue {
+        if !self.wave.is_active || self.wave.committed.is_none() || self.wave.is_overdue {
             return;
         }
         let queued: u64 = self.queues.iter().map(Queue::weight).sum();
-        let waited = self.now - self.wave.began;
-        self.wave.is_overdue = waited >= MOST_PATIENCE;
-        self.wave.is_impatient = self.wave.is_overdue || waited / SECOND > queued / PATIENT_BYTES_PER_SECOND;
+        if self.slots.iter().any(|slot| slot.cut.is_pending && slot.ports.inputs.is_empty()) {
+            self.wave.patient_since = self.now;
+        }
+        let waited = (self.now - self.wave.patient_since) / SECOND;
+        self.wave.is_overdue = self.now - self.wave.began >= MOST_PATIENCE;
+        self.wave.is_impatient = self.wave.is_overdue || waited > queued / self.wave.patient_bytes_per_second;
         if self.wave.is_impatient {
             self.cut_all();
         }
