@@ -14,6 +14,6 @@ for kill in "" --kill; do
 done
 if [ "$work" = skew ]; then
     for rival in "${rivals[@]:first:3}"; do
-        echo "$rival $(KAHN=$PWD/target/rivals/$rival python3 bench/chains.py chains --size 4096 | tail -2 | tr '\n' ' ')"
+        echo "$rival $(KAHN=$PWD/target/rivals/$rival python3 bench/chains.py chains --size 4096 ${CHAINS:-} | tail -2 | tr '\n' ' ')"
     done
 fi
