@@ -58,6 +58,8 @@ On the hot path, `bench/chains.py chains --size 4096` fell from 75.1 M hops/s (7
   forks and gathers, two merges and one RFI reporter. No antenna, channelizer, beamformer or correlator did. A lost correlator needs
   every antenna's data since the cut, 115 blocks or more by the time the next one commits. By arithmetic that is 1.5 GB a worker for the
   corner turn alone, and 2.3 GB at full size, beside the 1.7 GiB that a worker of 3 GiB already uses.
+- With memory to spare it does better: at 100 antennas on 8 workers of 2 GiB, 224 of the 256 correlators carried on. That run was
+  not timed on an idle machine, and the real job has no such room.
 - With skewed traffic most processes do carry on, but the run takes 60% longer and twice the CPU time, and retention fills the spare memory.
   One switch feeds every branch, and it rolled back in every run, so the branches that carried on had to wait for its replay.
 - It is not yet right. Of 60,000 simulator seeds, 48257 and 51014 fail, both when a job is stopped soon after a recovery.
