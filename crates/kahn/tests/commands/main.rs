@@ -13,6 +13,7 @@ mod scene;
 mod servers;
 mod stalls;
 mod stopping;
+mod stored;
 mod watching;
 
 use scene::Scene;
