@@ -90,3 +90,21 @@ where its last copy stopped, as a count of segments. The fast path for in-place 
 without counting it, so the next checkpoint of the same backlog copied from a later page and saved those tokens under the wrong
 indexes. It takes a backlog of many 16 KiB pages that outlives two checkpoints while `add` drains part of it, and then a crash;
 the simulator's queues were a few pages at most. Segments now leave through one function.
+
+Short queues were the lesser reason. The wrapper that gives kinds virtual time did not forward `EDITS_IN_PLACE`, so no seed had
+ever taken that path, and the checker compared only the indexes of saved tokens. Now it fires the network on demand, one firing at
+a time, and compares every saved token. With the bug put back, 20,000 seeds failed:
+
+| change | seeds that fail |
+| --- | --- |
+| the path is taken, tokens are compared, and some networks have a lingering backlog | 0 |
+| a third of jobs have only quick firings, so that a burst can be a whole page | 2 |
+| the backlog lasts 20 s instead of 8 | 3 |
+
+It stays rare because a page moves whole only when the next queue is empty just at its boundary.
+
+The same reading found a second way to save tokens under wrong indexes. A thread that gets "go", the order for a checkpoint and a
+marker in one batch asked the writer to save before it sent its first credit. That credit makes a writer drop what a restored reader
+already has, so a writer that was waiting for staging room lost tokens that it had yet to copy. The simulator reached that order in
+20 of 4,606 seeds once it froze threads at the start of a run, but never the corruption, even in 30,000 seeds biased towards it.
+So the checker forbids the order, and a queue refuses to copy tokens that have left it.
