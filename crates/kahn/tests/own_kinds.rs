@@ -51,6 +51,37 @@ impl Kind for Faulty {
     }
 }
 
+/// A paced source that cannot say when it is due once it has written its last token.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Timetable {
+    seconds: Vec<u64>,
+}
+
+impl Kind for Timetable {
+    const NAME: &str = "timetable";
+    type State = usize;
+    type Input = ();
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.output(OUT, Size::Exactly(8));
+        Ok(())
+    }
+
+    fn read(&self, &written: &usize, reads: &mut Reads) -> Read<()> {
+        if written < self.seconds.len() { Ok(()) } else { reads.end() }
+    }
+
+    fn fire(&mut self, written: &mut usize, (): (), writes: &mut Writes) -> Result<()> {
+        *written += 1;
+        writes.write(OUT, Token::zeroed(1));
+        Ok(())
+    }
+
+    fn due(&self, &written: &usize) -> Option<std::time::Duration> {
+        Some(std::time::Duration::from_secs(self.seconds[written]))
+    }
+}
+
 const RUN: &str = "run network.toml --workers 2 --threads 1 --memory 128MiB";
 
 fn scene(panic_at: u64, counts: bool) -> Scene {
@@ -67,6 +98,21 @@ fn scene(panic_at: u64, counts: bool) -> Scene {
 
 fn a_panic_fails_the_job_by_name() {
     scene(13, false).expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
+}
+
+/// Its last firing overfills its queue, so it is still there to be asked when the shard reports.
+fn a_source_that_panics_when_asked_for_its_lag_ends_no_worker() {
+    let network = r#"name = "job"
+        capacity = 8
+        channels = [{ from = "slow", to = "both.0" }, { from = "table", to = "both.1" }, { from = "both", to = "results" }]
+        [processes]
+        slow = { kind = "count", tokens = 2, rate = 0.7 }
+        table = { kind = "timetable", seconds = [0, 0] }
+        both = { kind = "gather", counts = [2, 2] }
+        results = { kind = "sink" }"#;
+    let scene = Scene::new(std::env::current_exe().unwrap(), network);
+    scene.expect(0, "run network.toml --workers 1 --threads 1 --memory 128MiB");
+    assert_eq!(scene.expect(0, "cat job results").out.len(), 32);
 }
 
 /// A first firing is taken to be long, and runs outside its shard. One after many quick ones holds the shard.
@@ -120,6 +166,7 @@ fn main() -> ExitCode {
     if ["run", "worker", "wait", "status", "cat", "events", "workers"].contains(&command.as_str()) {
         let mut registry = kahn::registry();
         registry.add::<Faulty>();
+        registry.add::<Timetable>();
         return kahn::main(registry);
     }
     let test = |name: &str, body: fn()| {
@@ -133,6 +180,10 @@ fn main() -> ExitCode {
         test(
             "a_worker_that_lacks_the_kind_gives_up_the_lead",
             a_worker_that_lacks_the_kind_gives_up_the_lead,
+        ),
+        test(
+            "a_source_that_panics_when_asked_for_its_lag_ends_no_worker",
+            a_source_that_panics_when_asked_for_its_lag_ends_no_worker,
         ),
         test("a_long_firing_that_never_returns_is_named", || a_process_hangs(0)),
         test("a_quick_process_that_stops_returning_is_named", || a_process_hangs(500)),

@@ -81,10 +81,7 @@ impl Shard {
     fn is_late(&self, index: usize) -> Option<bool> {
         let slot = &self.slots[index];
         match slot.ports.inputs.first().map(|port| &self.ends[port.queue].far) {
-            None => {
-                let due = slot.process.as_ref()?.due()?;
-                Some(self.job_age().saturating_sub(due).as_nanos() > LATE.into())
-            }
+            None => Some(self.lag(slot)? > LATE),
             Some(Far::Journal(_)) => Some(matches!(slot.wait, Wait::Write(_))),
             Some(_) => None,
         }

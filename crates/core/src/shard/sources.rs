@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
-use kahn_process::engine::Ending;
+use kahn_process::engine::{Ending, guarded};
 
 use super::channel::Far;
-use super::{Notice, Shard, Survey, Wait};
+use super::{Notice, Shard, Slot, Survey, Wait};
+use crate::time::Time;
 
 /// How far a source may go, as a [position](kahn_process::engine::Ports::source_position).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +25,13 @@ impl Shard {
             self.slots[slot].ports.inputs.iter().all(|port| !self.ends[port.queue].is_channel())
         };
         (0..self.slots.len()).filter(is_source).collect()
+    }
+
+    /// How far a paced source is behind its clock. One that has written its last token may panic when asked.
+    pub(super) fn lag(&self, source: &Slot) -> Option<Time> {
+        let process = source.process.as_ref()?;
+        let due = guarded(|| Ok(process.due())).ok()??;
+        Some(self.job_age().saturating_sub(due).as_nanos() as Time)
     }
 
     pub(super) fn survey(&mut self, holds: bool) {

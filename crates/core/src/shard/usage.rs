@@ -196,9 +196,7 @@ impl Shard {
                 Wait::Ready | Wait::Firing | Wait::Timer => {}
             }
             if slot.ports.inputs.is_empty() {
-                let due = slot.process.as_ref().and_then(|process| process.due());
-                let lag = due.map(|due| self.job_age().saturating_sub(due).as_nanos() as u64);
-                stage.lag_nanoseconds = stage.lag_nanoseconds.max(lag);
+                stage.lag_nanoseconds = stage.lag_nanoseconds.max(self.lag(slot));
             }
         }
     }
