@@ -75,6 +75,12 @@ def map_(settings: Settings) -> Process:
         yield 0, fresh(token.value * settings.get("mul", 1) + settings.get("add", 0), settings)
 
 
+def add(settings: Settings) -> Process:
+    """Only of fresh tokens, which stay fresh."""
+    while token := (yield 0):
+        yield 0, Token((token.value + settings["amount"]) & MASK, token.size)
+
+
 def filter_(settings: Settings) -> Process:
     while token := (yield 0):
         if settings["low"] <= token.value % settings["modulus"] < settings["high"]:
@@ -138,7 +144,7 @@ def sink(settings: Settings) -> Process:
 
 KINDS: dict[str, Callable[[Settings], Process]] = {
     kind.__name__.rstrip("_"): kind
-    for kind in (count, random, live, map_, filter_, slice_, fork, switch, select, zip_, merge, sink)
+    for kind in (count, random, live, map_, add, filter_, slice_, fork, switch, select, zip_, merge, sink)
 }
 
 

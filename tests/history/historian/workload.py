@@ -94,6 +94,19 @@ def balanced(job: Job, dice: Random) -> None:
     job.growing = set()
 
 
+def queued(job: Job, dice: Random) -> None:
+    """Long backlogs of short tokens, which outlast checkpoints, around a stage that changes them in place."""
+    job.add("eager", "count", 0, tokens=8 * job.seconds * job.rate, size=64)
+    job.add_paced("clock", "count", 1)
+    job.add("change", "add", 0, amount=3)
+    job.add("join", "zip", 0, counts=[8, 1])
+    job.add("out", "sink", 1)
+    job.connect("eager->change", capacity=2048 * KIB)
+    job.connect("change->join.0", capacity=256 * KIB)
+    job.connect("clock->join.1", "join->out")
+    job.growing = set()
+
+
 def stuck(job: Job, dice: Random) -> None:
     """A loop that loses tokens until it is empty, beside a sink that must still get everything."""
     job.add_paced("source", "count", 0, size=64)
@@ -144,6 +157,7 @@ def jobs(seed: int, seconds: int, rate: int, workers: int) -> list[Job]:
 
     for shape, spread in (lagged, 3), (skewed, 3), (balanced, 3), (feedback, 3), (recorded, 2), (stuck, 2):
         make(shape, Job(shape.__name__, seconds, rate, min(spread, workers)))
+    make(queued, Job("queued", seconds, rate))
     make(skewed, Job("solitary", seconds, rate, workers=1))
     for start in range(5, seconds - 5, 10):
         shape = dice.choice([skewed, balanced, stuck, feedback])
