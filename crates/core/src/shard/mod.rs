@@ -3,6 +3,7 @@
 //! A driver gives a [`Shard`] its orders and messages, calls [`Shard::run`] while there is work and
 //! [`Shard::attend`] when the thread is busy with a long firing, and delivers the [`Outbox`] after each.
 
+mod agenda;
 mod channel;
 mod closing;
 mod cut;
@@ -67,7 +68,7 @@ struct Slot {
     open_outputs: usize,
     /// Index into [`Shard::tallies`].
     tally: usize,
-    pace: schedule::Pace,
+    pace: agenda::Pace,
     load: ProcessLoad,
     limit: sources::Limit,
     cut: cut::CutProgress,
@@ -99,7 +100,7 @@ pub struct Shard {
     now: Time,
     /// The job's age and this worker's clock at the start. `None` until then, and after a failure.
     started: Option<(Time, Time)>,
-    agenda: schedule::Agenda,
+    agenda: agenda::Agenda,
     idleness: load::Idleness,
     alarms: BinaryHeap<Reverse<(Time, Alarm)>>,
     /// Ends whose credit may have changed.

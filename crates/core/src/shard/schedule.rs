@@ -1,12 +1,5 @@
-//! Which process runs next, and for how long.
-//!
-//! A reader that has just been given tokens runs next, so data passes many stages while it is in cache.
-//! Everything else takes turns, and so does a chain of readers that goes on too long.
-//!
-//! Lengthy firings are spread out among the rest. They are limited by arithmetic and the rest by memory, so
-//! workers that did each in one run, at the same time as all others, would wait for a memory that is idle in between.
+//! Firing the processes that the agenda chooses: quick ones in bursts, and others outside the shard.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -18,7 +11,7 @@ use super::{Alarm, Shard, Wait};
 use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
 
 /// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
-const QUANTUM: Time = 100 * MICROSECOND;
+pub(super) const QUANTUM: Time = 100 * MICROSECOND;
 const QUANTUM_FIRINGS: u64 = 4096;
 /// A source's burst is what travels down a chain together. Short tokens fill one page, and long ones the
 /// first-level cache.
@@ -28,47 +21,6 @@ const STAGE_BURST_BYTES: u32 = 128 << 10;
 /// [`Shard::run`] returns after this long or this many quanta, for messages to be sent and taken.
 const SLICE: Time = 200 * MICROSECOND;
 const SLICE_QUANTA: u32 = 256;
-/// The longest that woken readers may keep the others waiting.
-const STREAK: Time = 20 * MILLISECOND;
-const STREAK_QUANTA: u32 = 512;
-const LENGTHY: Time = 6 * MILLISECOND;
-
-/// The processes that can run. An entry is stale if its process has blocked since.
-#[derive(Default)]
-pub(super) struct Agenda {
-    next: Vec<usize>,
-    later: VecDeque<usize>,
-    lengthy: VecDeque<usize>,
-    /// Until then a lengthy firing starts only if nothing else can.
-    lengthy_at: Time,
-    streak_began: Time,
-    streak_quanta: u32,
-    /// The process in a long firing.
-    pub firing: Option<usize>,
-}
-
-/// The scheduler's notes on a process.
-pub(super) struct Pace {
-    /// About the longest that its recent firings took.
-    firing_time: Time,
-    in_next: bool,
-    in_later: bool,
-    in_lengthy: bool,
-    /// It became useless during a long firing.
-    pub stick_after_firing: bool,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        Self {
-            firing_time: QUANTUM,
-            in_next: false,
-            in_later: false,
-            in_lengthy: false,
-            stick_after_firing: false,
-        }
-    }
-}
 
 /// What [`Shard::run`] leaves to its driver.
 pub enum Turn {
@@ -84,7 +36,6 @@ pub enum Turn {
 /// A fire phase, with all that it needs from the shard.
 pub struct Firing {
     slot: usize,
-    id: ProcessId,
     process: Box<dyn Process>,
     ports: Ports,
     queues: Vec<Queue>,
@@ -92,11 +43,6 @@ pub struct Firing {
 }
 
 impl Firing {
-    /// The process that fires.
-    pub fn process(&self) -> ProcessId {
-        self.id
-    }
-
     /// Runs the kind's code.
     pub fn fire(&mut self) {
         self.result = guarded(|| self.process.fire(&mut self.queues, &mut self.ports));
@@ -148,36 +94,12 @@ impl Shard {
         (slot.process, slot.wait) = (Some(firing.process), Wait::Ready);
         slot.ports.take_writes(&mut self.queues, &mut firing.ports, &firing.queues);
         drop(firing.queues);
-        if self.slots[index].pace.firing_time >= LENGTHY {
-            // The others get as long on average. The clock's last digits keep workers out of step.
-            self.agenda.lengthy_at = now + now % 256 * (now - began) / 128;
-        }
+        self.space_out(index, now - began);
         self.note_firings(index, 1, began);
         self.settle(index, None);
         if self.slots[index].pace.stick_after_firing {
             self.finish(vec![(index, Ending::Stuck)]);
         }
-    }
-
-    /// Makes a process the next to run.
-    pub(super) fn wake(&mut self, index: usize) {
-        self.make_ready(index);
-        if !std::mem::replace(&mut self.slots[index].pace.in_next, true) {
-            self.agenda.next.push(index);
-        }
-    }
-
-    /// Lets a process run when the others have had their turn.
-    pub(super) fn wake_later(&mut self, index: usize) {
-        self.make_ready(index);
-        if !std::mem::replace(&mut self.slots[index].pace.in_later, true) {
-            self.agenda.later.push_back(index);
-        }
-    }
-
-    fn make_ready(&mut self, index: usize) {
-        let slot = &mut self.slots[index];
-        (slot.wait, slot.since) = (Wait::Ready, self.now);
     }
 
     pub(super) fn block(&mut self, index: usize, wait: Wait) {
@@ -193,55 +115,6 @@ impl Shard {
     /// A source that knows its end goes there at full speed.
     fn age_for_pacing(&self, index: usize) -> Duration {
         if matches!(self.slots[index].limit, Limit::End(_)) { Duration::MAX } else { self.job_age() }
-    }
-
-    fn choose(&mut self) -> Option<usize> {
-        let agenda = &mut self.agenda;
-        if agenda.streak_quanta >= STREAK_QUANTA || self.now >= agenda.streak_began + STREAK {
-            for index in agenda.next.drain(..).rev() {
-                let pace = &mut self.slots[index].pace;
-                pace.in_next = false;
-                if !std::mem::replace(&mut pace.in_later, true) {
-                    agenda.later.push_back(index);
-                }
-            }
-        }
-        while let Some(index) = self.agenda.next.pop() {
-            self.slots[index].pace.in_next = false;
-            if self.may_start_now(index) {
-                self.agenda.streak_quanta += 1;
-                return Some(index);
-            }
-        }
-        (self.agenda.streak_began, self.agenda.streak_quanta) = (self.now, 0);
-        loop {
-            let agenda = &mut self.agenda;
-            if (self.now >= agenda.lengthy_at || agenda.later.is_empty())
-                && let Some(index) = agenda.lengthy.pop_front()
-            {
-                self.slots[index].pace.in_lengthy = false;
-                if self.slots[index].wait == Wait::Ready {
-                    return Some(index);
-                }
-            } else {
-                let index = agenda.later.pop_front()?;
-                self.slots[index].pace.in_later = false;
-                if self.may_start_now(index) {
-                    return Some(index);
-                }
-            }
-        }
-    }
-
-    /// Whether a process is ready and quick. One that is ready but lengthy is put in line.
-    #[inline]
-    fn may_start_now(&mut self, index: usize) -> bool {
-        let slot = &mut self.slots[index];
-        let (is_ready, is_lengthy) = (slot.wait == Wait::Ready, slot.pace.firing_time >= LENGTHY);
-        if is_ready && is_lengthy && !std::mem::replace(&mut slot.pace.in_lengthy, true) {
-            self.agenda.lengthy.push_back(index);
-        }
-        is_ready && !is_lengthy
     }
 
     fn may_fire(&mut self, slot: usize) -> bool {
@@ -317,12 +190,12 @@ impl Shard {
         let process = slot.process.as_mut().expect("a ready process is in its slot");
         match guarded(|| Ok(process.read(&mut self.queues, &mut slot.ports, elapsed))) {
             Ok(None) => {
-                let (id, process) = (slot.id, slot.process.take()?);
+                let process = slot.process.take()?;
                 let (ports, queues) = slot.ports.detached_outputs();
                 (slot.wait, slot.since) = (Wait::Firing, self.now);
                 self.agenda.firing = Some(index);
                 self.settle_inputs(index);
-                return Some(Firing { slot: index, id, process, ports, queues, result: Ok(()) });
+                return Some(Firing { slot: index, process, ports, queues, result: Ok(()) });
             }
             Ok(blocked) => self.settle(index, blocked),
             Err(error) => self.fail(index, &error),

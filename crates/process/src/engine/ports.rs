@@ -110,9 +110,7 @@ impl Ports {
     pub fn take_writes(&mut self, queues: &mut [Queue], detached: &mut Ports, written: &[Queue]) {
         for port in detached.written.drain(..) {
             queues[self.outputs[port].queue].append(written[port].runs());
-            if !std::mem::replace(&mut self.outputs[port].listed, true) {
-                self.written.push(port);
-            }
+            list(&mut self.written, port, &mut self.outputs[port].listed);
         }
     }
 
@@ -123,10 +121,7 @@ impl Ports {
         while let Some(port) = self.reading.pop() {
             let input = &mut self.inputs[port];
             queues[input.queue].consume();
-            if !input.listed {
-                input.listed = true;
-                self.consumed.push(port);
-            }
+            list(&mut self.consumed, port, &mut input.listed);
         }
     }
 
@@ -134,9 +129,7 @@ impl Ports {
     pub(crate) fn note_passed(&mut self, len: usize, firings: u64) {
         self.firings += firings;
         self.note_write(0, len);
-        if !std::mem::replace(&mut self.inputs[0].listed, true) {
-            self.consumed.push(0);
-        }
+        list(&mut self.consumed, 0, &mut self.inputs[0].listed);
     }
 
     /// Abandons the read phase: the tokens that were read will be read again.
@@ -154,10 +147,15 @@ impl Ports {
         assert!(earlier < output.most_tokens, "wrote more tokens to output {port} than declared");
         assert!(len <= output.largest, "wrote {len} bytes to output {port}, but declared {}", output.largest);
         (output.last_firing, output.tokens_in_firing) = (self.firings, earlier + 1);
-        if !output.listed {
-            output.listed = true;
-            self.written.push(port);
-        }
+        list(&mut self.written, port, &mut output.listed);
         output.queue
+    }
+}
+
+#[inline(always)]
+fn list(ports: &mut Vec<usize>, port: usize, is_listed: &mut bool) {
+    if !*is_listed {
+        *is_listed = true;
+        ports.push(port);
     }
 }

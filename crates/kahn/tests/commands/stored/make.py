@@ -15,7 +15,9 @@ network = Path(__file__).with_name("network.toml").read_text()
 with tempfile.TemporaryDirectory() as folder:
     for job in ["finished", "halfway"]:
         Path(folder, f"{job}.toml").write_text(network.replace('"halfway"', f'"{job}"'))
-        subprocess.run([kahn, "submit", f"{job}.toml", "--workers", "2"], cwd=folder, check=True)
+        subprocess.run(
+            [kahn, "submit", f"{job}.toml", "--workers", "2"], cwd=folder, check=True
+        )
         command = [str(kahn), "worker", "--threads", "2", "--listen", "127.0.0.1:0"]
         workers = [subprocess.Popen(command, cwd=folder) for _ in range(2)]
         if job == "finished":
@@ -29,7 +31,9 @@ with tempfile.TemporaryDirectory() as folder:
     store = Path(folder, "kahn-store")
     for slot in ["record", "snapshot"]:
         for path in store.glob(f"log/{slot}s/*"):
-            payload = re.sub(rb"127\.0\.0\.1:\d+", b"127.0.0.1:0", path.read_bytes()[4:])
+            payload = re.sub(
+                rb"127\.0\.0\.1:\d+", b"127.0.0.1:0", path.read_bytes()[4:]
+            )
             checksum = zlib.crc32(f"{slot}-{int(path.name)}".encode() + payload)
             path.write_bytes(checksum.to_bytes(4, "little") + payload)
     with tarfile.open(archive, "w:gz") as tar:
