@@ -32,8 +32,8 @@ pub struct Feed {
     /// Don't end the stream at the end of the input
     #[arg(long)]
     keep_open: bool,
-    /// Feed this command's output in place of standard input, and end the stream only if it exits 0
-    #[arg(last = true, value_name = "COMMAND")]
+    /// After `--`: feed this command's output in place of standard input, and end the stream only if it exits 0
+    #[arg(value_name = "COMMAND")]
     producer: Vec<OsString>,
 }
 
