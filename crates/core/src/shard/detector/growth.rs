@@ -134,13 +134,16 @@ impl Shard {
             return false;
         };
         let far_share = if let Far::Reader(outbound) = &end.far { outbound.credit.share } else { 0 };
-        let (from, to) = (end.share.limit + far_share, prediction.capacity);
-        let frees_writer = to >= far_share + self.queues[index].weight();
-        if end.writer.is_none() || !self.is_overfull(index) || !frees_writer {
+        let (least, wish) = (self.queues[index].weight(), prediction.capacity.saturating_sub(far_share));
+        if end.writer.is_none() || !self.is_overfull(index) || wish < least {
             return false;
         }
+        // If the first took all that is predicted, the last would get nothing, and need a detection each.
+        let fair = self.account.budget().room_for(Claim::Predicted) / u64::from(end.alike.max(1));
+        let share = end.footprint.affordable(wish, end.footprint.grant(end.share.granted) + fair).max(least);
+        let (from, to) = (end.share.limit + far_share, share + far_share);
         let (channel, cycle) = (end.channel, prediction.cycle.clone());
-        let has_grown = self.raise_to(index, to - far_share, Claim::Predicted);
+        let has_grown = self.raise_to(index, share, Claim::Predicted);
         if has_grown {
             let grew = Grew { channel, from, to, reason: GrowthReason::Predicted, stalled: 0, cycle };
             self.detector.unreported.push((grew, None));
