@@ -14,6 +14,7 @@ import os
 import random
 import signal
 import statistics
+import subprocess
 import sys
 import threading
 import time
@@ -57,7 +58,10 @@ class Soak:
 
     def leader(self) -> int:
         """The leader's index, or the survivor's while there is none."""
-        listed = json.loads(self.workers.call("workers", "--json"))["workers"]
+        try:
+            listed = json.loads(self.workers.call("workers", "--json"))["workers"]
+        except subprocess.CalledProcessError:
+            return 0
         ports = [int(worker["address"].rpartition(":")[2]) for worker in listed if worker["is_leader"]]
         sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
         listeners = {
@@ -66,7 +70,7 @@ class Soak:
             if fields[3] == "0A" and int(fields[1].partition(":")[2], 16) in ports
         }
         for index, worker in enumerate(self.workers.workers):
-            if any(Path(os.path.realpath(file)).name in listeners for file in open_files(worker.pid)):
+            if any(link_target(file) in listeners for file in open_files(worker.pid)):
                 return index
         return 0
 
@@ -154,6 +158,13 @@ def open_files(pid: int) -> list[Path]:
     return list(Path(f"/proc/{pid}/fd").iterdir())
 
 
+def link_target(file: Path) -> str | None:
+    try:
+        return os.readlink(file)
+    except FileNotFoundError:
+        return None
+
+
 def fault_free_digest(network: Json) -> str:
     with cluster(2, threads=2) as workers:
         workers.submit(network)
@@ -174,6 +185,8 @@ def main() -> None:
         faults = threading.Thread(target=soak.inject_faults, daemon=True)
         faults.start()
         while (status := soak.sample())["stopped_at"] is None:
+            if not faults.is_alive():
+                sys.exit("the faults have stopped")
             verdict_file.write_text(soak.verdict()[1])
             time.sleep(SAMPLE_SECONDS)
         soak.finished.set()
