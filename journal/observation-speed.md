@@ -21,7 +21,7 @@ are compared need another before them.
 
 On the busy machine the stages took little longer than their kernels alone, and a block took 130 ms of CPU, the first
 touch aside: *less* than on the idle one. On the idle Zen 3 each stage that mainly moves data ran at about 3 GB/s a thread, as does the correlator's read-out
-when 32 threads do nothing else. Counting the workers that were in the correlator, every 20 ms, showed why:
+when 32 threads do nothing else. Counting the workers that were in the correlator, every 20 ms, suggested why:
 
     before  8 9 8 9 9 10 10 10 11 10 10 9 12 13 10 6 6 5 5 6 5 4 2 1 1 2 1 1 0 1 2 1 2 1 1 0 2 13 8 9 9 10 11 9 9 4 5 6 4 2 1 0 6
     after   2 7 9 9 9 10 8 8 8 4 6 8 9 9 8 7 8 8 10 7 6 7 6 7 6 4 4 3 4 9 10 10 7 9 4 7 9 7 7 5 5 8 7 7 9 9 7 8 8 10 8 5 6
@@ -33,7 +33,16 @@ Since 89303b9 a process whose firings take 6 ms or more waits in a line of its o
 again on average, by a random share. All beamformers then fire first and free the packers, and correlators alternate with
 antennas. The price is that a correlator no longer finds its packets in the cache (0.4 ms).
 
-The gain in speed on an idle machine has not been measured.
+I expected up to a fifth. On the idle Zen 3 it gave nothing, in MB/s a core over four alternating runs:
+
+| | first | second | third | fourth | the five antenna stages' share |
+| --- | --- | --- | --- | --- | --- |
+| in step (6401681) | 47.5, with the first touch | 54.3 | 53.5 | 55.0 | 17.0 to 18.0% |
+| spread out (89303b9) | 55.0 | 53.8 | 54.1 | 53.8 | 17.0 to 17.2% |
+
+So the step is real, but on that machine it is not what slows those stages; its virtual cores may simply share real ones.
+The rule stays because it cost nothing there, and because the copying is half of a block's time on a Zen 4, against a
+third. It has not been measured on an idle Zen 4, and should go if it gains nothing there either.
 
 ## Passes over memory
 
@@ -67,6 +76,8 @@ no difference that could be measured here.
 `cargo run --release -p kahn-dsp --example peak -- 32` gave 69.7 to 73.2 G MAC/s a core on the Zen 3, just before each run.
 With four real products for each of 600.5 complex ones a sample, that allows 58 to 61 MB/s a core. Six runs of 120 blocks
 (baseline and 633fd84 by turns) reached 66, 78 and 73% of that, and 81, 79 and 73%. The runtime's own share was 3.6 to 4.2%.
+
+In those runs the cores were idle for 7 to 13% of the time, and in the later ones above for 12 to 14%. Where is not known.
 
 ## Detection off
 
