@@ -85,7 +85,8 @@ impl Peers {
         let carrying = async {
             let lanes = self.lanes.upgrade().expect("lanes last as long as their worker");
             let (reader, writer) = tokio::io::split(stream?);
-            tokio::select! { failure = connection.drain(writer) => failure, end = receive(reader, &lanes) => end }
+            let receiving = lanes.receive_with(receive(reader, lanes.clone()));
+            tokio::select! { failure = connection.drain(writer) => failure, end = receiving => end }
         };
         let Err(error) = carrying.await;
         tracing::debug!("the connection with worker {peer:x} failed: {error}");
@@ -211,7 +212,7 @@ impl Outgoing {
 }
 
 /// Hands what another worker sends to the lanes, until the connection fails.
-async fn receive(mut reader: ReadHalf<Stream>, lanes: &Lanes) -> io::Result<Infallible> {
+async fn receive(mut reader: ReadHalf<Stream>, lanes: Arc<Lanes>) -> io::Result<Infallible> {
     let (mut lump, mut lump_bytes) = (vec![], 0);
     loop {
         let mut reading = pin!(read_message(&mut reader));

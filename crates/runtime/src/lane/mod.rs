@@ -5,6 +5,7 @@
 //! If the firing doesn't return, a new thread takes the lane over, so that other runs go on.
 
 mod mail;
+mod receiver;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -54,6 +55,7 @@ type Shards = BTreeMap<RunId, Hosted>;
 #[derive(Default)]
 struct Lane {
     inbox: Mutex<Vec<Mail>>,
+    readable: Mutex<Vec<receiver::Readable>>,
     shards: Mutex<Shards>,
     /// The thread that drives it.
     thread: Mutex<Option<Thread>>,
@@ -148,6 +150,7 @@ impl Lanes {
     /// Keeps the timers of lanes in long firings going, and names processes that don't return.
     pub fn watch(self: &Arc<Self>) {
         for (index, lane) in self.lanes.iter().enumerate() {
+            lane.read_sockets();
             self.stand_in(lane);
             let is_overdue = || {
                 (1..self.clock.now().saturating_sub(TAKE_OVER_AFTER))
@@ -193,6 +196,7 @@ impl Lanes {
         let (mut last_run, mut idle_runs, mut tidy_at) = (0, 0, 0);
         let mut shards = lock(&lane.shards);
         loop {
+            lane.read_sockets();
             if self.open_mail(lane, &mut shards) {
                 idle_runs = 0;
             }
@@ -285,6 +289,7 @@ impl Lanes {
         shards.entry(run).and_modify(|hosted| hosted.is_busy = true);
         drop(shards);
         lane.firing_since.store(self.clock.now(), SeqCst);
+        lane.read_sockets();
         if !lock(&lane.inbox).is_empty() {
             self.stand_in(lane);
         }
