@@ -18,8 +18,25 @@ Alternating runs on a busy 32-core machine (load about 50):
 Spinning before a lane parks would save another wake-up, but must cover the peer's whole turnaround, on cores that other
 workers may need. It was not tried.
 
-## What is left
+## Who reads it
 
-timely made 1.01 to 1.40 GB per CPU-second in the same minutes. Our profile has 23% in the kernel clearing socket pages, and
-21% in zeroing tokens on the receiving thread, which misses the cache on lines that the lane last read. Receiving on the lane,
-and smaller windows, are the next things to try.
+timely made 1.01 to 1.40 GB per CPU-second in those same minutes. Our profile had 23% in the kernel clearing socket pages, and 21% in
+zeroing tokens on the receiving thread. Both are cache misses on lines that another core last had. Eight workers on 16 cores of a
+busy machine, in GB per CPU-second, with timely at 0.94 to 0.98:
+
+| option | result |
+| --- | --- |
+| a task reads, into zeroed tokens | 0.75 |
+| into tokens that are not zeroed | 0.74 to 0.82: the miss only moved to the copy |
+| windows of 2 or 8 MiB instead of 512 KiB | 0.84, 0.85, and a fifth more throughput. Not worth four times the memory |
+| windows of 64 and 128 KiB, to stay in cache (four workers) | 0.45 and 0.54 against 0.90: I had expected a gain, but wake-ups cost more |
+| each worker held to one core with `taskset` | 1.25 |
+| **the lane reads, unless it is in a long firing** | 0.99 to 1.14; with `taskset` too, 1.12 to 1.33 |
+| and reads tokens of 4 KiB or more directly, not through the read-ahead buffer | no difference |
+
+`vmsplice` would spare the sender's copy and the clearing. Between bare threads it gave 1.84, 2.49 and 2.55 against 1.62, 2.25 and
+1.79, at 16, 48 and 256 KiB a write. But a token that is freed while the socket still refers to it would be read as other bytes,
+and TLS rules it out between machines, so it was not built. Holding workers to cores by default would hurt on any shared machine.
+
+What is left is the kernel: clearing pages 19%, copying 12%, and waking the task that waits for readiness about 20%. Bare TCP makes 1.5 to 1.8,
+so 1.5 times timely would mean doing nothing else, whereas this benchmark also fills and sums every token.
