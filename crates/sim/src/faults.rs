@@ -55,6 +55,8 @@ pub enum Fault {
     /// Every machine's requests fail at random, before or after they take effect, or take seconds.
     FlakyStore,
     ClockJump,
+    /// A process panics, and the user submits its job again.
+    Panic,
     /// A user cancels the job, and submits it again.
     Cancel,
     /// A user ends the job's sources.
@@ -99,7 +101,7 @@ impl Trap {
             delay: spread(random, 10 * MICROSECOND, 100 * MILLISECOND),
             fault: pick(
                 random,
-                &[&deaths[..], &network, &[LogCutOff, StoreCutOff, FlakyStore, Stop, Stop]].concat(),
+                &[&deaths[..], &network, &[LogCutOff, StoreCutOff, FlakyStore, Panic, Stop, Stop]].concat(),
             ),
             length: spread(random, 100 * MILLISECOND, 12 * SECOND),
         }
@@ -118,6 +120,7 @@ impl Fault {
             Self::SlowMessages => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore => "faults: log or store",
             Self::ClockJump => "faults: clock jump",
+            Self::Panic => "faults: a process panics",
             Self::Stop => "faults: asked to stop",
             Self::Cancel => "faults: cancelled and resumed",
         }

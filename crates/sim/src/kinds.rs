@@ -30,7 +30,12 @@ pub struct Meter {
     /// By job and process.
     pub paces: Vec<Vec<Pace>>,
     pub spent: Time,
+    /// The next process to finish a read phase panics there.
+    pub has_mishap: bool,
 }
+
+/// What such a panic says.
+pub const MISHAP: &str = "a simulated mishap";
 
 /// How long one process's firings take.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,7 +89,11 @@ impl<K: Kind> Kind for Timed<K> {
     }
 
     fn read(&self, state: &K::State, reads: &mut Reads) -> Read<K::Input> {
-        self.kind.read(state, reads)
+        let input = self.kind.read(state, reads)?;
+        if METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) {
+            std::panic::resume_unwind(Box::new(MISHAP));
+        }
+        Ok(input)
     }
 
     fn fire(&mut self, state: &mut K::State, input: K::Input, writes: &mut Writes) -> Result<()> {

@@ -113,7 +113,10 @@ impl Workload {
         let graph =
             network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));
 
-        METER.set(Meter { paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1], spent: 0 });
+        METER.set(Meter {
+            paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1],
+            ..Meter::default()
+        });
         let right = Right::of(&graph, &feeds, &BTreeMap::new(), MOST_FIRINGS)?;
         // Only quick firings come in bursts of whole pages.
         let longest_quick = pick(random, &[2, 120, 120]) * MICROSECOND;

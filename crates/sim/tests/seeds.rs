@@ -20,6 +20,8 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "out of memory: running",
         "checkpoints with tokens",
         "checkpoints spoiled",
+        "checkpoints that keep earlier tokens",
+        "jobs failed by a panic",
         "restores",
         "drains completed",
         "moves for workers that come or go",

@@ -12,6 +12,7 @@ use super::Checker;
 use super::picture::from_least;
 use super::tokens::RightTokens;
 use crate::Tally;
+use crate::kinds::MISHAP;
 
 type Objects = BTreeMap<String, Bytes>;
 
@@ -85,6 +86,9 @@ impl Checker<'_> {
                 _ => {}
             },
             RunChange::Stop { state: JobState::OutOfMemory, .. } => self.judge_out_of_memory(self.job().run),
+            RunChange::Stop { state: JobState::Failed, cause: Some(cause), .. } if cause.contains(MISHAP) => {
+                self.tally.add("jobs failed by a panic", 1)
+            }
             RunChange::Stop { state, cause, .. } => {
                 assert!(state.is_final(), "the job is {state:?}: {cause:?}")
             }

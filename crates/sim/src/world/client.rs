@@ -25,6 +25,11 @@ impl World<'_> {
 
     /// Whether every job has stopped for good, and every worker has let go of its memory.
     pub(super) fn is_done(&mut self) -> bool {
+        for job in 0..self.checkers.len() {
+            if self.checkers[job].job().state == JobState::Failed {
+                self.resubmit(job);
+            }
+        }
         let lacks_memory =
             |checker: &Checker| checker.job().state == JobState::OutOfMemory || checker.is_starved_of_memory;
         if self.checkers.iter().any(lacks_memory) {

@@ -13,7 +13,7 @@ use kahn_core::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 use super::{Event, World};
 use crate::faults::Occasion;
-use crate::kinds::{METER, REGISTRY};
+use crate::kinds::{METER, MISHAP, REGISTRY};
 
 /// How late an alarm may be noticed during a long firing.
 const WATCH_PERIOD: Time = 20 * MILLISECOND;
@@ -128,7 +128,7 @@ impl World<'_> {
             if now < free_at || hosted.firing.is_some() {
                 hosted.shard.attend(&clock);
             } else {
-                match hosted.shard.run(&clock, |_| {}) {
+                match self.run_shard(index, run, &mut hosted.shard, &clock) {
                     Turn::Idle => {}
                     Turn::Busy => is_busy = true,
                     Turn::Fire(mut firing) => {
@@ -154,6 +154,18 @@ impl World<'_> {
         (lane.shards, lane.free_at, lane.last_firing, lane.busy_until) =
             (shards, free_at, last_firing, born + clock.now());
         self.wake_lane(index, thread, next);
+    }
+
+    fn run_shard(&mut self, worker: usize, run: RunId, shard: &mut Shard, clock: &LaneClock) -> Turn {
+        let is_doomed = Some(self.worker(worker).machine) == self.mishaps.doomed;
+        METER.with_borrow_mut(|meter| meter.has_mishap = is_doomed);
+        let turn = shard.run(clock, |_| {});
+        if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
+            self.mishaps.doomed = None;
+            self.mishaps.disturb(self.now);
+            self.checker(run).halt(run);
+        }
+        turn
     }
 
     fn open_mail(
@@ -226,7 +238,9 @@ impl World<'_> {
                 }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
-                Report::Notice(Notice::Failed(process, error)) => panic!("process {process} failed: {error}"),
+                Report::Notice(Notice::Failed(process, error)) => {
+                    assert!(error.contains(MISHAP), "process {process} failed: {error}")
+                }
                 Report::Notice(Notice::Finding(finding)) => {
                     let now = self.now;
                     self.checker(run).judge(now, run, finding);

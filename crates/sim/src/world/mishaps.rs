@@ -16,6 +16,8 @@ pub(super) struct Mishaps {
     cut_until: Vec<Vec<Time>>,
     /// By machine, for the store and for the log.
     cut_off_until: Vec<[Time; 2]>,
+    /// The machine on which the next process to fire panics.
+    pub doomed: Option<usize>,
     pub slow_until: Time,
     pub flaky_until: Time,
     /// When the last fault so far has healed, or will.
@@ -29,6 +31,7 @@ impl Mishaps {
             traps: scenario.traps.iter().rev().copied().collect(),
             cut_until: vec![vec![0; machines]; machines],
             cut_off_until: vec![[0; 2]; machines],
+            doomed: None,
             slow_until: 0,
             flaky_until: 0,
             calm_since: 0,
@@ -78,7 +81,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn strike(&mut self, Trap { fault, length, .. }: Trap, machine: usize) {
+    pub(super) fn strike(&mut self, trap @ Trap { fault, length, .. }: Trap, machine: usize) {
         let (until, count) = (self.now + length, self.machines.len());
         trace!(self.trace, self.now, "FAULT {fault:?} on machine {machine} for {:.3} s", length as f64 / 1e9);
         self.tally.add(fault.name(), 1);
@@ -118,6 +121,11 @@ impl World<'_> {
             Fault::Freeze => {
                 let lane = worker.and_then(|worker| random.choice(&mut worker.lanes));
                 lane.into_iter().for_each(|lane| lane.busy_until = until.max(lane.busy_until));
+            }
+            Fault::Panic => {
+                // The failed shard must go on taking mail until the leader has stopped it.
+                mishaps.doomed = Some(machine);
+                self.strike(Trap { fault: Fault::SlowMessages, ..trap }, machine);
             }
             Fault::Reset => self.break_any_connection(),
             Fault::Cancel => {

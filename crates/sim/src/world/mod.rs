@@ -105,7 +105,7 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, mut random: Rng, trace: bool) -> Self {
         METER.set(Meter {
             paces: scenario.workloads.iter().map(|workload| workload.paces.clone()).collect(),
-            spent: 0,
+            ..Meter::default()
         });
         let machine = |&hardware| Machine { hardware, worker: None, skew: 0.0 };
         // An old log, so that it is soon compacted.
