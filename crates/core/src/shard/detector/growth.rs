@@ -14,6 +14,8 @@ use crate::time::{MILLISECOND, SECOND, Time};
 const FIRST_RETRY: Time = 10 * MILLISECOND;
 /// How long a prediction also applies to queues that fill up later.
 const PREDICTION_LIFE: Time = 2 * SECOND;
+/// A proof that is slow on its lap may be overtaken by this many later decisions, and still be known.
+const REMEMBERED_DECISIONS: usize = 8;
 
 /// What the deciding member of a cycle remembers, for as long as its own wait lasts.
 pub(super) struct Decision {
@@ -21,6 +23,8 @@ pub(super) struct Decision {
     claim: Claim,
     /// The growth has been sent on its way, and has not come back for lack of room.
     is_open: bool,
+    /// The signatures of earlier decisions that were open too, newest first.
+    earlier: Vec<u64>,
     askers: Vec<Asker>,
     cycle: Vec<Hop>,
     /// Set while the cycle is parked.
@@ -35,18 +39,26 @@ impl Shard {
             return;
         }
         let signature = proof.signature;
-        let mut known = slot.watch.decision.take().filter(|decision| decision.signature == signature);
-        if let Some(decision) = known.as_mut().filter(|decision| decision.is_open) {
-            decision.askers.extend(proof.asker.filter(|asker| !decision.askers.contains(asker)));
-            slot.watch.decision = known;
-            return;
-        }
+        let (earlier, retry) = match slot.watch.decision.as_deref_mut() {
+            Some(last) if last.signature == signature && last.is_open => {
+                return last.askers.extend(proof.asker.filter(|asker| !last.askers.contains(asker)));
+            }
+            Some(last) if last.earlier.contains(&signature) => return,
+            Some(last) => {
+                let open = last.is_open.then_some(last.signature).into_iter().chain(last.earlier.drain(..));
+                (
+                    open.take(REMEMBERED_DECISIONS).collect(),
+                    last.retry.filter(|_| last.signature == signature),
+                )
+            }
+            None => (vec![], None),
+        };
         let claim = if proof.is_wanted { Claim::Needed } else { Claim::Unclaimed };
         let candidates = policy::candidates(&proof.hops, lap_time, |_, _| true);
         let growth = Growth::new(candidates, claim, GrowthReason::Deadlock, &proof.hops, place, signature);
-        let (askers, retry) = (proof.asker.into_iter().collect(), known.and_then(|decision| decision.retry));
+        let (askers, cycle) = (proof.asker.into_iter().collect(), proof.hops);
         slot.watch.decision =
-            Some(Box::new(Decision { signature, claim, is_open: true, askers, cycle: proof.hops, retry }));
+            Some(Box::new(Decision { signature, claim, is_open: true, earlier, askers, cycle, retry }));
         self.pass_on(growth);
     }
 
@@ -96,6 +108,7 @@ impl Shard {
     /// Takes back a growth for which there was no room.
     pub(super) fn park(&mut self, slot: usize, signature: u64) {
         let watch = &mut self.slots[slot].watch;
+        watch.decision.iter_mut().for_each(|last| last.earlier.retain(|&open| open != signature));
         let Some(decision) = watch.decision.as_mut().filter(|decision| decision.signature == signature)
         else {
             return self.take_no_room(slot, signature);
