@@ -205,7 +205,7 @@ impl Shard {
 
     fn halt(&mut self, why: Notice) {
         self.started = None;
-        self.wave.void();
+        self.void_waves();
         self.notify(why);
     }
 

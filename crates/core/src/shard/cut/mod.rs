@@ -51,13 +51,6 @@ pub(super) struct Wave {
     fed: Vec<(ProcessId, u64)>,
 }
 
-impl Wave {
-    /// After a failure nothing of the shard may be saved.
-    pub fn void(&mut self) {
-        (self.number, self.is_active) = (u64::MAX, false);
-    }
-}
-
 impl Shard {
     pub(super) fn order_wave(&mut self, number: u64, committed: u64, workers: u32) {
         if self.join_wave(number) {
@@ -97,6 +90,12 @@ impl Shard {
             self.wave.is_active = false;
             self.clear_wave(false);
         }
+    }
+
+    /// After a failure nothing of the shard may be saved.
+    pub(super) fn void_waves(&mut self) {
+        (self.wave.number, self.wave.is_active) = (u64::MAX, false);
+        self.ends.iter_mut().for_each(|end| end.cut.clear());
     }
 
     fn clear_wave(&mut self, is_pending: bool) {

@@ -247,6 +247,8 @@ impl Queue {
 
     /// Drops every token below `index`, now and when it is pushed later.
     pub fn drop_below(&mut self, index: u64) {
+        // A read phase that panicked has left its count behind.
+        self.rewind();
         let mut cursor = self.front;
         while self.head + self.taken < index
             && let Some(run) = self.run_at(&mut cursor)

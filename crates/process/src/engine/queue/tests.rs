@@ -106,3 +106,12 @@ fn a_copy_goes_on_from_the_right_place_after_tokens_are_passed_on() {
         assert!(split(&from.copy(20_000, 20_010, 1, u64::MAX)).into_iter().eq((20_000..20_010).map(token)));
     }
 }
+
+#[test]
+fn it_can_be_closed_in_the_middle_of_a_read_phase() {
+    let mut queue = Queue::new(TokenSizes { largest: 8, uniform: true });
+    (0..3).for_each(|_| queue.push(Token::zeroed(8)));
+    queue.take();
+    queue.drop_below(u64::MAX);
+    assert_eq!((queue.len(), queue.weight(), queue.consumed_weight()), (0, 0, 24));
+}
