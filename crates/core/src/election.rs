@@ -15,6 +15,8 @@ use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds, scramble};
 
 /// After this much silence a follower starts to watch the log.
 const DOUBT: Time = SECOND;
+/// Hanging up ends every run, and is needless if the leader is replaced or can still hear this worker.
+const GIVE_UP: Time = 3 * SILENCE;
 const READ_PERIOD: Time = 200 * MILLISECOND;
 /// How long the leader's beat must be missing from the log, if it is silent and if it refuses connections.
 const LOG_SILENCE: Time = 1800 * MILLISECOND;
@@ -154,7 +156,7 @@ impl Election {
         let was_welcome = self.is_welcome;
         let outcome = self.drop_link(io, refused);
         if was_welcome {
-            self.trusts_refusal = true;
+            self.trusts_refusal = io.now < self.heard_at + SILENCE;
             self.dial(io);
         }
         outcome
@@ -190,7 +192,8 @@ impl Election {
         if io.now >= self.dial_at {
             self.dial(io);
         }
-        if self.is_welcome && silence >= SILENCE + self.reticence {
+        if self.is_welcome && silence >= GIVE_UP + self.reticence {
+            tracing::info!("the leader has been silent for {:.0} ms", milliseconds(silence));
             self.trusts_refusal = false;
             outcome = self.drop_link(io, false);
         }
@@ -217,7 +220,7 @@ impl Election {
 
     pub fn next_due(&self) -> Time {
         let doubt = if self.search.is_none() { self.heard_at + DOUBT } else { NEVER };
-        let give_up = if self.is_welcome { self.heard_at + SILENCE + self.reticence } else { self.dial_at };
+        let give_up = if self.is_welcome { self.heard_at + GIVE_UP + self.reticence } else { self.dial_at };
         self.search.as_ref().map_or(NEVER, |search| search.read_at).min(doubt).min(give_up).min(self.retry_at)
     }
 

@@ -39,8 +39,8 @@ pub(crate) async fn accept(link: Link, stream: Stream, outgoing: UnboundedReceiv
 async fn serve(link: Link, stream: Stream, mut outgoing: UnboundedReceiver<Control>, inputs: Inputs) {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let receive = async {
-        while let Ok(message) = wire::read(&mut reader).await {
-            inputs.give(Input::Received(link, message));
+        loop {
+            inputs.give(Input::Received(link, wire::read(&mut reader).await?));
         }
     };
     let send = async {
@@ -49,6 +49,9 @@ async fn serve(link: Link, stream: Stream, mut outgoing: UnboundedReceiver<Contr
         }
         writer.shutdown().await
     };
-    tokio::select! { _ = receive => {}, _ = send => {} }
+    let ended: io::Result<()> = tokio::select! { ended = receive => ended, ended = send => ended };
+    if let Some(error) = ended.err().filter(|error| error.kind() != io::ErrorKind::UnexpectedEof) {
+        tracing::info!("a link between the leader and a worker or client failed: {error}");
+    }
     inputs.give(Input::Closed { link, refused: false });
 }
