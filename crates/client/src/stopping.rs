@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kahn_core::ledger::{Change, JobChange};
+use kahn_core::ledger::{Change, Job, JobChange};
 use kahn_ingest::Journal;
 
-use crate::Client;
+use crate::{Client, bad_input};
 
 /// Longer than captures take to make gaps of their own when all of their antennas fall silent.
 const FEEDER_PATIENCE: Duration = Duration::from_secs(5);
@@ -16,7 +16,12 @@ impl Client {
     /// Asks the job to stop, unless it has been asked or has nothing more to save. All that its live
     /// sources have acknowledged by now comes before the stop. [`Client::end_live_streams`] is next.
     pub async fn ask_to_stop(&mut self, name: &str) -> Result<()> {
-        let submission = &self.job(name)?.submission;
+        let Job { submission, state, .. } = self.job(name)?;
+        if !submission.can_stop && !state.is_final() {
+            return Err(bad_input(format!(
+                "job `{name}` was submitted by a kahn without `stop`; use `kahn cancel {name}`"
+            )));
+        }
         let mut fed = BTreeMap::new();
         if !submission.live_sources.is_empty() {
             let progress = Journal::new(self.store.clone()).progress(&submission.folder).await?;

@@ -85,8 +85,9 @@ impl Driver {
             && job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || surveys.ended.contains(id))
         {
             // Nothing is left to stop, and a process that doesn't return must not keep the job from its end.
-            let pending = surveys.covered.drain(..).chain(surveys.uncovered.drain(..)).collect();
-            return self.commit_pending(context, pending);
+            let pending = surveys.covered.drain(..).chain(surveys.uncovered.drain(..));
+            let endings = pending.filter(|(change, _)| matches!(change, RunChange::EndSink { .. })).collect();
+            return self.commit_pending(context, endings);
         }
         let is_choosing = job.stopping.is_some()
             && self.audit.is_none()

@@ -7,7 +7,7 @@ use kahn_network::ProcessId;
 
 use crate::control::BEAT;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
-use crate::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunId};
+use crate::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
 use crate::plan::Contact;
 use crate::time::{MICROSECOND, MILLISECOND, NEVER, Time};
 
@@ -150,7 +150,13 @@ impl Writer {
             bytes += ledger::encode(change).len();
             bytes > RECORD_BYTES
         });
-        let taken = self.changes.drain(..overflow.map_or(self.changes.len(), |count| count.max(1))).collect();
+        let count = overflow.map_or(self.changes.len(), |count| count.max(1));
+        // A job's last endings have had no survey, so a stop must find all of them in the log or none.
+        let is_ending = |change: &&Change| {
+            matches!(change, Change::Job(_, JobChange::InRun(_, RunChange::EndSink { .. })))
+        };
+        let endings = self.changes[count..].iter().take_while(is_ending).count();
+        let taken = self.changes.drain(..count + endings).collect();
         self.is_behind = !self.changes.is_empty();
         taken
     }

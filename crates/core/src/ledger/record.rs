@@ -132,6 +132,9 @@ pub struct Submission {
     /// As in its network.
     #[serde(default)]
     pub lockstep: bool,
+    /// Whether the log has known from the start how far its sources have come, which a stop needs.
+    #[serde(default)]
+    pub can_stop: bool,
 }
 
 impl Submission {
@@ -149,6 +152,7 @@ impl Submission {
             sinks: having(|role| role == Role::Sink),
             live_sources: having(|role| matches!(role, Role::Live { .. })),
             lockstep: network.lockstep,
+            can_stop: true,
         }
     }
 }

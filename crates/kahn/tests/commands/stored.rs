@@ -18,6 +18,7 @@ fn an_old_stores_jobs_export_whole_and_resume_from_their_checkpoints() {
     let saved = scene.expect(0, "cat halfway out0").out;
     let right = &scene.files("right")["out0.bin"];
     assert!((1..right.len()).contains(&saved.len()) && right.starts_with(&saved));
+    scene.expect(2, "stop halfway").complains_of(&["cancel"]);
     scene.expect(0, RUN);
     scene.assert_right("halfway");
     scene.assert_right("finished");
