@@ -111,7 +111,7 @@ def follow(workers: Cluster, options: argparse.Namespace) -> tuple[Json, float]:
     """Returns the job's last status, and when the fault came."""
     deadline, fault_at = time.time() + options.patience, 0.0
     while (status := workers.status(JOB))["stopped_at"] is None and time.time() < deadline:
-        if options.fault and not fault_at and status["sinks"]["verdicts"]["saved_bytes"]:
+        if options.fault and not fault_at and status["sinks"]["beam_0"]["saved_bytes"]:
             inflict(workers, options.fault)
             fault_at = time.time()
         time.sleep(0.5)
