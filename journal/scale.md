@@ -17,16 +17,16 @@ directory. Nothing here was run on separate machines: what concerns etcd, S3 and
 
 Both saved the same bytes. It is one pair of runs, and starvation growths follow the machine's load more than the build (below).
 
-| at 4c9e161 or just before, integrations of 96 | 400 workers | 1,000 workers |
+| from ca9f19a to 26957d9, integrations of 96 | 400 workers | 1,000 workers |
 | --- | --- | --- |
 | from `submit` to running | 0.4 to 0.8 s | 0.5 to 0.9 s |
 | connections, without a fault | 32,900 | 37,600 to 38,900 |
 | the leader, which was a spare | 7% of a core | 10% to 16% |
-| detector's CPU, bytes | 0.3% to 0.8%, 0.1% | 0.6% to 1.4%, 0.06% to 0.5% |
-| longest deadlock stall of a run | 40 to 400 ms | 16 to 1,086 ms |
-| an idle worker's median size, before and after a job | 12, 15 to 18 MB | 12, 14 to 15 MB |
+| detector's CPU, bytes | 0.3% to 0.8%, 0.1% | 0.3% to 1.6%, 0.06% to 0.5% |
+| longest deadlock stall of a run | 40 to 400 ms | 16 to 1,158 ms |
+| an idle worker's median size, before and after a job (22 to 26 MB after, until bb7dcba renewed lanes' threads) | 12, 15 to 18 MB | 12, 14 to 15 MB |
 | an idle worker's CPU | 0.05% | 0.05% |
-| running again after a kill | 0.1 s | not measured |
+| running again after a kill | 0.1 s | 0.2 s |
 | running again after the leader froze | not measured | 6.3 s, at a load of 280 |
 
 The detector's time is by the clock and the workers' is CPU time, so a swamped machine inflates that share.
