@@ -93,12 +93,21 @@ Six workers, three etcd members and four MinIO servers on loop devices, at 200 t
 | 41, spools, clocks | 0a71475 | 80 | mostly 400 to 700 | `skewed` had saved a right 85% when time ran out. One replacement of 10.9 s. One paused worker died of SIGHUP, in the second in which the check's shell exited |
 | 42, clocks | 0a71475 | 71 | the same | output identical. Three replays over 17 s; one job still for 85 s; one replacement over 13 s, with no answer from the store |
 | 43, spools, clocks | 0a71475 | 66 | the same | `skewed` had saved a right 84%. Two replays over 17 s |
-RERUNS
+| 41 again, at `nice -10` | 0a71475 | 97 | 150 to 360 | all held. Worst: replacement 5.5 s, resumption 5.8 s |
+| 43 again, at `nice -10` | 0a71475 | 80 | the same | all held. Worst: replacement 7.3 s, resumption 8.7 s |
+
+The two repeats asked whether `skewed`, whose queues hold one token, had only been short of processor time. It seems so.
+
 **MinIO's locks outlive a silent server.** The 85 s were one journal object that MinIO would not serve after a server was
 destroyed. Seed 3, the short run on four servers, met the same at fdbd79e: its last `cat` got no answer in 30 s, and the
 object read back whole once the disks were mounted again. `curl` alone shows it: wipe one server, cut its power while it heals,
-and 3 of 1,500 acknowledged objects hang until about 85 s later. Fresh names help a put, but a read has only one name. The
-check's limits were left as they were.
+and 3 of 1,500 acknowledged objects hang until about 85 s later. Fresh names help a put, but a read has only one name.
+
+`cat` now waits that out (ad60502). And the check was wrong to call such a time free of faults, so since ecb4eb4 it asks
+MinIO with `curl` while a job stands still, and excuses that job alone, for at most 120 s. No limit moved.
+
+**A bug that the check missed**, and still misses: a second checkpoint of a backlog before `add` saved the wrong tokens (fixed
+in fdbd79e). The job `queued` was added for it, but the build before the fix passed a short run with it, and 24 variants of it too.
 
 ## Real machines
 
