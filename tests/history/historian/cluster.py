@@ -121,4 +121,10 @@ class Cluster:
             line += drives if len(hosts) > 1 else [f"{self.data / host}/minio"]
             self.minio.append(Server(self.hosts, host, line))
         bucket = f"{endpoints[0]}/kahn"
-        await_true(lambda: minio.curl("--fail", "--request", "PUT", bucket).returncode == 0, "the bucket")
+
+        def has_bucket() -> bool:
+            # A request that fails while the servers start may still make it, and the next is then refused.
+            minio.curl("--request", "PUT", bucket)
+            return minio.curl("--fail", "--head", bucket).returncode == 0
+
+        await_true(has_bucket, "the bucket")

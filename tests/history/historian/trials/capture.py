@@ -18,6 +18,8 @@ FRAME_SAMPLES, FRAMES_A_SECOND = 500, 100
 FRAME_BYTES = 2 * FRAME_SAMPLES
 PORT, STRANGER = 7500, "10.0.0.253"
 UNIX_SECOND_OF_2000 = 946_684_800
+# VDIF counts every second since its epoch, and Unix time leaves these out.
+LEAP_SECONDS_SINCE_2000 = 5
 CAPTURE_MIB = 64
 OFFSET_BINARY = bytes((code + 128) % 256 for code in range(256))
 
@@ -25,7 +27,8 @@ OFFSET_BINARY = bytes((code + 128) % 256 for code in range(256))
 def packet(station: int, start: int, index: int, samples: bytes) -> bytes:
     """Thread 0, with one complex channel of 8 bits."""
     second, frame = divmod(index, FRAMES_A_SECOND)
-    words = start + second - UNIX_SECOND_OF_2000, frame, (32 + len(samples)) // 8, 1 << 31 | 7 << 26 | station
+    seconds = start + second - UNIX_SECOND_OF_2000 + LEAP_SECONDS_SINCE_2000
+    words = seconds, frame, (32 + len(samples)) // 8, 1 << 31 | 7 << 26 | station
     return struct.pack("<4I16x", *words) + samples.translate(OFFSET_BINARY)
 
 
