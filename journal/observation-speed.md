@@ -29,7 +29,7 @@ when 32 threads do nothing else. Counting the workers that were in the correlato
 The last station's packets wake every beamformer of every worker at once. The packers have no credit until the last of those
 has read, and each was followed by its correlator. So all workers did arithmetic together, and then all copied together.
 
-Since 89303b9 a process whose firings take 6 ms or more waits in a line of its own, and after each the others get as long
+In 89303b9 a process whose firings take 6 ms or more waits in a line of its own, and after each the others get as long
 again on average, by a random share. All beamformers then fire first and free the packers, and correlators alternate with
 antennas. The price is that a correlator no longer finds its packets in the cache (0.4 ms).
 
@@ -41,8 +41,8 @@ I expected up to a fifth. On the idle Zen 3 it gave nothing, in MB/s a core over
 | spread out (89303b9) | 55.0 | 53.8 | 54.1 | 53.8 | 17.0 to 17.2% |
 
 So the step is real, but on that machine it is not what slows those stages; its virtual cores may simply share real ones.
-The rule stays because it cost nothing there, and because the copying is half of a block's time on a Zen 4, against a
-third. It has not been measured on an idle Zen 4, and should go if it gains nothing there either.
+On the Zen 4, with some builds running beside it, the rule lost three pairs out of three: 81.8, 87.4 and 99.1 against 90.5, 93.1
+and 106.6 without it, with more of the cores idle. It was removed.
 
 ## Passes over memory
 

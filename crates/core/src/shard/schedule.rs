@@ -94,7 +94,7 @@ impl Shard {
         (slot.process, slot.wait) = (Some(firing.process), Wait::Ready);
         slot.ports.take_writes(&mut self.queues, &mut firing.ports, &firing.queues);
         drop(firing.queues);
-        self.space_out(index, now - began);
+
         self.note_firings(index, 1, began);
         self.settle(index, None);
         if self.slots[index].pace.stick_after_firing {
