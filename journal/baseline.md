@@ -3,7 +3,7 @@
 Commit 8dafb5f0a6465fd0f4300358c5d168335248f016, tagged `baseline`. All later speed is measured against it.
 
 `bench/observation.py --seed 23`: 1,200 antennas, six integrations, 32 workers of one thread and 3 GiB, on 32 idle virtual
-cores of a Zen 4 EPYC. The seed had not been used before. `limits correlate 32` ran just before each run, built for x86-64-v4
+cores of a Zen 4 EPYC. The seed had not been used before. A plain int8 correlator ran on all cores just before each run, built for x86-64-v4
 with VNNI; its bound is G CMAC/s over 600.5 a sample, times 2 bytes, over 32 cores.
 
 | run | G CMAC/s | bound | MB/s per core | of the bound | seconds | digest |
@@ -12,7 +12,7 @@ with VNNI; its bound is G CMAC/s over 600.5 a sample, times 2 bytes, over 32 cor
 | second | 1,336 | 139 | 122.3 | 88% | 92.6 | the same |
 | a worker killed half-way | 1,420 | 148 | 74.7 | 51% | 151.5 | the same |
 
-The floor was a third of the bound. Why the first run was slower than the second is not known; it was the first to touch that
+The aim was at least a third of the bound. Why the first run was slower than the second is not known; it was the first to touch that
 much memory in a while, and spent 20% in the kernel against 17%.
 
 ## On the way

@@ -1,8 +1,8 @@
 # The history check
 
 The simulator drives the protocols, but not the sockets, the store's client or real servers, and it shares its authors'
-beliefs. `tests/history` was written from the brief and the manual, and knows only the command line. The Rust source was
-first opened after the check had landed, to plant the bugs below.
+beliefs. `tests/history` was written from the promises and the manual, and knows only the command line. The Rust source was
+first opened after the check was committed, to plant the bugs below.
 
 ## Choices
 

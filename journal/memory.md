@@ -1,7 +1,7 @@
 # Keeping a worker under its cap
 
 All figures are from `bench/memory.py`, on a 32-core machine that other work kept at a load of 50 to 100, so times are
-rough. "Before" is 817faf6, where a static budget was the only guard and the conformance cases all passed.
+rough. "Before" is 817faf6, where a static budget was the only guard and the end-to-end cases all passed.
 
 ## What broke
 

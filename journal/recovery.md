@@ -85,7 +85,7 @@ A leader that can run nothing stops beating, so that a larger side which it cann
 
 ## Measured
 
-The conformance cases' longest pause in saved output, on a busy 32-core machine: 0.1 s with five workers killed in
+The longest pause in saved output in the end-to-end cases, on a busy 32-core machine: 0.1 s with five workers killed in
 turn, leaders included; 1.2 s with all killed and started again 1 s later; 2.7 s with one frozen.
 
 ## What failed

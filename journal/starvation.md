@@ -3,7 +3,7 @@
 ## Problem
 
 The first rule was the textbook one: a full queue grows if a sink waits on its writer and its reader has taken nothing
-for 2 s, and later steps follow at once. It passed both conformance cases. The first full-size observation, on a machine
+for 2 s, and later steps follow at once. It passed both end-to-end cases of starvation. The first full-size observation, on a machine
 that was busy with other work, then made 3,732 starvation growths in 90 s, 831 of them on queues that never deadlock,
 used up the memory that starvation may have, and reported 186 stalls.
 
