@@ -111,5 +111,29 @@ in fdbd79e). The job `queued` was added for it, but the build before the fix pas
 
 ## Real machines
 
-Not done: five requests for a cluster, of 12 to 16 machines, were refused for lack of capacity. `check.py worker` and
-`record` have been tried on 14 network namespaces, for a few seconds and two faults.
+Thirteen virtual machines (AMD EPYC), at f4c4d05: three etcd members, four MinIO servers and five workers with one core
+each, and the recorder with four. Their network was tunnelled, and `chattr +D` stood in for `dirsync`. Sources ran at 200
+tokens a second, which kept the median machine 70 to 80% busy when sampled. Each run was made once, and **every promise held**.
+
+| | seed 51, 720 s, spools | seed 52, 1,140 s, no spools |
+| --- | --- | --- |
+| jobs | 78 | 121 |
+| power cuts (of every server and worker at once) | 29 (5) | 39 (6) |
+| partitions, with nftables | 18 | 28 |
+| kills and restarts | 15 | 24 |
+| pauses | 8 | 13 |
+| jumps of a worker's real clock, up to an hour | 8 | 13 |
+| old or empty disks of spools; empty ones of MinIO | 7 | 3 |
+| garbage | 1 | 4 |
+| a worker's machine destroyed | 0 | 1 |
+| worst replacement, of 10 s | 5.4 | 7.7 |
+| worst resumption, of 15 s | 4.6 | 6.5 |
+| worst untouched job, of 4 s | 2.0 | 1.1 |
+| worst deadlock stall, of 5 s | 0.06 | 0.49 |
+| peak memory, of 256 MiB | 69 | 78 |
+
+Power cuts there were short, about 1 to 4 s, and peers got resets, not silence. No etcd or MinIO machine was destroyed.
+
+The first run predates the probe of MinIO. In the second it found hanging objects eight times, but no verdict rested on
+that: with nothing excused the worst resumption is 6.8 s. So the jobs didn't need those objects, and the probe can excuse more
+than it should, since it can't tell which of a job's objects are needed.
