@@ -90,3 +90,10 @@ Every answer was checked, and the six observations saved the same bytes. The ful
 Stealing reacts at once and replays nothing, and on six threads the two cannot be told apart. But it cannot cut a chain that outgrows a
 thread, so it was 13% slower on 16. It does nothing between workers, or for the one-thread workers of a real array, so moves are needed
 anyway. It would also have needed its own answer to a process that doesn't return, and to pages that only their thread can free.
+
+## Measured costs on separate machines
+
+On 400 one-core machines a recovery placed by measured costs ran at a third of the pace before it: antennas had been split over
+workers. The model prices a byte between workers as on loopback, and there it cost over ten times that. Firings are timed by the clock, so
+the machines that sent most probably also looked slow. From 64 workers up, a new placement is now refused if each worker would send
+a quarter more.

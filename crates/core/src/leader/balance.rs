@@ -8,6 +8,7 @@ use kahn_network::placement::{bottleneck, place};
 
 use super::gauge::Gauge;
 use super::job::{Context, Driver, Phase};
+use super::seating::burdens_network;
 use crate::plan::reservations;
 use crate::shard::{Directive, Load};
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
@@ -164,7 +165,9 @@ impl Driver {
         let workers: Vec<_> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let present: Vec<_> = placed.places.iter().map(|place| place.seat).collect();
         let seats = (is_roomy && workers.starts_with(&placed.workers)).then(|| place(graph, &memory, &hosts));
-        let seats = seats.and_then(Result::ok);
+        let seats = seats.and_then(Result::ok).filter(|seats| {
+            !burdens_network(graph, (&present, placed.workers.len()), (seats, workers.len()))
+        });
         let gain = seats.as_ref().map_or(0.0, |seats| {
             1.0 - bottleneck(graph, seats, &hosts) / bottleneck(graph, &present, &hosts)
         });

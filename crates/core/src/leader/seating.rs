@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::Graph;
 use kahn_network::placement::{Host, Seat, bottleneck, place, place_around};
+use kahn_network::{Graph, GraphChannel};
 
 use super::gauge::Window;
 use super::job::{Context, Driver, Phase};
@@ -21,6 +21,7 @@ const TELLING_RUN: Time = 5 * SECOND;
 const MANY_WORKERS: usize = 64;
 /// ...unless the busiest thread would have this much more to do.
 const STAYING_ALLOWANCE: f64 = 1.15;
+const TRAFFIC_ALLOWANCE: f64 = 1.25;
 
 /// Workers, and each process's seat among them.
 pub(super) type Seating = (Vec<Contact>, Vec<Seat>);
@@ -122,8 +123,22 @@ impl Driver {
         let memory = reservations(graph, true);
         let (staying, fresh) =
             (place_around(graph, &memory, hosts, &kept).ok()?, place(graph, &memory, hosts).ok()?);
-        let may_stay =
-            bottleneck(graph, &staying, hosts) <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts);
+        let may_stay = bottleneck(graph, &staying, hosts)
+            <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts)
+            || burdens_network(graph, (&staying, before.len()), (&fresh, workers.len()));
         Some(if may_stay { staying } else { fresh })
     }
+}
+
+/// Whether a large cluster's workers would each send much more under new seats. What a byte costs between
+/// machines is not measured, and time lost to the network makes a worker's processes look heavy, so a
+/// placement by measured costs can be tempted into cutting the very channels that it should keep whole.
+pub(super) fn burdens_network(graph: &Graph, present: (&[Seat], usize), new: (&[Seat], usize)) -> bool {
+    let sent_by_each = |(seats, workers): (&[Seat], usize)| {
+        let crosses = |channel: &&GraphChannel| {
+            seats[channel.writer as usize].worker != seats[channel.reader as usize].worker
+        };
+        graph.channels.iter().filter(crosses).map(|channel| channel.traffic).sum::<f64>() / workers as f64
+    };
+    present.1 >= MANY_WORKERS && sent_by_each(new) > TRAFFIC_ALLOWANCE * sent_by_each(present)
 }
