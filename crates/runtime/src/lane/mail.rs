@@ -9,6 +9,7 @@ use kahn_core::plan::Contact;
 use kahn_core::shard::{Message, Order, ShardSeed};
 use kahn_core::time::Clock;
 
+use super::gather::Parcels;
 use super::{Hosted, Lane, Lanes, Shards, Stage, lock};
 
 pub(crate) enum Mail {
@@ -50,6 +51,7 @@ impl Lanes {
                             index,
                             workers,
                             connections,
+                            gathered: Default::default(),
                         },
                     );
                 }
@@ -71,14 +73,15 @@ impl Lanes {
     }
 
     /// Delivers a shard's outbox. The lane's lock is held, which keeps its messages in order.
-    pub(super) fn send(&self, run: RunId, Hosted { stage, index, workers, connections, .. }: &mut Hosted) {
+    pub(super) fn send(&self, run: RunId, hosted: &mut Hosted, is_idle: bool) {
+        let Hosted { stage, index, workers, connections, gathered, .. } = hosted;
         let Stage::Built(shard) = stage else { return };
         let (thread, outbox) = (shard.seat().thread, shard.outbox());
-        let mut by_worker = BTreeMap::<u32, Vec<(u32, Message)>>::new();
+        let mut by_worker = Parcels::new();
         for (seat, message) in outbox.messages.drain(..) {
             by_worker.entry(seat.worker).or_default().push((seat.thread, message));
         }
-        for (worker, mut messages) in by_worker {
+        for (worker, mut messages) in gathered.pass(self.clock.now(), is_idle, by_worker) {
             if worker == *index {
                 while let Some(&(thread, _)) = messages.first() {
                     let own = messages.extract_if(.., |(to, _)| *to == thread);

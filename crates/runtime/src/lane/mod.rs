@@ -4,6 +4,7 @@
 //! whoever brings mail attends to the shards, so that probes and credit never queue behind a firing.
 //! If the firing doesn't return, a new thread takes the lane over, so that other runs go on.
 
+mod gather;
 mod mail;
 mod receiver;
 
@@ -48,6 +49,7 @@ struct Hosted {
     index: u32,
     workers: Arc<[Contact]>,
     connections: BTreeMap<u32, Connection>,
+    gathered: gather::Gathered,
 }
 
 type Shards = BTreeMap<RunId, Hosted>;
@@ -182,7 +184,7 @@ impl Lanes {
             for (&run, hosted) in shards.iter_mut() {
                 if let Stage::Built(shard) = &mut hosted.stage {
                     shard.attend(&self.clock);
-                    self.send(run, hosted);
+                    self.send(run, hosted, false);
                 }
             }
         }
@@ -246,7 +248,7 @@ impl Lanes {
         let shard = match &mut hosted.stage {
             Stage::Built(shard) if hosted.is_busy => {
                 shard.attend(&self.clock);
-                self.send(run, hosted);
+                self.send(run, hosted, true);
                 return Some((shards, false));
             }
             Stage::Built(shard) => shard,
@@ -264,7 +266,7 @@ impl Lanes {
         lane.running_since.store(self.clock.now(), Relaxed);
         let turn = shard.run(&self.clock, |process| lane.process.store(process, Relaxed));
         lane.running_since.store(0, Relaxed);
-        self.send(run, hosted);
+        self.send(run, hosted, !matches!(turn, Turn::Busy | Turn::Fire(_)));
         let Turn::Fire(mut firing) = turn else { return Some((shards, matches!(turn, Turn::Busy))) };
         let fire = || {
             firing.fire();
