@@ -18,6 +18,12 @@ const SUSPICION: Duration = Duration::from_secs(30);
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 
+/// For this long after a gateway was slow but did answer, the next is asked only after twice that time. Otherwise
+/// a store that is behind gets every object three times, and falls further behind.
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(60);
+/// So that a dead gateway is still passed over well before a call gives up.
+const LONGEST_SLOWNESS: Duration = Duration::from_secs(6);
+
 /// Bounds the load that second opinions add to gateways that are all merely slow.
 const MOST_GATEWAYS_AT_ONCE: usize = 3;
 
@@ -48,6 +54,8 @@ struct Standing {
     next: usize,
     suspect_until: Vec<Instant>,
     backoff: Duration,
+    /// The longest that a recent answer took, and until when that counts.
+    slowest: (Duration, Instant),
 }
 
 impl<Server> Endpoints<Server> {
@@ -56,6 +64,7 @@ impl<Server> Endpoints<Server> {
             next: fastrand::usize(..servers.len()),
             suspect_until: vec![Instant::now(); servers.len()],
             backoff: SHORTEST_BACKOFF,
+            slowest: (Duration::ZERO, Instant::now()),
         };
         Self { servers, role, standing: Mutex::new(standing) }
     }
@@ -68,7 +77,7 @@ impl<Server> Endpoints<Server> {
         attempt: impl Fn(&'a Server) -> Attempt,
     ) -> Result<T> {
         let deadline = Instant::now() + patience.give_up;
-        let order = self.order();
+        let (order, ask_another) = (self.order(), patience.ask_another.max(2 * self.slowest()));
         let server = |position: usize| order[position % order.len()];
         let attempts = order.len() + usize::from(self.role == Role::Gateway);
         let (mut asked, mut overdue) = (0, false);
@@ -80,12 +89,13 @@ impl<Server> Endpoints<Server> {
             };
             if ask {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
-                running.push(async move { (position, answer.await) });
+                let asked_at = Instant::now();
+                running.push(async move { (position, asked_at, answer.await) });
                 (asked, overdue) = (asked + 1, false);
             }
             tokio::select! {
                 biased;
-                Some((position, answer)) = running.next() => match answer {
+                Some((position, asked_at, answer)) = running.next() => match answer {
                     Err(error) if error.is_transient() => {
                         if running.is_empty() && asked >= attempts {
                             self.back_off().await;
@@ -96,6 +106,7 @@ impl<Server> Endpoints<Server> {
                     answer => {
                         self.record(&order[..position % order.len()], server(position));
                         self.standing().backoff = SHORTEST_BACKOFF;
+                        self.note_time_taken(asked_at.elapsed(), patience);
                         return answer;
                     }
                 },
@@ -103,8 +114,21 @@ impl<Server> Endpoints<Server> {
                     self.record(&order[..asked.min(order.len())], server(asked));
                     return Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)));
                 }
-                () = sleep(patience.ask_another) => overdue = true,
+                () = sleep(ask_another) => overdue = true,
             }
+        }
+    }
+
+    fn slowest(&self) -> Duration {
+        let (taken, until) = self.standing().slowest;
+        if Instant::now() < until { taken } else { Duration::ZERO }
+    }
+
+    /// Only an answer that came near to being asked for twice counts, since a listing is slow by nature.
+    fn note_time_taken(&self, taken: Duration, patience: Patience) {
+        let taken = taken.min(LONGEST_SLOWNESS);
+        if self.role == Role::Gateway && 2 * taken > patience.ask_another && taken >= self.slowest() {
+            self.standing().slowest = (taken, Instant::now() + SLOWNESS_MEMORY);
         }
     }
 

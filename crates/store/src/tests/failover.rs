@@ -98,6 +98,25 @@ async fn slow_servers_may_finish_and_silent_ones_are_given_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_that_has_just_been_slow_is_asked_only_once() {
+    let servers = Endpoints::new(vec![(); 4], Role::Gateway);
+    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
+    let attempts = async || {
+        let count = std::cell::Cell::new(0);
+        let attempt = async |_| {
+            count.set(count.get() + 1);
+            sleep(Duration::from_secs(5)).await;
+            Ok(())
+        };
+        servers.call("test", patience, attempt).await.unwrap();
+        count.get()
+    };
+    assert_eq!([attempts().await, attempts().await], [3, 1]);
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(attempts().await, 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_outlasts_an_election_that_swallows_requests() {
     let members = Endpoints::new(vec![(); 3], Role::ConsensusMember);
     let patience = Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };
