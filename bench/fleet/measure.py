@@ -25,6 +25,7 @@ def arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--workers", type=int, required=True)
     parser.add_argument("--antennas", type=int, default=1200)
     parser.add_argument("--live", action="store_true", help="take the antennas from `fleet.live`")
+    parser.add_argument("--no-balancing", action="store_true", help="as for `kahn submit`")
     parser.add_argument("--give-up", type=float, default=900, help="cancel the job after this many seconds")
     return parser.parse_known_args()
 
@@ -110,7 +111,7 @@ def main() -> None:
         "flags": flags,
         "submitted": time.time(),
     }
-    kahn("submit", network, "--workers", options.workers)
+    kahn("submit", network, "--workers", options.workers, *["--no-balancing"] * options.no_balancing)
     network.unlink()
     array.unlink()
     status, samples = follow(job, options)
