@@ -44,7 +44,10 @@ def main() -> None:
             except BlockingIOError:
                 pass
     busy, stolen = ((now - then) / options.seconds for now, then in zip(machine_usage(), before, strict=True))
-    print(f"{received / 1e6 / options.seconds:.1f} MB/s in, {busy:.2f} cores busy, {stolen:.2f} stolen", flush=True)
+    print(
+        f"{received / 1e6 / options.seconds:.1f} MB/s in, {busy:.2f} cores busy, {stolen:.2f} stolen",
+        flush=True,
+    )
     # Those that began later are still sending.
     time.sleep(3)
 
