@@ -21,6 +21,7 @@ fn submit(folder: &str) -> Change {
         sinks: vec![],
         live_sources: vec![],
         lockstep: false,
+        can_stop: true,
     };
     Change::Submit("night".into(), submission, JobOptions::default())
 }
