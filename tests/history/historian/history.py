@@ -7,8 +7,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from . import model, record, workload
+from .limits import STALL_SECONDS
 from .record import Entry
 from .recorder import STOPPED
+
+# A job may be given an object just before the probe of it gives up.
+PROBE_LAG_SECONDS = 1
 
 
 class Sighting(NamedTuple):
@@ -105,9 +109,15 @@ class History:
     def calms(self, job: workload.Job) -> Iterator[tuple[Span, str]]:
         """The spans with no fault in force, each with the kind of the fault before it.
 
-        For a job whose object MinIO withholds, the fault that left the lock is still in force.
+        For a job whose object MinIO withholds, the fault that left the lock is still in force, but only in a
+        stall that lasts until the object is served. A job that went on sooner did not need it.
         """
-        withheld = [entry | {"kind": "a withheld object"} for entry in self.of("withheld", job.name)]
+        withheld = [
+            {**entry, "kind": "a withheld object", "start": max(entry["start"], start)}
+            for entry in self.of("withheld", job.name)
+            for start, end in self.gaps(job)
+            if start + STALL_SECONDS < entry["time"] <= end + PROBE_LAG_SECONDS
+        ]
         since, kind = self.origin, "the start"
         for fault in sorted(self.faults + withheld, key=span_of):
             if fault["start"] > since:

@@ -94,12 +94,13 @@ class Recorder:
         """While the job stands still, notes for how long MinIO serves one of its objects to nobody."""
         stalled = job in self.statuses and time.time() > self.advanced_at[job] + STALL_SECONDS
         if stalled and self.statuses[job]["state"] not in STOPPED:
-            start, objects = time.time(), minio.withheld(self.store, job)
-            end, stuck = time.time(), objects
-            while stuck and not self.over.is_set() and (stuck := sorted(minio.hanging(stuck))):
+            start, stuck = time.time(), set(minio.withheld(self.store, job))
+            while stuck:
                 end = time.time()
-            if objects:
-                self.record.note("withheld", job=job, start=start, time=end, objects=objects)
+                still = set() if self.over.is_set() else minio.hanging(sorted(stuck))
+                if served := sorted(stuck - still):
+                    self.record.note("withheld", job=job, start=start, time=end, objects=served)
+                stuck = still
 
     def read(self, job: str, sink: str, offset: int = 0, most: int | None = None) -> None:
         start = time.time()
