@@ -7,6 +7,8 @@ UNTOUCHED_SECONDS = 4
 REPLACE_SECONDS = 10
 # After a fault, servers of the store must also restart or elect, and TCP must retry.
 RESUME_SECONDS = 15
+# A worker that is asked to leave exits within 25 s, drained or not.
+TERMINATE_SECONDS = 26
 # MinIO expires a silent server's locks after a minute, and looks for them once a minute.
 WITHHELD_SECONDS = 120
 # A job with no leader shows as paused after 10 s.

@@ -16,6 +16,7 @@ class Job:
     rate: int
     workers: int = 2
     submit_after: float = 0
+    lockstep: bool = False
     processes: dict[str, dict[str, Any]] = field(default_factory=dict)
     channels: list[dict[str, Any]] = field(default_factory=list)
     fed: bytes = b""
@@ -40,7 +41,8 @@ class Job:
 
     @property
     def network(self) -> dict[str, Any]:
-        return {"name": self.name, "processes": self.processes, "channels": self.channels}
+        network = {"name": self.name, "processes": self.processes, "channels": self.channels}
+        return network | ({"lockstep": True} if self.lockstep else {})
 
     @property
     def sinks(self) -> list[str]:

@@ -3,6 +3,7 @@
 from .capture import capture_survives_a_machine
 from .damage import damage_is_never_data
 from .ingest import full_disk_damages_nothing, ingest_outlasts_the_job
+from .leaving import leaving_and_stopping_lose_nothing
 from .spools import spools_survive_any_two
 
 TRIALS = {
@@ -13,5 +14,6 @@ TRIALS = {
         ingest_outlasts_the_job,
         full_disk_damages_nothing,
         damage_is_never_data,
+        leaving_and_stopping_lose_nothing,
     )
 }

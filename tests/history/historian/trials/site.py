@@ -61,10 +61,11 @@ class Site:
     def worker(self, host: str, memory: str = "256MiB") -> Server:
         return self.serve(host, "worker", "--listen", f"{host}:0", "--threads", "2", "--memory", memory)
 
-    def submit(self) -> None:
+    def submit(self, workers: int = 1) -> None:
         path = self.folder / "network.json"
         path.write_text(json.dumps(self.job.network))
-        subprocess.run(self.line("submit", str(path), "--workers", "1"), check=True, capture_output=True)
+        line = self.line("submit", str(path), "--workers", str(workers))
+        subprocess.run(line, check=True, capture_output=True)
 
     def status(self) -> Entry:
         return cast(Entry, json.loads(self.ask("status", "--json").stdout or "{}"))
