@@ -83,3 +83,15 @@ In those runs the cores were idle for 7 to 13% of the time, and in the later one
 
 The first comparison with capacities given never finished. Stated capacities were cut down to fit the discretionary part,
 and it is a detected deadlock that restores them. With detection off they may now take three quarters of the free memory.
+
+## Against capacities given
+
+Three pairs on the Zen 4 gave 94.2, 85.9 and 97.2% of the speed with the final capacities given and detection off, so the 95% is missed
+as measured. The detector cannot be the cause: it took 0.36% of CPU, and 21 deadlocks stalled for 11 ms at most, in two minutes. Four
+runs with the defaults gave 91.0 to 94.9 MB/s a core, against 96.6 with capacities given, so the true gap is probably 2 to 6%. The benchmark
+always runs the defaults first, which gives them the first touch of memory; the 86% came after five minutes of light work. With capacities
+given, the antennas can also run far ahead of the correlators, which may fill some of the cores' idle time. Neither was isolated.
+Running the pair in both orders is the next step.
+
+The runtime's own share came to 5.0% of 154,040 samples, where under 5% was wanted; it was 3.3 to 4.2% on the Zen 3. It has not been
+divided further. Sockets, at 16%, are the larger prize.
