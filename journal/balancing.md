@@ -60,7 +60,9 @@ The two rows lose it differently. Across workers the threads stay 90% busy, but 
 17% more, and the threads are only 60% busy, although a move follows most changes of phase within a second or so. So it is the placement
 after a move that falls short, and not the delay.
 
-These figures came too late for a profile, so the causes are guesses. The hottest branch must be cut on both shapes, and every
+A later profile of 8 workers, on a busy Zen 4, shows where the extra CPU goes. The additions were about half of the even load's samples and 29% of the
+skewed one's. The kernel rose from 7% to 25%, over half of it in waking and switching threads, and firing's own overhead from 7% to 12%. So it is small
+batches and wake-ups at the cuts, more than copying. The rest is a guess. The hottest branch must be cut on both shapes, and every
 16 KiB token then crosses a socket or a cache. That crossing is probably dearer than placement assumes, which would leave a piece of
 the hot chain as the bottleneck while the model sees nothing to gain. Cold branches also fire on single tokens, not on bursts. On six
 threads, where no branch need be cut, the part was 76 to 88% in one worker and 81 to 103% across six, on a busy machine. The next step

@@ -62,3 +62,9 @@ with timely (18.6 to 21.5 M hops/s):
 | every long token read, consumed, fired and written, which counts its references twice | 30.0 |
 | moved from queue to queue, and edited on the way | 36.0 to 37.3 |
 | and a source's burst of 31 KiB instead of 15, which halves the clock readings and wake-ups | 40.4 to 42.6 |
+
+With only 16 chains, one to a thread, it still loses at 4 KiB: 89 M hops/s on a Zen 3, against 112 for tokio and 124 for Flink's fused
+stages. On the Zen 4 it was level with tokio on four cores, before the last step. A profile there has the additions at 43%, the source's and the sink's
+passes at about 13%, moving tokens from queue to queue at 23%, and the scheduler and its clock at about 10%. Flink has no queues between stages at
+all. Fusing in-place stages in the same way would need a checkpoint and a probe to see through the fused run, and was not built. kahn is also
+timed until its slowest thread ends, which on shared cores may be why 16 chains do worse than 1,500.
