@@ -41,6 +41,8 @@ pub enum Role {
 pub struct Patience {
     /// After this, the next server is asked too. The first is not cancelled, as it may only be busy.
     pub ask_another: Duration,
+    /// In its place, for a server that has never answered. Every new command would otherwise wait for a dead one.
+    pub first_contact: Option<Duration>,
     pub give_up: Duration,
 }
 
@@ -53,6 +55,7 @@ pub struct Endpoints<Server> {
 struct Standing {
     next: usize,
     suspect_until: Vec<Instant>,
+    has_answered: Vec<bool>,
     backoff: Duration,
     /// The longest that a recent answer took, and until when that counts.
     slowest: (Duration, Instant),
@@ -63,6 +66,7 @@ impl<Server> Endpoints<Server> {
         let standing = Standing {
             next: fastrand::usize(..servers.len()),
             suspect_until: vec![Instant::now(); servers.len()],
+            has_answered: vec![false; servers.len()],
             backoff: SHORTEST_BACKOFF,
             slowest: (Duration::ZERO, Instant::now()),
         };
@@ -93,29 +97,31 @@ impl<Server> Endpoints<Server> {
                 running.push(async move { (position, asked_at, answer.await) });
                 (asked, overdue) = (asked + 1, false);
             }
-            tokio::select! {
-                biased;
-                Some((position, asked_at, answer)) = running.next() => match answer {
-                    Err(error) if error.is_transient() => {
-                        if running.is_empty() && asked >= attempts {
-                            self.back_off().await;
-                            return Err(error);
+            let is_stranger = asked < order.len() && !self.standing().has_answered[server(asked - 1)];
+            let wait = patience.first_contact.filter(|_| is_stranger).unwrap_or(ask_another);
+            tokio::select! { biased;
+                            Some((position, asked_at, answer)) = running.next() => match answer {
+                                Err(error) if error.is_transient() => {
+                                    if running.is_empty() && asked >= attempts {
+                                        self.back_off().await;
+                                        return Err(error);
+                                    }
+                                    tracing::debug!(%error, "trying another server");
+                                }
+                                answer => {
+                                    self.record(&order[..position % order.len()], server(position));
+                                    self.standing().has_answered[server(position)] = true;
+            self.standing().backoff = SHORTEST_BACKOFF;
+                                    self.note_time_taken(asked_at.elapsed(), patience);
+                                    return answer;
+                                }
+                            },
+                            () = sleep_until(deadline) => {
+                                self.record(&order[..asked.min(order.len())], server(asked));
+                                return Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)));
+                            }
+                            () = sleep(wait) => overdue = true,
                         }
-                        tracing::debug!(%error, "trying another server");
-                    }
-                    answer => {
-                        self.record(&order[..position % order.len()], server(position));
-                        self.standing().backoff = SHORTEST_BACKOFF;
-                        self.note_time_taken(asked_at.elapsed(), patience);
-                        return answer;
-                    }
-                },
-                () = sleep_until(deadline) => {
-                    self.record(&order[..asked.min(order.len())], server(asked));
-                    return Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)));
-                }
-                () = sleep(ask_another) => overdue = true,
-            }
         }
     }
 

@@ -16,7 +16,7 @@ use crate::{
 
 /// A listing takes as long as the store is large.
 const LISTING: Patience =
-    Patience { ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
+    Patience { first_contact: None, ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
 
 impl Objects {
     pub(super) fn local_path(&self, path: &Path) -> Option<PathBuf> {

@@ -37,6 +37,7 @@ const SILENCE: Duration = Duration::from_secs(5);
 /// fails below 1 MB/s.
 fn patience(bytes: u64) -> Patience {
     Patience {
+        first_contact: (bytes <= 1 << 20).then_some(Duration::from_millis(300)),
         ask_another: Duration::from_secs(2) + Duration::from_micros(bytes / 20),
         give_up: Duration::from_secs(30) + Duration::from_micros(bytes),
     }
