@@ -135,5 +135,63 @@ tokens a second, which kept the median machine 70 to 80% busy when sampled. Each
 Power cuts there were short, about 1 to 4 s, and peers got resets, not silence. No etcd or MinIO machine was destroyed.
 
 The first run predates the probe of MinIO. In the second it found hanging objects eight times, but no verdict rested on
-that: with nothing excused the worst resumption is 6.8 s. So the jobs didn't need those objects, and the probe can excuse more
-than it should, since it can't tell which of a job's objects are needed.
+that: with nothing excused the worst resumption is 6.8 s. So the jobs didn't need those objects, and the probe could excuse more
+than it should. Since b95d14c it excuses only a stall that lasts until the object is served; this run still passes.
+
+## Machines destroyed for good
+
+Twelve of those machines, with four workers, ran a build from shortly before 81c6357: seed 53, 360 s, 43 jobs. The rate was set
+beforehand to 100 tokens a second, since two cores would be left. A worker, a MinIO machine, etcd's leader and the leading worker
+were destroyed, at 46, 120, 168 and 216 s, and never replaced. The loss of MinIO's counted as repaired at once, and the others as
+lasting 20 s.
+
+Output was identical, the worst replacement took 4.0 s, and the worst deadlock stall 0.51 s. **`pauses_end` broke**: 6 of 7,783
+gaps were 5.1 to 6.6 s, against 5. The wider excuse would have hidden two of them. All six were in jobs whose feeder had just
+started, after MinIO's machine had gone. The likely cause is that each new process must find out for itself which server is silent:
+
+| seconds: median (worst) | before | MinIO's machine gone | all four gone |
+| --- | --- | --- | --- |
+| `status` | 0.2 (0.5) | 0.5 (8.3) | 0.8 (4.9) |
+| `cat` of a piece | 0.3 (1.7) | 2.5 (4.3) | 3.2 (7.8) |
+| a new feeder's first new acknowledgement | 0.7 (0.9) | 2.7 (5.0) | 2.8 (4.8) |
+| between a lasting feeder's acknowledgements | 0.06 (0.5) | 0.05 (2.4) | 0.06 (2.0) |
+
+It is not fixed. The local runs can't see it, because they bring every server back within 12 s.
+
+## At fb60ad1
+
+Three runs of 420 s at 200 tokens a second, side by side at `nice -10` on a busy machine, each made once. Each had 49 jobs and
+jumping clocks, and all saved identical output.
+
+| | seed 61 | seed 62 | seed 63 |
+| --- | --- | --- | --- |
+| store | etcd, four MinIO, power cuts, spools | the same, without spools | a directory, spools |
+| faults | 68 | 73 | 74 |
+| worst replacement, of 10 s | 4.3 | 5.3 | 3.3 |
+| worst resumption, of 15 s | 2.7 | **17.6** | 1.8 |
+| worst untouched job, of 4 s | 0.8 | 1.2 | 0.6 |
+| worst deadlock stall, of 5 s | 0.06 | 0.06 | 0.03 |
+| peak memory, of 256 MiB | 68 | 77 | 86 |
+| verdict | all held | **two broken**, by one fault | all held |
+
+In seed 62, after every server of the store was killed and restarted, all eight jobs stood still for 16.8 to 17.6 s. MinIO was
+answering puts with 503 `SlowDownWrite`; the last that a client recorded came about 17 s after the restart. That is read from kahn's
+messages, as nothing else probed writes. `pauses_are_explained` broke for one of the eight, whose `stall` event came 2 s before its
+last saved bytes could be seen. No limit or excuse was changed.
+
+## Stop, drain and SIGTERM
+
+A sixth trial covers these. Its first two failures were its own. It sent SIGTERM to a worker that held no process, and expected a
+move. And it expected `drain` to ride out the death of the leader that it asks; `drain` exits 1 and says so, which is now a stated
+limit. At fb60ad1 it held with ten new seeds, which made 40 drains, 40 SIGTERMs, 50 stops and 90 kills, and the other five trials held.
+
+Four more cases were tried once, and held: a stop with no worker up; a stop in lockstep whose feeder had gone, among kills; SIGTERM to
+every worker at once; and SIGTERM beside paused peers.
+
+## Changes to the check, reviewed
+
+| change | as strict? |
+| --- | --- |
+| ecb4eb4, the excuse for withheld objects | no: it hid stalls that the object didn't cause. Narrowed, as above. It still can't prove that a stalled job needs the object |
+| 3324b43, leap seconds and the wait for the bucket | yes. Five leap seconds since 2000 is right, and the wait is only set-up |
+| 470efcc, `--machine` for each spool | yes: the namespaces share a kernel, and the trial still fails if the store takes the bytes. The default name is not checked here |
