@@ -23,3 +23,8 @@ With it, a branch that is ahead waits long enough for the others to catch up, an
 ends. On the same busy machine a 192-block run made 124 starvation growths and no stall. A queue that has
 been still for 30 s goes back to quick steps, so a wide fork behind a reader that really is gone does not take 2 s for
 each of its outputs.
+
+## A reader that has not started
+
+Seed 7200476, one in 300,000, grew a moving queue as starved. Its reader's worker had been paused from before the run's start. On waking it
+answered the waiting inquiries before it heard "go", and so dated the queue's last move to the beginning of time. Until then a queue now has no age.

@@ -39,7 +39,8 @@ impl Shard {
         {
             full.far = Some(self.side(index));
             full.consumed = self.queues[index].consumed_weight();
-            full.unmoved = self.now - self.ends[index].moved_at;
+            // A reader that has yet to be told to go is not starving anybody.
+            full.unmoved = self.started.map_or(0, |_| self.now - self.ends[index].moved_at);
         }
         self.note_demand(index, &errand);
         let end = &self.ends[index];
