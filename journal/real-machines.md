@@ -26,7 +26,7 @@ one run, and most changes went in together, so their effects are not separated.
 | --- | --- | --- |
 | 25 workers, 75 antennas, real time | 84e3953, balancing on | three moves, and 16 s behind after a minute |
 | 100, 300 antennas, real time | the same | two moves, and about half of real time |
-| 100, full size, unpaced | the same | 0.17 of real time; the workers used 10 cores and their machines 37 |
+| 100, full size, unpaced | the same | 0.15 of real time; the workers used 10 cores and their machines 37 |
 | 400, full size, real time, 60 s | with gathering; 40 one-core MinIO | 8 s behind at the end; the baseline's digest, 851c37f80fdd2a95 |
 | 400, for ten minutes | the same | no lag at 40 s. Then four recoveries in 65 s, and 0.3 of real time; given up |
 | 400, for ten minutes | with slower second puts too; 40 two-core MinIO; no balancing | held: median lag 0.02 s, 140 GB saved |
@@ -41,7 +41,7 @@ a correlator are at 33%. Spreading a station would add a crossing for every samp
 **The store was asked three times.** Every 10 s, 256 workers put 5.8 MB at once, and a pulse adds 1.3 GB. One-core MinIO servers
 took longer than the 2.3 s after which a put goes to a second server and then a third, so their disks held about twice what had
 been saved, and they fell further behind until a worker was blamed for it. Now a worker that has had a slow answer waits twice that
-long (b7632ff). The first burst is still repeated. In the run that held, the disks had about a tenth more than the output and its
+long (b7632ff). The first burst is still repeated. In the run that held, the disks had about 6% more than the output and its
 parity. Whether one-core servers would now do was not tried.
 
 **Placing by measured cost made things worse.** After those recoveries, `kahn why` showed an antenna's channelizer and filter on
@@ -74,7 +74,7 @@ turned balancing off, and no later change to it was tried on these machines.
 | 350 | two capture machines destroyed | 0.11 s in six antennas, of other captures | durable within 3 s of its end |
 | 350 | two more destroyed | none | about 4 s behind |
 
-The gaps were there at the first look, and came three antennas at a time, so they are put down to a sender's two tunnels being cold. In
+The gaps were there by the first or second look, and came three antennas at a time, so they are put down to a sender's two tunnels being cold. In
 the last run each sender had first sent its captures a packet a second. The runs' gaps differ, so their bytes could not be compared. Nobody
 checked whether a destroyed capture was the one of its pair that was committing. The pipeline behind the journal did not keep up with real time.
 
