@@ -97,5 +97,5 @@ anyway. It would also have needed its own answer to a process that doesn't retur
 
 On 400 one-core machines a recovery placed by measured costs ran at a third of the pace before it: antennas had been split over
 workers. The model prices a byte between workers as on loopback, and there it cost over ten times that. Firings are timed by the clock, so
-the machines that sent most probably also looked slow. From 64 workers up, a new placement is now refused if each worker would send
-a quarter more.
+the machines that sent most probably also looked slow. A rule against placements that send a quarter more was written, but never tried there. So
+from 64 workers up loads are not measured at all, as in the runs that held the pace, and the rule only guards a recovery's choice.

@@ -8,7 +8,7 @@ use kahn_network::placement::{bottleneck, place};
 
 use super::gauge::Gauge;
 use super::job::{Context, Driver, Phase};
-use super::seating::burdens_network;
+use super::seating::MANY_WORKERS;
 use crate::plan::reservations;
 use crate::shard::{Directive, Load};
 use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
@@ -103,8 +103,10 @@ impl Driver {
     pub fn read_loads(&mut self, context: &mut Context) {
         let (now, is_wanted) = (context.io.now, self.job(context).options.balance && self.audit.is_none());
         let (Phase::Placed(placed), Some(loaded)) = (&mut self.phase, &self.loaded) else { return };
+        // On hundreds of machines, time lost to the network made measured costs a worse guide than declared ones.
         if let Some(balance) = &mut placed.balance
             && is_wanted
+            && placed.workers.len() < MANY_WORKERS
             && now >= balance.read_at
             && balance.gauge.begin(now, &loaded.graph)
         {
@@ -165,9 +167,7 @@ impl Driver {
         let workers: Vec<_> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let present: Vec<_> = placed.places.iter().map(|place| place.seat).collect();
         let seats = (is_roomy && workers.starts_with(&placed.workers)).then(|| place(graph, &memory, &hosts));
-        let seats = seats.and_then(Result::ok).filter(|seats| {
-            !burdens_network(graph, (&present, placed.workers.len()), (seats, workers.len()))
-        });
+        let seats = seats.and_then(Result::ok);
         let gain = seats.as_ref().map_or(0.0, |seats| {
             1.0 - bottleneck(graph, seats, &hosts) / bottleneck(graph, &present, &hosts)
         });

@@ -18,7 +18,7 @@ const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);
 /// A shorter run is a worse guide to costs than what was known before it.
 const TELLING_RUN: Time = 5 * SECOND;
 /// Between this many workers new connections take long to open, so processes stay where they were...
-const MANY_WORKERS: usize = 64;
+pub(super) const MANY_WORKERS: usize = 64;
 /// ...unless the busiest thread would have this much more to do.
 const STAYING_ALLOWANCE: f64 = 1.15;
 const TRAFFIC_ALLOWANCE: f64 = 1.25;
@@ -131,14 +131,13 @@ impl Driver {
 }
 
 /// Whether a large cluster's workers would each send much more under new seats. What a byte costs between
-/// machines is not measured, and time lost to the network makes a worker's processes look heavy, so a
-/// placement by measured costs can be tempted into cutting the very channels that it should keep whole.
-pub(super) fn burdens_network(graph: &Graph, present: (&[Seat], usize), new: (&[Seat], usize)) -> bool {
+/// machines is not measured, and can be far more than placement assumes.
+fn burdens_network(graph: &Graph, present: (&[Seat], usize), new: (&[Seat], usize)) -> bool {
     let sent_by_each = |(seats, workers): (&[Seat], usize)| {
         let crosses = |channel: &&GraphChannel| {
             seats[channel.writer as usize].worker != seats[channel.reader as usize].worker
         };
         graph.channels.iter().filter(crosses).map(|channel| channel.traffic).sum::<f64>() / workers as f64
     };
-    present.1 >= MANY_WORKERS && sent_by_each(new) > TRAFFIC_ALLOWANCE * sent_by_each(present)
+    sent_by_each(new) > TRAFFIC_ALLOWANCE * sent_by_each(present)
 }
