@@ -156,7 +156,16 @@ started, after MinIO's machine had gone. The likely cause is that each new proce
 | a new feeder's first new acknowledgement | 0.7 (0.9) | 2.7 (5.0) | 2.8 (4.8) |
 | between a lasting feeder's acknowledgements | 0.06 (0.5) | 0.05 (2.4) | 0.06 (2.0) |
 
-It is not fixed. The local runs can't see it, because they bring every server back within 12 s.
+The local runs can't see it, because they bring every server back within 12 s. Since dc077d9, a server that has never answered is
+passed over after 0.3 s. That was not tried on real machines. The same four losses were replayed in namespaces, for 300 s, once
+with each build and side by side:
+
+| seconds, after MinIO's loss: median (worst) | fb60ad1 | dc077d9 |
+| --- | --- | --- |
+| `status` | 0.6 (4.7) | 0.4 (1.3) |
+| `cat` of a piece | 2.6 (5.6) | 0.8 (3.7) |
+| a new feeder's first new acknowledgement | 2.2 (4.7) | 0.6 (4.8) |
+| verdict | one gap of 5.08 s | all held |
 
 ## At fb60ad1
 
@@ -179,11 +188,23 @@ answering puts with 503 `SlowDownWrite`; the last that a client recorded came ab
 messages, as nothing else probed writes. `pauses_are_explained` broke for one of the eight, whose `stall` event came 2 s before its
 last saved bytes could be seen. No limit or excuse was changed.
 
+## At dc077d9
+
+Seed 64 ran once, for 300 s and 50 faults, on etcd and four MinIO servers with power cuts. The time limits held: replacement
+3.9 s, resumption 3.2 s. But **the last `cat` of one sink failed**, which broke `identical_output`, `saved_output_stays` and
+`commands_ride_out_faults`. For 29 s it was told "not found" of an object that had been put while one server was down. Another's disk
+had been wiped 54 s before the `cat`, which left two shards, the fewest that MinIO can read.
+
+Nothing was lost. The files' times show that MinIO rebuilt both other shards 10 s after `cat` gave up. With the store restarted on
+those disks, `cat` gave the right length and CRC, as the follower had during the run. It is not fixed, and whether dc077d9 plays a
+part is not known; seed 9 met something like it long before.
+
 ## Stop, drain and SIGTERM
 
 A sixth trial covers these. Its first two failures were its own. It sent SIGTERM to a worker that held no process, and expected a
 move. And it expected `drain` to ride out the death of the leader that it asks; `drain` exits 1 and says so, which is now a stated
 limit. At fb60ad1 it held with ten new seeds, which made 40 drains, 40 SIGTERMs, 50 stops and 90 kills, and the other five trials held.
+At dc077d9 it held with ten more.
 
 Four more cases were tried once, and held: a stop with no worker up; a stop in lockstep whose feeder had gone, among kills; SIGTERM to
 every worker at once; and SIGTERM beside paused peers.
