@@ -119,3 +119,6 @@ counts only after a `HEAD` on the same server, which needs the lock to be free; 
 Healing a wiped disk takes locks too. With curl alone, a power cut during a heal blocked 3 of 1,500 objects for up to 85 s. No
 client can avoid those but by keeping everything twice, which would double the load on the store for a rare double fault. So
 `cat` and `export` wait 150 s for an object that the log names, and a job that needs one pauses.
+
+A healing MinIO also said "no such key" of an intact object for about 40 s, and `cat` believed it after 20. A denial of an object that the
+log names now has to last two minutes. The price is that a real loss on S3 takes as long to report.

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Error, error::Kind};
 
 /// How long a bucket must deny a stored object for it to count as lost.
-const DISBELIEF: Duration = Duration::from_secs(20);
+const DISBELIEF: Duration = Duration::from_secs(120);
 
 pub fn convert(place: &str, error: object_store::Error) -> Error {
     match error {
@@ -63,7 +63,7 @@ impl Doubt {
         let since = self.first_denial.get_or_insert_with(Instant::now);
         let remains = self.is_warranted && since.elapsed() < DISBELIEF;
         if remains {
-            sleep(DISBELIEF / 50).await;
+            sleep(DISBELIEF / 300).await;
         }
         remains
     }
