@@ -43,4 +43,6 @@ class Disk:
         descriptor = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
         os.close(descriptor)
-        run("umount", str(self.folder))
+        # A child that another thread has just forked holds that descriptor until it starts its program.
+        patiently = 'for _ in $(seq 50); do umount "$0" && exit; sleep 0.1; done; exit 1'
+        run("sh", "-c", patiently, str(self.folder))
