@@ -216,3 +216,6 @@ every worker at once; and SIGTERM beside paused peers.
 | ecb4eb4, the excuse for withheld objects | no: it hid stalls that the object didn't cause. Narrowed, as above. It still can't prove that a stalled job needs the object |
 | 3324b43, leap seconds and the wait for the bucket | yes. Five leap seconds since 2000 is right, and the wait is only set-up |
 | 470efcc, `--machine` for each spool | yes: the namespaces share a kernel, and the trial still fails if the store takes the bytes. The default name is not checked here |
+
+With denials doubted for two minutes (7ddb38e), seed 64 was run once more: 50 faults, and nothing broke. A seed doesn't fix the timing, so that
+does not show that the same denial was met.
