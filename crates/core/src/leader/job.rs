@@ -11,7 +11,7 @@ use kahn_process::engine::Ending;
 use super::collect::{Collection, Sweep};
 use super::costs::Costs;
 use super::members::Members;
-use super::news::{Audit, Placed};
+use super::run::{Audit, Placed};
 use super::seating::Seating;
 use super::writer::{Sequel, Writer};
 use crate::checkpoint::{self, PieceEntry};

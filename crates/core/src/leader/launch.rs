@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 
 use super::job::{Context, Driver, Fetching, Phase};
 use super::members::is_crowd;
-use super::news::Placed;
+use super::run::Placed;
 use super::seating::leaders_memory;
 use crate::control::Control;
 use crate::io::Link;

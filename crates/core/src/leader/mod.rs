@@ -15,6 +15,7 @@ mod launch;
 mod members;
 mod moves;
 mod news;
+mod run;
 mod seating;
 mod speeds;
 mod stalls;

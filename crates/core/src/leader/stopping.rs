@@ -10,7 +10,7 @@ use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 
 use super::job::{Context, Driver, Phase};
-use super::news::Placed;
+use super::run::Placed;
 use super::writer::Sequel;
 use crate::control::Control;
 use crate::io::Io;
