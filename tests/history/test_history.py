@@ -20,7 +20,12 @@ RUNS = {
     "spools_clocks_and_garbage": "--seed 4 --spools --clocks "
     "--faults destroy_two_spools old_spool_disks power_cut_workers clock_ahead leader_clock_back garbage",
 }
-NEED_LOOP_DEVICES = {"four_minio_on_disks", "spools_clocks_and_garbage", "spools_survive_any_two"}
+NEED_LOOP_DEVICES = {
+    "four_minio_on_disks",
+    "spools_clocks_and_garbage",
+    "spools_survive_any_two",
+    "directory_survives_power_cuts",
+}
 
 
 def check(name, command, folder, *arguments):

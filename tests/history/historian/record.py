@@ -11,6 +11,7 @@
 | followed | job, sink, and the length and crc32 of all that a follower gave |
 | events, members, why | what `events`, `workers` and `why` printed |
 | withheld | job, start, and the `objects` of it that MinIO, asked by curl, did not serve from then to `time` |
+| put | start, endpoint, and the HTTP `status` of a put by curl, tried while no job was saving |
 | memory | peak, limit |
 """
 

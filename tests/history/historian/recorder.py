@@ -102,6 +102,12 @@ class Recorder:
                     self.record.note("withheld", job=job, start=start, time=end, objects=served)
                 stuck = still
 
+    def probe_writes(self, endpoint: str) -> None:
+        start = time.time()
+        if start > max(dict(self.advanced_at).values(), default=start) + 1:
+            status = minio.put_status(endpoint, self.store)
+            self.record.note("put", start=start, endpoint=endpoint, status=status)
+
     def read(self, job: str, sink: str, offset: int = 0, most: int | None = None) -> None:
         start = time.time()
         limit = ["--length", str(most)] if most else []
@@ -201,6 +207,7 @@ class Recorder:
         routines += [(self.kill_feeders, 6.1), (self.ask_why, 3)]
         if self.store.startswith("s3://"):
             routines += [(partial(self.probe_store, job.name), 1) for job in self.jobs]
+            routines += [(partial(self.probe_writes, endpoint), 0.3) for endpoint in minio.endpoints()]
         with ThreadPoolExecutor(4 * len(self.jobs) + len(routines)) as pool:
             background: list[Future[None]] = [pool.submit(self.repeat, *routine) for routine in routines]
             users = [pool.submit(self.use, job, pool) for job in self.jobs]

@@ -4,6 +4,8 @@ from .capture import capture_survives_a_machine
 from .damage import damage_is_never_data
 from .ingest import full_disk_damages_nothing, ingest_outlasts_the_job
 from .leaving import leaving_and_stopping_lose_nothing
+from .power import directory_survives_power_cuts
+from .reports import memory_is_used_or_reported, output_is_prompt_or_explained
 from .spools import spools_survive_any_two
 
 TRIALS = {
@@ -15,5 +17,8 @@ TRIALS = {
         full_disk_damages_nothing,
         damage_is_never_data,
         leaving_and_stopping_lose_nothing,
+        directory_survives_power_cuts,
+        memory_is_used_or_reported,
+        output_is_prompt_or_explained,
     )
 }

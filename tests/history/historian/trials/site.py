@@ -91,10 +91,10 @@ class Site:
 class Feeder:
     """Sends the job's input as far as it is told to, and never sends a byte twice."""
 
-    def __init__(self, site: Site) -> None:
-        self.fed, self.sent, self.durable = site.job.fed, 0, 0
+    def __init__(self, site: Site, offset: int = 0) -> None:
+        self.fed, self.sent, self.durable = site.job.fed, offset, offset
         self.errors = site.folder.with_name(f"{site.folder.name}-feed.log")
-        line = site.line("feed", site.job.name, "antenna", "--acks")
+        line = site.line("feed", site.job.name, "antenna", "--acks", "--offset", str(offset))
         with self.errors.open("wb") as errors:
             self.process = subprocess.Popen(
                 line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=errors
