@@ -11,6 +11,7 @@ from collections.abc import Iterator
 
 from cluster import Cluster
 
+FUNCTIONS_SHOWN = 12
 # The first part whose pattern is in a sample's kernel stack takes it.
 KERNEL_PARTS = {
     "page faults": re.compile("exc_page_fault|madvise"),
@@ -29,12 +30,15 @@ USER_PARTS = {
 }
 
 
+def running_function(stack: str) -> str:
+    return stack.strip().partition("\n")[0].partition(" ")[2]
+
+
 def part_of(stack: str) -> str:
     """Takes one sample's frames, innermost first, each an address and a name."""
     if stack.lstrip().startswith("ffff"):
         return next(part for part, pattern in KERNEL_PARTS.items() if pattern.search(stack))
-    function = stack.strip().partition("\n")[0]
-    return next(part for part, pattern in USER_PARTS.items() if pattern.search(function))
+    return next(part for part, pattern in USER_PARTS.items() if pattern.search(running_function(stack)))
 
 
 @contextlib.contextmanager
@@ -58,6 +62,11 @@ def reported(workers: Cluster) -> Iterator[None]:
             perf.send_signal(signal.SIGINT)
     script = ["perf", "script", "--fields=ip,sym", f"--input={file}"]
     text = subprocess.run(script, stdout=subprocess.PIPE, text=True, check=True).stdout
-    parts = Counter(part_of(stack) for stack in text.split("\n\n") if stack.strip())
+    samples = [(part_of(stack), running_function(stack)) for stack in text.split("\n\n") if stack.strip()]
+    parts = Counter(part for part, _ in samples)
     shares = ", ".join(f"{part} {count / parts.total():.1%}" for part, count in parts.most_common())
     print(f"CPU, by {parts.total()} samples: {shares}")
+    for part, _ in parts.most_common():
+        functions = Counter(function for its_part, function in samples if its_part == part)
+        for function, count in functions.most_common(FUNCTIONS_SHOWN):
+            print(f"{count / len(samples):7.2%} {part}: {function}")

@@ -18,6 +18,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from pathlib import Path
 from statistics import mean
 
 import cpu_shares
@@ -49,20 +50,18 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--no-balancing", action="store_true")
     parser.add_argument("--kill", action="store_true", help="kill a worker half-way")
     parser.add_argument("--freeze", action="store_true", help="make a worker fall silent half-way")
+    parser.add_argument("--growths", type=Path, help="write the run's growths to this file, for --given")
     parser.add_argument(
-        "--given",
-        action="store_true",
-        help="then run again with the final capacities given and detection off",
+        "--given", type=Path, help="state the capacities in this file, and turn detection off"
     )
     return parser.parse_args()
 
 
-def observe(
-    options: argparse.Namespace, truth: Json, network: Json, *flags: str
-) -> tuple[float, str, list[Json]]:
+def observe(options: argparse.Namespace, truth: Json, network: Json) -> tuple[float, str, list[Json]]:
     """Returns MB/s per core, the digest of the output, and the growths."""
     with cluster(options.workers, options.threads, options.memory) as workers:
-        workers.submit(network, *flags, *["--no-balancing"] * options.no_balancing)
+        flags = ["--no-balancing"] * options.no_balancing + ["--no-detection"] * bool(options.given)
+        workers.submit(network, *flags)
         with cpu_shares.reported(workers) if options.profile else contextlib.nullcontext():
             has_fault = options.kill or options.freeze
             sinks = follow(workers, truth) if options.pace or has_fault else {}
@@ -199,14 +198,13 @@ def main() -> None:
     if options.isa:
         os.environ["KAHN_ISA"] = options.isa
     print(f"{options.workers} workers of {options.threads} threads and {options.memory} on {cpu_model()}")
+    if options.given:
+        network = with_capacities(network, json.loads(options.given.read_text()))
     speed, output, growths = observe(options, truth, network)
     if options.expect not in (None, output):
         sys.exit(f"the digest is {output}, not {options.expect}")
-    if options.given:
-        given, same, _ = observe(options, truth, with_capacities(network, growths), "--no-detection")
-        if same != output:
-            sys.exit(f"the outputs differ: {output} and {same}")
-        print(f"{speed / given:.1%} of the {given:.1f} MB/s with capacities given and detection off")
+    if options.growths:
+        options.growths.write_text(json.dumps(growths))
     print(f"digest {output}: {speed:.1f} MB/s per core")
 
 
