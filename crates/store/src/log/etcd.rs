@@ -4,14 +4,15 @@
 //! | --- | --- |
 //! | `last` | the index of the newest record. An append moves it by one, so no index is ever won twice |
 //! | `trimmed` | the index of the snapshot, or 0 |
+//! | `turn` | a request from a writer that keeps losing, until the next append takes it |
 //! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 
-use super::{Tail, beyond_the_end, frame::Slot, missing, padded};
+use super::{Tail, beyond_the_end, frame::Slot, missing, padded, turns::Turns};
 use crate::{
     Error, Result,
     etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction},
@@ -32,20 +33,22 @@ pub struct EtcdLog {
     /// The names of the large record, and of the large snapshot, that were stored last. A call that is repeated
     /// because etcd failed it must not put their keys again.
     stored: [Mutex<String>; 2],
+    turns: Mutex<Turns>,
 }
 
 struct Keys {
     last: String,
     trimmed: String,
+    turn: String,
     snapshot: String,
     records: String,
 }
 
 impl Keys {
     fn new(cluster: &str) -> Self {
-        let [last, trimmed, snapshot, records] =
-            ["last", "trimmed", "snapshot", "records/"].map(|name| format!("kahn/{cluster}/{name}"));
-        Self { last, trimmed, snapshot, records }
+        let [last, trimmed, turn, snapshot, records] =
+            ["last", "trimmed", "turn", "snapshot", "records/"].map(|name| format!("kahn/{cluster}/{name}"));
+        Self { last, trimmed, turn, snapshot, records }
     }
 
     fn record(&self, index: u64) -> String {
@@ -76,21 +79,37 @@ impl EtcdLog {
     }
 
     pub fn new(etcd: Arc<Client>, cluster: &str, large: Objects) -> Self {
-        Self { etcd, keys: Keys::new(cluster), large, stored: Default::default() }
+        Self { etcd, keys: Keys::new(cluster), large, stored: Default::default(), turns: Default::default() }
+    }
+
+    fn turns(&self) -> MutexGuard<'_, Turns> {
+        self.turns.lock().expect("no holder panics")
     }
 
     pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
         let (keys, slot) = (&self.keys, Slot::Record(index));
         let (key, frame) = (keys.record(index), self.seal(slot, record).await?);
+        let paused_until = self.turns().paused_until.take();
+        if let Some(end) = paused_until {
+            tokio::time::sleep_until(end).await;
+        }
+        let request = self.turns().request().map(|request| Operation::put(&keys.turn, request));
         let transaction = Transaction {
             compare: vec![Compare::text(&keys.last, Relation::Equal, padded(index - 1))],
-            success: vec![Operation::put(&key, frame.clone()), Operation::put(&keys.last, padded(index))],
-            failure: vec![Operation::get(&keys.last), Operation::get(&key)],
+            success: vec![
+                Operation::put(&key, frame.clone()),
+                Operation::put(&keys.last, padded(index)),
+                Operation::get(&keys.turn),
+                Operation::delete(&keys.turn, ""),
+            ],
+            failure: [Operation::get(&keys.last), Operation::get(&key)].into_iter().chain(request).collect(),
         };
         let outcome = self.etcd.transact(transaction).await?;
         if outcome.succeeded {
+            self.turns().note_win(outcome.value(&keys.turn).as_deref());
             return Ok(true);
         }
+        self.turns().note_loss();
         if self.counter(outcome.value(&keys.last))? < index {
             return Err(beyond_the_end(self.etcd.place(), index - 1));
         }
@@ -102,11 +121,14 @@ impl EtcdLog {
     pub async fn read(&self, from: u64) -> Result<Tail> {
         let mut tail = Tail::default();
         let (mut next, mut doubt) = (from, self.large.doubt());
+        // A distant reader that chased the newest record might never catch up.
+        let mut end = None;
         loop {
             let (last, page) = self.page(next).await?;
+            let end = *end.get_or_insert(last);
             let wanted = next;
             match self.absorb(page, last, &mut next, &mut tail).await {
-                Ok(()) if next > last => return Ok(tail),
+                Ok(()) if next > end => return Ok(tail),
                 Ok(()) => {}
                 // A compaction may have collected a large entry since the page was read.
                 Err((slot, error)) if error.is_not_found() => {

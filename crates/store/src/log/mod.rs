@@ -4,6 +4,7 @@ mod directory;
 mod etcd;
 mod frame;
 mod named;
+mod turns;
 
 use std::sync::Arc;
 

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::future::join_all;
 
@@ -29,6 +31,29 @@ async fn filled(fixture: &Fixture, last: u64) -> Log {
         assert!(log.append(index, record(index)).await.unwrap());
     }
     log
+}
+
+#[tokio::test]
+async fn a_distant_writer_gets_in_beside_a_busy_one() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let (near, distant) = (fixture.store.log(), fixture.reopen().await.log());
+    let keep_busy = async {
+        for index in 1.. {
+            near.append(index, record(index)).await.unwrap();
+        }
+    };
+    let get_in = async {
+        let mut next = 1;
+        for _ in 0..20 {
+            next += distant.read(next).await.unwrap().records.len() as u64;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            if distant.append(next, "from afar".into()).await.unwrap() {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(tokio::select! { has_won = get_in => has_won, () = keep_busy => unreachable!() });
 }
 
 async fn records_come_back_in_order(fixture: Fixture) {

@@ -1,0 +1,30 @@
+# A distant client could never append
+
+Every append names its index, so a client must read the newest record and append before the leader does. A leader whose job saves
+output appends about every 10 ms. Reading the two loops side by side suggested that a slower client would lose every time. No test
+had one: the simulator's user and every client in the fault tests are as near to the log as the leader.
+
+`kahn cancel` of a job with two paced sinks on two workers, with only the client's connection to etcd delayed. Single runs on a busy
+machine:
+
+| round trip | before | after |
+| --- | --- | --- |
+| 0 | 0.05 s | 0.2 s |
+| 10 ms | 0.8 s | 0.2 s |
+| 30 ms | not in 20 s | 0.4 s |
+| 60 ms | not in 20 s | 0.8 s |
+| 150 ms | not in 20 s | 1.7 s |
+| 300 ms | not in 20 s | 4.0 s |
+
+"Before" is a release build and "after" a development build.
+
+| option | verdict |
+| --- | --- |
+| the leader leaves regular gaps | every job's output pays for a client that is seldom there |
+| the client asks the leader for a gap | clients would have to reach the workers to change anything |
+| append at the end, whatever is there | the change would no longer apply to the state that the client saw, and a retry could apply it twice |
+| **a writer that loses three times in a row leaves a request in etcd** | the next append takes it, and its writer pauses for two of the loser's tries. Both ride on the append's own transaction |
+
+Only the last was built (`crates/store/src/log/turns.rs`). It also serves the journal's logs, and no record depends on it. The pause
+is at most 0.8 s, so a client over 400 ms from etcd can still lose for as long as the leader is busy. A log in a directory has no
+such request, since all its writers are equally near.
