@@ -35,6 +35,10 @@ const CHUNKS_IN_A_WRITE: usize = 64;
 /// a fault between two. A large run has far more paths that may falter, and more to lose by a rollback.
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_PER_WORKER: Duration = Duration::from_millis(40);
+/// How long a connection may take to open. Nothing is lost meanwhile, and most that a run needs only later are
+/// for probes, so it pays to wait far longer than for a dead path.
+const LEAST_DIALLING: Duration = Duration::from_millis(2500);
+const DIALLING_PER_WORKER: Duration = Duration::from_millis(150);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Peers {
@@ -62,10 +66,9 @@ impl Peers {
         let (peers, connection) = (self.clone(), Connection::new());
         connection.enrol(run, index);
         connections.insert(to.id, connection.clone());
-        let patience = LEAST_PATIENCE.max(PATIENCE_PER_WORKER * workers.len() as u32);
-        let served = connection.clone();
+        let (served, run_size) = (connection.clone(), workers.len() as u32);
         self.runtime.spawn(async move {
-            let stream = dial(peers.id, to, &peers.credentials, patience).await;
+            let stream = dial(peers.id, to, &peers.credentials, run_size).await;
             peers.serve(to.id, served, stream).await;
         });
         connection
@@ -100,13 +103,9 @@ impl Peers {
 }
 
 /// No message is sent until the other has answered, so until then a failure loses nothing.
-async fn dial(
-    from: WorkerId,
-    to: Contact,
-    credentials: &Credentials,
-    patience: Duration,
-) -> io::Result<Stream> {
-    let began = Instant::now();
+async fn dial(from: WorkerId, to: Contact, credentials: &Credentials, run_size: u32) -> io::Result<Stream> {
+    let patience = LEAST_PATIENCE.max(PATIENCE_PER_WORKER * run_size);
+    let give_up_at = Instant::now() + LEAST_DIALLING.max(DIALLING_PER_WORKER * run_size);
     loop {
         let attempt = async {
             let greeting = Greeting::Shards { from, to: to.id, patience };
@@ -116,9 +115,7 @@ async fn dial(
             if is_meant { Ok(stream) } else { Err(io::Error::from(io::ErrorKind::ConnectionRefused)) }
         };
         match attempt.await {
-            Err(error)
-                if error.kind() != io::ErrorKind::ConnectionRefused && began.elapsed() < patience / 2 =>
-            {
+            Err(error) if error.kind() != io::ErrorKind::ConnectionRefused && Instant::now() < give_up_at => {
                 tokio::time::sleep(REDIAL_AFTER).await
             }
             outcome => return outcome,
@@ -258,29 +255,32 @@ mod tests {
 
     use super::*;
 
-    /// Dials worker 7, at an address where some connections are dropped before a worker answers with this id.
-    async fn dial_past(dropped: usize, id: WorkerId) -> io::Result<()> {
+    /// Dials worker 7, at an address where connections are dropped for a while before a worker answers with this id.
+    async fn dial_past(outage: Duration, run_size: u32, id: WorkerId) -> io::Result<()> {
         let credentials = Credentials::generate();
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).await?;
         let to = Contact { id: 7, address: listener.local_addr() };
         let answering = async {
-            for _ in 0..dropped {
+            let began = Instant::now();
+            while began.elapsed() < outage {
                 wire::read_greeting(&mut listener.accept().await?).await?;
             }
             let mut stream = listener.accept().await?;
             wire::read_greeting(&mut stream).await?;
             wire::write(&mut stream, &id).await.map(|()| stream)
         };
-        tokio::try_join!(dial(1, to, &credentials, Duration::from_secs(60)), answering).map(drop)
+        tokio::try_join!(dial(1, to, &credentials, run_size), answering).map(drop)
     }
 
     #[tokio::test]
-    async fn a_connection_that_fails_to_open_is_dialled_again() {
-        dial_past(3, 7).await.unwrap();
+    async fn a_large_run_dials_for_longer_than_a_small_one() {
+        let (small, large) = tokio::join!(dial_past(LEAST_PATIENCE, 4, 7), dial_past(LEAST_PATIENCE, 100, 7));
+        assert!(small.is_err() && large.is_ok(), "{small:?}, {large:?}");
     }
 
     #[tokio::test]
     async fn another_worker_at_the_address_is_a_refusal() {
-        assert_eq!(dial_past(0, 8).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+        let error = dial_past(Duration::ZERO, 400, 8).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 }
