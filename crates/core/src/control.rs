@@ -52,7 +52,11 @@ pub enum Control {
         rank: u32,
         /// Whether the log and the store answer it. If not, a worker that they do answer should take over.
         is_able: bool,
+        /// In a large cluster, the first in that line. Every worker keeps a link to it.
+        heir: Option<Contact>,
     },
+    /// To the heir, from the worker with this id: the link is for a summons, and for joining after it.
+    Standby(WorkerId),
     /// To a worker that may not know yet: this one has taken the lead, with the log record of this index.
     Summons(Contact, u64),
     /// To a worker or client: the node that it reached, with this id, does not lead.
@@ -91,6 +95,8 @@ pub struct Timings {
     pub model: String,
     /// For plain code.
     pub plain: f64,
+    /// For the same on all its threads at once, as a mean over a longer time. `None` if it did not try.
+    pub sustained: Option<f64>,
     /// For each kind that has a yardstick.
     pub kinds: BTreeMap<String, f64>,
 }

@@ -6,6 +6,7 @@
 //!
 //! A thousand workers that all read the log would silence it, and so depose a healthy leader. So the leader
 //! ranks them: a few heirs look at once, the others ever later, and whoever wins summons the rest.
+//! Opening a link to each would take seconds, so in a large cluster all keep one to the first heir.
 
 use crate::control::{Control, Profile, SILENCE, reticence};
 use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
@@ -25,6 +26,8 @@ const LOG_SILENCE_IF_REFUSED: Time = SECOND;
 const LOG_SILENCE_IF_UNFIT: Time = 5 * SECOND;
 /// Heirs claim at random times within this.
 const STAGGER: Time = 16 * MILLISECOND;
+/// The others leave the first heir this long to win.
+const HEAD_START: Time = 500 * MILLISECOND;
 /// Workers that start together have no ranks yet, so they read less often when the log is slow.
 const LONGEST_NEWCOMERS_REST: Time = 2 * SECOND;
 const REDIAL_AFTER: Time = SECOND;
@@ -57,6 +60,10 @@ pub(crate) struct Election {
     trusts_refusal: bool,
     has_joined: bool,
     reticence: Time,
+    /// The part of `reticence` that is left to the first heir.
+    head_start: Time,
+    /// The idle link to that heir.
+    standby: Option<(Contact, Link)>,
     is_leader_able: bool,
     search: Option<Search>,
     requests: Requests<Purpose>,
@@ -69,6 +76,12 @@ struct Search {
     beat_seen_at: Time,
     /// `NEVER` while a request is open.
     read_at: Time,
+}
+
+pub(crate) fn open_link(io: &mut Io, to: Contact) -> Link {
+    let link = Link::Dialed(io.number());
+    io.act(Action::Dial(link, to));
+    link
 }
 
 impl Election {
@@ -85,6 +98,8 @@ impl Election {
             trusts_refusal: true,
             has_joined: false,
             reticence: 0,
+            head_start: 0,
+            standby: None,
             is_leader_able: true,
             search: None,
             requests: Requests::default(),
@@ -100,6 +115,21 @@ impl Election {
         self.link
     }
 
+    pub fn is_standby(&self, link: Link) -> bool {
+        self.standby.is_some_and(|(_, standby)| standby == link)
+    }
+
+    fn stand_by(&mut self, io: &mut Io, heir: Option<Contact>) {
+        if let Some((_, link)) = self.standby.take_if(|(known, _)| Some(*known) != heir) {
+            io.act(Action::HangUp(link));
+        }
+        if let (Some(heir), None) = (heir, self.standby) {
+            let link = open_link(io, heir);
+            io.send(link, Control::Standby(self.profile.contact.id));
+            self.standby = Some((heir, link));
+        }
+    }
+
     pub fn forgive(&mut self, pause: Time) {
         self.heard_at += pause;
     }
@@ -110,9 +140,13 @@ impl Election {
             Control::NotLeader(id) => {
                 return self.drop_link(io, self.target.is_some_and(|target| target.id != id));
             }
-            Control::Beat { rank, is_able } => {
-                (self.reticence, self.is_leader_able) = (reticence(rank), is_able)
+            Control::Beat { rank, is_able, heir } => {
+                self.stand_by(io, heir.filter(|&heir| heir != self.profile.contact));
+                self.head_start = if self.standby.is_some() { HEAD_START } else { 0 };
+                (self.reticence, self.is_leader_able) = (reticence(rank) + self.head_start, is_able)
             }
+            // It was sent before the link became this one, and the Hello has yet to be answered.
+            Control::Summons(..) => return Outcome::Unchanged,
             _ => {}
         }
         (self.heard_at, self.is_welcome, self.has_joined, self.is_refused) = (io.now, true, true, false);
@@ -150,6 +184,7 @@ impl Election {
     }
 
     pub fn closed(&mut self, io: &mut Io, link: Link, refused: bool) -> Outcome {
+        self.standby.take_if(|(_, standby)| *standby == link);
         if self.link != Some(link) {
             return Outcome::Unchanged;
         }
@@ -179,8 +214,8 @@ impl Election {
     fn dial(&mut self, io: &mut Io) {
         self.dial_at = NEVER;
         if let (Some(target), None) = (self.target, self.link) {
-            let link = Link::Dialed(io.number());
-            io.act(Action::Dial(link, target));
+            let standby = self.standby.take_if(|(heir, _)| *heir == target);
+            let link = standby.map_or_else(|| open_link(io, target), |(_, link)| link);
             io.send(link, Control::Hello(self.profile.clone().into()));
             self.link = Some(link);
         }
@@ -256,6 +291,7 @@ impl Election {
                 let mut ledger = std::mem::take(&mut search.ledger);
                 ledger.apply(&record);
                 self.drop_link(io, false);
+                self.stand_by(io, None);
                 self.search = None;
                 Outcome::Won(Box::new(ledger))
             }
@@ -276,8 +312,8 @@ impl Election {
             return self.turn_to(io, leader);
         }
         let is_dead = self.is_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED);
-        let is_silent =
-            log_silence >= LOG_SILENCE && (io.now >= self.heard_at + SILENCE || !self.is_leader_able);
+        let is_silent = log_silence >= LOG_SILENCE
+            && (io.now >= self.heard_at + SILENCE + self.head_start || !self.is_leader_able);
         match &mut self.search {
             Some(search)
                 if (leader.is_none() || is_dead || is_silent)

@@ -1,16 +1,16 @@
 //! One worker's control plane: its election, its runs, and the leader if it leads.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kahn_process::Registry;
 
 use crate::budget::Budget;
 use crate::control::{BEAT, Control, News, Profile, Timings};
-use crate::election::{Election, Outcome};
+use crate::election::{Election, Outcome, open_link};
 use crate::io::{Action, Input, Io, Link};
 use crate::leader::Leader;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, WorkerId};
 use crate::plan::Contact;
 use crate::time::{Moment, SECOND, Time};
 use crate::worker::Worker;
@@ -38,6 +38,8 @@ pub struct Node {
     election: Election,
     leader: Option<Leader>,
     worker: Worker,
+    /// The links that workers keep to this one, in case it takes the lead.
+    standbys: BTreeMap<Link, WorkerId>,
     status_at: Time,
     is_leaving: bool,
     actions: VecDeque<Action>,
@@ -58,6 +60,7 @@ impl Node {
             registry,
             leader: None,
             worker: Worker::new(budget),
+            standbys: BTreeMap::new(),
             status_at: 0,
             is_leaving: false,
             actions: Default::default(),
@@ -88,7 +91,12 @@ impl Node {
                     outcome => self.follow(outcome),
                 }
             }
+            Input::Received(link, Control::Summons(leader, index)) if self.election.is_standby(link) => {
+                let outcome = self.election.summon(io, leader, index);
+                self.follow(outcome);
+            }
             Input::Received(Link::Dialed(_), _) => {}
+            Input::Received(link, Control::Standby(worker)) => _ = self.standbys.insert(link, worker),
             Input::Received(link, Control::Summons(leader, index)) => {
                 io.act(Action::HangUp(link));
                 if self.leader.is_none() {
@@ -103,6 +111,7 @@ impl Node {
             Input::Received(link, message) => match &mut self.leader {
                 Some(leader) => leader.receive(io, link, message),
                 None => {
+                    self.standbys.remove(&link);
                     io.send(link, Control::NotLeader(self.profile.contact.id));
                     io.act(Action::HangUp(link));
                 }
@@ -111,7 +120,10 @@ impl Node {
                 let outcome = self.election.closed(io, link, refused);
                 self.follow(outcome);
             }
-            Input::Closed { link, .. } => self.leader.iter_mut().for_each(|leader| leader.closed(io, link)),
+            Input::Closed { link, .. } => {
+                self.standbys.remove(&link);
+                self.leader.iter_mut().for_each(|leader| leader.closed(io, link));
+            }
             Input::Report(run, thread, report) => self.worker.take_report(io, run, thread, report),
             Input::PeerLost(run, peer) => self.worker.pass_on(run, News::PeerLost(peer)),
             Input::Hung(run, process) => self.worker.pass_on(run, News::Hung(process)),
@@ -179,9 +191,13 @@ impl Node {
     fn summon_workers(&mut self, ledger: &Ledger) {
         let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
         let workers: BTreeSet<Contact> = live.flat_map(|job| &job.workers).copied().collect();
-        for worker in workers.into_iter().filter(|&worker| worker != self.profile.contact) {
-            let link = Link::Dialed(self.io.number());
-            self.io.act(Action::Dial(link, worker));
+        let mut told = BTreeSet::from([self.profile.contact.id]);
+        for (link, worker) in std::mem::take(&mut self.standbys) {
+            self.io.send(link, Control::Summons(self.profile.contact, ledger.index));
+            told.insert(worker);
+        }
+        for worker in workers.into_iter().filter(|worker| !told.contains(&worker.id)) {
+            let link = open_link(&mut self.io, worker);
             self.io.send(link, Control::Summons(self.profile.contact, ledger.index));
             self.io.act(Action::HangUp(link));
         }

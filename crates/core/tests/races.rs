@@ -49,7 +49,7 @@ fn a_removed_jobs_chapter_does_not_close_that_of_its_namesake() {
 fn a_leader_keeps_its_own_worker_when_its_greeting_comes_back() {
     let (moment, contact) =
         (Moment { now: 0, unix: 0.0 }, Contact { id: 7, address: ([127, 0, 0, 1], 1).into() });
-    let timings = Timings { model: String::new(), plain: 1.0, kinds: BTreeMap::new() };
+    let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
     let profile = Profile { contact, threads: 1, memory: 1 << 30, kinds: BTreeMap::new(), timings };
     let (budget, timings) = (Arc::new(Budget::new(profile.memory, 1 << 20)), profile.timings.clone());
     let mut node =

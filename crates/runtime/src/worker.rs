@@ -104,7 +104,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
-    let timings = timings::take(&registry);
+    let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));
     let mut node =
         Node::new(NodeConfig { contact, threads: config.threads, budget, registry, timings }, clock.moment());
     let (links, requests) = Default::default();

@@ -110,7 +110,7 @@ impl Driver {
         }
     }
 
-    fn is_fetching(&self, context: &Context, is_meant: impl Fn(&Fetching) -> bool) -> bool {
+    pub fn is_fetching(&self, context: &Context, is_meant: impl Fn(&Fetching) -> bool) -> bool {
         context.requests.pending().any(|((name, fetching), ..)| *name == self.name && is_meant(fetching))
     }
 }

@@ -14,10 +14,10 @@ use super::members::Members;
 use super::run::{Audit, Placed};
 use super::seating::Seating;
 use super::writer::{Sequel, Writer};
-use crate::checkpoint::{self, PieceEntry};
+use crate::checkpoint::PieceEntry;
 use crate::control::Control;
 use crate::io::{Io, Link, Reply, Request, Requests};
-use crate::ledger::{Event, EventKind, Extent, Job, JobChange, JobState, RunChange, RunId};
+use crate::ledger::{Checkpoint, Event, EventKind, Extent, Job, JobChange, JobState, RunChange, RunId};
 use crate::plan::{Contact, Planner};
 use crate::shard::{Directive, StageId, Usage};
 use crate::time::Time;
@@ -35,6 +35,7 @@ pub(super) struct Context<'a> {
 pub(super) enum Fetching {
     Network(Extent),
     Manifest(Extent),
+    Merger(Checkpoint),
     Trim(Collection),
     Collection(Collection),
     Strays(Sweep),
@@ -264,6 +265,7 @@ impl Driver {
                 placed.waves.note_commit(context.io.now, *wave);
                 self.collect(context, Collection::Before(self.run, *wave, objects.clone()));
                 self.sweep(context);
+                self.merge_manifests(context);
                 self.consider_moving(context);
             }
             _ => {}
@@ -276,8 +278,10 @@ impl Driver {
                 self.load(context, &extent, reply).context("its network cannot be loaded")
             }
             Fetching::Manifest(extent) => {
-                self.take_manifest(&extent, reply).context("its checkpoint cannot be read")
+                let manifest = verified(&extent, reply);
+                manifest.and_then(|bytes| self.take_manifest(&bytes)).context("its checkpoint cannot be read")
             }
+            Fetching::Merger(checkpoint) => return self.commit_merger(context, checkpoint),
             Fetching::Trim(collection) => return self.list_checkpoints(context, collection),
             Fetching::Collection(collection) => return self.go_on_collecting(context, collection, reply),
             Fetching::Strays(sweep) => return self.go_on_sweeping(context, sweep, reply),
@@ -301,14 +305,7 @@ impl Driver {
                 Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
             self.loaded =
                 Some(Loaded { costs: Costs::new(&graph), classes: Planner::classes(&graph), stages, graph });
-        }
-        Ok(())
-    }
-
-    fn take_manifest(&mut self, extent: &Extent, reply: Reply) -> Result<()> {
-        if let Phase::Gathering { manifests, pieces, .. } = &mut self.phase {
-            pieces.extend(checkpoint::decode::<Vec<PieceEntry>>(&verified(extent, reply)?)?.0);
-            *manifests -= 1;
+            tracing::debug!("the network of {} is loaded", self.name);
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use super::job::{Context, Driver, Fetching, Phase};
 use super::members::is_crowd;
 use super::run::Placed;
-use super::seating::leaders_memory;
+use super::seating::{MANY_WORKERS, leaders_memory};
 use crate::control::Control;
 use crate::io::Link;
 use crate::ledger::{EventKind, JobState, RunChange};
@@ -44,8 +44,12 @@ impl Driver {
                 let is_crowd_due = is_crowd(missing, job.workers.len())
                     && !(is_settled
                         && self.pause.as_ref().is_none_or(|pause| context.io.now >= pause.since + settle));
+                // While a large run's workers stream in to a new leader, spares must not take their places.
+                let is_arriving = job.workers.len() >= MANY_WORKERS
+                    && missing > 0
+                    && context.io.now < context.members.changed_at + SETTLE;
                 ((self.has_run || is_settled) && !is_crowd_due)
-                    || up.len() >= most as usize
+                    || (up.len() >= most as usize && !is_arriving)
                     || (missing == 1 && job.workers.len() > 1)
             }
         }
@@ -73,7 +77,11 @@ impl Driver {
         if chosen.is_empty() {
             return self.hold(context, "no worker that has the job's kinds can be reached".into());
         }
-        if chosen.len() <= self.too_few_workers && job.most_workers > 0 {
+        if job.most_workers == 0 {
+            // It has been submitted again, perhaps to larger workers.
+            self.too_few_workers = 0;
+        }
+        if chosen.len() <= self.too_few_workers {
             let cause = format!("its queues do not fit on the {} workers that are left", chosen.len());
             return self.hold(context, cause);
         }
@@ -113,6 +121,8 @@ impl Driver {
                     context.io.send(link, Control::Prepare(Box::new(plan)));
                     busy.insert(link, index);
                 }
+                let speeds = || hosts.iter().map(|host| host.speed).collect::<Vec<_>>();
+                tracing::debug!("{} is placed on workers of speeds {:.2?}", self.name, speeds());
                 (self.phase, self.hold) =
                     (Phase::Placed(Box::new(Placed::new(workers, busy, places, now))), None);
             }

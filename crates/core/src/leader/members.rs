@@ -14,6 +14,10 @@ const BLAME_MEMORY: Time = 60 * SECOND;
 const FIRST_SHUNNING: Time = 15 * SECOND;
 /// A worker that would be slow to doubt the leader needs fewer beats, but one in this many.
 const MOST_BEATS_APART: u64 = 4;
+/// In a smaller cluster, workers find a new leader quickly enough without a link to it beforehand.
+const FEWEST_FOR_HEIR: usize = 32;
+/// Opening those links must not compete with a recovery.
+const CALM_FOR_HEIR: Time = 5 * SECOND;
 
 /// Whether these are too many of all the workers to have failed by chance at one time.
 pub(super) fn is_crowd(some: usize, all: usize) -> bool {
@@ -55,6 +59,7 @@ pub(super) struct Members {
     by_link: BTreeMap<Link, Member>,
     blame: BTreeMap<WorkerId, Blame>,
     beat_at: Time,
+    heir: Option<Link>,
     /// When a worker last joined.
     pub changed_at: Time,
     /// When a job last let go of its memory.
@@ -67,8 +72,9 @@ impl Members {
             by_link: BTreeMap::new(),
             blame: BTreeMap::new(),
             beat_at: now,
+            heir: None,
             changed_at: now,
-            released_at: 0,
+            released_at: now,
         }
     }
 
@@ -78,6 +84,10 @@ impl Members {
 
     pub fn iter(&self) -> impl Iterator<Item = (&Link, &Member)> {
         self.by_link.iter()
+    }
+
+    pub fn heir(&self) -> Option<Link> {
+        self.heir
     }
 
     pub fn link_of(&self, id: WorkerId) -> Option<Link> {
@@ -100,10 +110,11 @@ impl Members {
             },
         );
         self.changed_at = io.now;
-        io.send(link, Control::Beat { rank, is_able: true });
+        io.send(link, Control::Beat { rank, is_able: true, heir: None });
     }
 
     pub fn remove(&mut self, link: Link) -> Option<Contact> {
+        self.heir.take_if(|heir| *heir == link);
         self.by_link.remove(&link).map(|member| member.profile.contact)
     }
 
@@ -150,6 +161,7 @@ impl Members {
         let is_beat_due = (self.beat_at / BEAT) != (io.now / BEAT);
         self.beat_at = io.now;
         if is_beat_due {
+            self.appoint_heir(io.now);
             self.send_beats(io, is_able);
             self.blame.retain(|_, blame| io.now < blame.last_at.max(blame.shunned_until) + 10 * BLAME_MEMORY);
         }
@@ -164,15 +176,30 @@ impl Members {
         silent_for(if is_crowd { 3 * SILENCE } else { SILENCE }).collect()
     }
 
-    /// Spares rank first, having a core to lead with. Ids are random, so heirs seldom fail together.
+    /// Every worker dials a new heir, so it changes only to go from a busy worker to a spare.
+    fn appoint_heir(&mut self, now: Time) {
+        let has_runs = self.by_link.values().any(|member| !member.reserved.is_empty());
+        if has_runs && self.count() >= FEWEST_FOR_HEIR && now >= self.released_at + CALM_FOR_HEIR {
+            let others = self.by_link.iter().filter(|(link, _)| **link != Link::Own);
+            let first = others.min_by_key(|&(&link, member)| {
+                (!member.reserved.is_empty(), self.heir != Some(link), member.profile.contact.id)
+            });
+            self.heir = first.map(|(&link, _)| link);
+        }
+    }
+
+    /// Spares rank first, having a core to lead with. Ids are random, so those in front seldom fail together.
     fn send_beats(&mut self, io: &mut Io, is_able: bool) {
+        let heir = self.heir.map(|link| self.by_link[&link].profile.contact);
         let mut line: Vec<_> = self.by_link.iter_mut().filter(|(link, _)| **link != Link::Own).collect();
-        line.sort_by_key(|(_, member)| (!member.reserved.is_empty(), member.profile.contact.id));
+        line.sort_by_key(|(_, Member { profile, reserved, .. })| {
+            (heir != Some(profile.contact), !reserved.is_empty(), profile.contact.id)
+        });
         for (rank, (&link, member)) in (0..).zip(line) {
             let apart = (1 + reticence(rank.min(member.rank)) / SECOND).min(MOST_BEATS_APART);
             if (io.now / BEAT + Time::from(rank)).is_multiple_of(apart) {
                 member.rank = rank;
-                io.send(link, Control::Beat { rank, is_able });
+                io.send(link, Control::Beat { rank, is_able, heir });
             }
         }
     }

@@ -12,6 +12,7 @@ mod findings;
 mod gauge;
 mod job;
 mod launch;
+mod manifests;
 mod members;
 mod moves;
 mod news;

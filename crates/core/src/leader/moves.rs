@@ -19,10 +19,10 @@ impl Driver {
         // have lasted to be worth that.
         let replay = context.io.now - placed.waves.began;
         let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE + 10 * replay;
-        let (workers, could_use_more) = (placed.workers.len(), placed.links.len() == placed.workers.len());
+        let could_use_more = placed.links.len() == placed.workers.len();
         if self.leaver(context).is_some() {
             self.let_go(context);
-        } else if is_settled && could_use_more && self.choose_workers(context).len() > workers {
+        } else if is_settled && could_use_more && self.would_use_newcomers(context) {
             self.move_processes(context, "more workers have joined".into(), None);
         } else {
             self.consider_balancing(context, replay);

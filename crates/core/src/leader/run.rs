@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::balance::Balance;
 use super::findings::Findings;
 use super::job::{Context, Driver, Pause, Phase};
+use super::seating::Seating;
 use super::stopping::Surveys;
 use super::waves::Waves;
 use crate::control::Control;
@@ -74,6 +75,10 @@ impl Placed {
         }
     }
 
+    pub fn seating(&self) -> Seating {
+        (self.workers.clone(), self.places.iter().map(|place| place.seat).collect())
+    }
+
     pub fn shards(&self) -> usize {
         self.places.iter().filter(|place| place.index == 0).count()
     }
@@ -102,6 +107,7 @@ impl Driver {
         placed.started = (((unix - origin).max(job.least_age) * 1e9) as Time, now);
         placed.direct(context.io, self.run, &Directive::Go(placed.started.0));
         placed.waves.start(now);
+        tracing::debug!("all workers of {} have restored their part", self.name);
         let (workers, shards) = (placed.workers.clone(), placed.shards());
         placed.balance =
             Some(Balance::new(now, &loaded.graph, placed.links.len(), shards, now - placed.placed_at));

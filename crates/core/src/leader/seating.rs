@@ -1,9 +1,10 @@
 //! Which workers a run gets, what each offers, and where its processes would best sit.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use kahn_network::Graph;
 use kahn_network::placement::{Host, Seat, bottleneck, place, place_around};
-use kahn_network::{Graph, GraphChannel};
 
 use super::gauge::Window;
 use super::job::{Context, Driver, Phase};
@@ -21,7 +22,6 @@ const TELLING_RUN: Time = 5 * SECOND;
 pub(super) const MANY_WORKERS: usize = 64;
 /// ...unless the busiest thread would have this much more to do.
 const STAYING_ALLOWANCE: f64 = 1.15;
-const TRAFFIC_ALLOWANCE: f64 = 1.25;
 
 /// Workers, and each process's seat among them.
 pub(super) type Seating = (Vec<Contact>, Vec<Seat>);
@@ -34,7 +34,8 @@ pub(super) fn leaders_memory(graph: &Graph, link: Link) -> u64 {
 }
 
 impl Driver {
-    /// The workers that a run would get now: those it had, then the least loaded, and the leader last.
+    /// The workers that a run would get now: those it had, then the least loaded and the fastest. The leader
+    /// and its heir come last.
     pub fn choose_workers<'a>(&self, context: &'a Context) -> Chosen<'a> {
         self.choose_workers_but(context, None)
     }
@@ -51,9 +52,12 @@ impl Driver {
         let index = |member: &Member| before.get(&member.profile.contact).copied().unwrap_or(usize::MAX);
         let mut chosen: Vec<_> =
             context.members.iter().map(|(&link, member)| (link, member)).filter(is_fit).collect();
-        chosen.sort_by_key(|&(link, member)| {
+        let speeds = self.loaded.iter().flat_map(|loaded| speeds::expected(&loaded.graph, &chosen));
+        let speeds: BTreeMap<Link, f64> = chosen.iter().map(|&(link, _)| link).zip(speeds).collect();
+        chosen.sort_by_cached_key(|&(link, member)| {
             let load = member.reserved.keys().filter(|name| **name != self.name).count();
-            (index(member), load, link == Link::Own)
+            let speed = speeds.get(&link).map(|speed| Reverse(speed.to_bits()));
+            (index(member), load, link == Link::Own, context.members.heir() == Some(link), speed)
         });
         chosen.truncate(job.options.workers.map_or(usize::MAX, |workers| workers as usize));
         // The last fill the places of those that have gone, so that the others keep theirs.
@@ -99,8 +103,7 @@ impl Driver {
             self.learn_costs(context, &window);
         }
         if let Phase::Placed(placed) = &self.phase {
-            self.last_seating =
-                (placed.workers.clone(), placed.places.iter().map(|place| place.seat).collect());
+            self.last_seating = placed.seating();
         }
     }
 
@@ -109,35 +112,41 @@ impl Driver {
         if let Some((_, seats)) = self.wish.as_ref().filter(|(meant, _)| meant == workers) {
             return Some(seats.clone());
         }
-        let (before, seats) = &self.last_seating;
-        if before.len() < MANY_WORKERS {
-            return None;
-        }
-        let indexes: BTreeMap<_, _> = workers.iter().zip(0..).collect();
-        let heir = |(at, worker): (usize, &Contact)| {
-            let has_newcomer = || workers.get(at).is_some_and(|newcomer| !before.contains(newcomer));
-            indexes.get(worker).copied().or_else(|| has_newcomer().then_some(at))
-        };
-        let heirs: Vec<_> = before.iter().enumerate().map(heir).collect();
-        let kept: Vec<_> = seats.iter().map(|seat| heirs[seat.worker as usize]).collect();
-        let memory = reservations(graph, true);
-        let (staying, fresh) =
-            (place_around(graph, &memory, hosts, &kept).ok()?, place(graph, &memory, hosts).ok()?);
-        let may_stay = bottleneck(graph, &staying, hosts)
-            <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts)
-            || burdens_network(graph, (&staying, before.len()), (&fresh, workers.len()));
-        Some(if may_stay { staying } else { fresh })
+        seats_after(&self.last_seating, graph, workers, hosts)
+    }
+
+    /// Whether a move would give some work to workers that have joined.
+    pub fn would_use_newcomers(&self, context: &Context) -> bool {
+        let (Phase::Placed(placed), Some(loaded)) = (&self.phase, &self.loaded) else { return false };
+        let chosen = self.choose_workers(context);
+        let workers: Vec<_> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
+        let is_new = |seat: &Seat| seat.worker as usize >= placed.workers.len();
+        workers.len() > placed.workers.len()
+            && seats_after(&placed.seating(), &loaded.graph, &workers, &self.hosts(&chosen))
+                .is_none_or(|seats| seats.iter().any(is_new))
     }
 }
 
-/// Whether a large cluster's workers would each send much more under new seats. What a byte costs between
-/// machines is not measured, and can be far more than placement assumes.
-fn burdens_network(graph: &Graph, present: (&[Seat], usize), new: (&[Seat], usize)) -> bool {
-    let sent_by_each = |(seats, workers): (&[Seat], usize)| {
-        let crosses = |channel: &&GraphChannel| {
-            seats[channel.writer as usize].worker != seats[channel.reader as usize].worker
-        };
-        graph.channels.iter().filter(crosses).map(|channel| channel.traffic).sum::<f64>() / workers as f64
+/// The seats of a large run's successor. A newcomer takes over the whole share of the worker whose place it has.
+fn seats_after(
+    (before, seats): &Seating,
+    graph: &Graph,
+    workers: &[Contact],
+    hosts: &[Host],
+) -> Option<Vec<Seat>> {
+    if before.len() < MANY_WORKERS {
+        return None;
+    }
+    let indexes: BTreeMap<_, _> = workers.iter().zip(0..).collect();
+    let successor = |(at, worker): (usize, &Contact)| {
+        let has_newcomer = || workers.get(at).is_some_and(|newcomer| !before.contains(newcomer));
+        indexes.get(worker).copied().or_else(|| has_newcomer().then_some(at))
     };
-    sent_by_each(new) > TRAFFIC_ALLOWANCE * sent_by_each(present)
+    let successors: Vec<_> = before.iter().enumerate().map(successor).collect();
+    let kept: Vec<_> = seats.iter().map(|seat| successors[seat.worker as usize]).collect();
+    let memory = reservations(graph, true);
+    let (staying, fresh) =
+        (place_around(graph, &memory, hosts, &kept).ok()?, place(graph, &memory, hosts).ok()?);
+    let may_stay = bottleneck(graph, &staying, hosts) <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts);
+    Some(if may_stay { staying } else { fresh })
 }

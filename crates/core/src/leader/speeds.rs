@@ -1,6 +1,7 @@
 //! How fast each worker can be expected to run a job.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use kahn_network::Graph;
 
@@ -13,6 +14,8 @@ const LEADING_PER_WORKER: f64 = 0.001;
 const MOST_LEADING: f64 = 0.8;
 /// Less is not worth an uneven placement.
 const LEAST_LEADING: f64 = 0.05;
+/// A machine that keeps up this part of its model's best pace is taken to be like the others.
+const USUAL_PACE: f64 = 0.75;
 
 /// The speed of each worker's threads at this graph's mix of kinds, less what leading takes.
 pub(super) fn expected(graph: &Graph, workers: &[(Link, &Member)]) -> Vec<f64> {
@@ -24,22 +27,42 @@ pub(super) fn expected(graph: &Graph, workers: &[(Link, &Member)]) -> Vec<f64> {
         let part = leading / f64::from(member.profile.threads);
         if link == Link::Own && part >= LEAST_LEADING { speed * (1.0 - part) } else { speed }
     };
-    at_mix(&costs, &timings).into_iter().zip(workers).map(net).collect()
+    let machines: Vec<_> = workers.iter().map(|(_, member)| member.profile.contact.address.ip()).collect();
+    let speeds = at_mix(&costs, &timings).into_iter().zip(paces(&machines, &timings));
+    speeds.map(|(speed, pace)| speed * pace).zip(workers).map(net).collect()
+}
+
+/// The part of its model's speed that each worker's machine keeps up, with its clock and whatever else it runs.
+/// Workers that start together disturb each other, so a machine's get their median. It is rounded to half a
+/// doubling, so that noise doesn't tell like machines apart.
+fn paces(machines: &[IpAddr], workers: &[&Timings]) -> Vec<f64> {
+    let best = medians(workers.iter().map(|timings| (&timings.model, timings.plain)));
+    let pace = |timings: &Timings| timings.sustained.map_or(1.0, |seconds| best[&timings.model] / seconds);
+    let paces = medians(machines.iter().zip(workers).map(|(machine, timings)| (machine, pace(timings))));
+    let rounded =
+        |pace: f64| if pace < USUAL_PACE { ((2.0 * pace.log2()).round() / 2.0).exp2() } else { 1.0 };
+    machines.iter().map(|machine| rounded(paces[machine])).collect()
+}
+
+fn medians<Key: Ord>(values: impl Iterator<Item = (Key, f64)>) -> BTreeMap<Key, f64> {
+    let mut alike = BTreeMap::<Key, Vec<f64>>::new();
+    values.for_each(|(key, value)| alike.entry(key).or_default().push(value));
+    alike.into_iter().map(|(key, values)| (key, median(values))).collect()
 }
 
 /// A few milliseconds say more about a worker's neighbours than about the worker, so all of one model get
 /// that model's median. Costs are taken to be those of the fastest.
 fn at_mix(costs: &BTreeMap<&str, f64>, workers: &[&Timings]) -> Vec<f64> {
-    let mut models = BTreeMap::<&str, Vec<&Timings>>::new();
-    workers.iter().for_each(|timings| models.entry(&timings.model).or_default().push(timings));
     let total: f64 = costs.values().sum();
-    let mut slowness: BTreeMap<&str, f64> = models.keys().map(|&model| (model, 0.0)).collect();
+    let mut slowness: BTreeMap<&str, f64> = workers.iter().map(|timings| (&*timings.model, 0.0)).collect();
     for (&kind, &cost) in costs {
-        let seconds = |timings: &&Timings| timings.kinds.get(kind).copied().unwrap_or(timings.plain);
-        let typical: Vec<f64> =
-            models.values().map(|alike| median(alike.iter().map(seconds).collect())).collect();
-        let least = typical.iter().copied().fold(f64::INFINITY, f64::min);
-        slowness.values_mut().zip(typical).for_each(|(sum, seconds)| *sum += cost / total * seconds / least);
+        let seconds = |timings: &Timings| timings.kinds.get(kind).copied().unwrap_or(timings.plain);
+        let typical = medians(workers.iter().map(|timings| (&timings.model, seconds(timings))));
+        let least = typical.values().copied().fold(f64::INFINITY, f64::min);
+        slowness
+            .values_mut()
+            .zip(typical.values())
+            .for_each(|(sum, seconds)| *sum += cost / total * seconds / least);
     }
     // A graph that declares no cost gives no number.
     workers.iter().map(|timings| 1.0 / slowness[timings.model.as_str()].max(1.0)).collect()
@@ -55,7 +78,12 @@ mod tests {
     use super::*;
 
     fn timings(model: &str, plain: f64, products: f64) -> Timings {
-        Timings { model: model.into(), plain, kinds: [("correlator".into(), products)].into() }
+        Timings {
+            model: model.into(),
+            plain,
+            sustained: None,
+            kinds: [("correlator".into(), products)].into(),
+        }
     }
 
     #[test]
@@ -64,6 +92,14 @@ mod tests {
         assert_eq!(at_mix(&[("add", 1.0)].into(), &workers), [1.0, 1.0]);
         assert_eq!(at_mix(&[("add", 1.0), ("correlator", 1.0)].into(), &workers), [1.0, 0.5]);
         assert_eq!(at_mix(&[("add", 0.0)].into(), &workers), [1.0, 1.0]);
+    }
+
+    #[test]
+    fn a_machine_that_cannot_keep_up_its_models_pace_is_slower() {
+        let seen = [(1, 1.1), (2, 1.25), (3, 2.1), (4, 1.0), (4, 3.0), (4, 1.0)];
+        let machines = seen.map(|(machine, _)| IpAddr::from([10, 0, 0, machine]));
+        let workers = seen.map(|(_, seconds)| Timings { sustained: Some(seconds), ..timings("a", 1.0, 1.0) });
+        assert_eq!(paces(&machines, &workers.each_ref()), [1.0, 1.0, 0.5, 1.0, 1.0, 1.0]);
     }
 
     #[test]

@@ -331,7 +331,7 @@ pub struct Checkpoint {
     pub run: RunId,
     /// Its number in that run.
     pub wave: u64,
-    /// Each worker's manifest.
+    /// Each worker's manifest, or one that has them all.
     pub manifests: Vec<Extent>,
     /// The offset from which each live source reads after a restore. Earlier bytes are no longer needed.
     pub fed: Vec<(ProcessId, u64)>,

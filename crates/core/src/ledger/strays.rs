@@ -33,7 +33,9 @@ impl Strays {
     }
 
     pub(super) fn note_checkpoint(&mut self, wave: u64) {
-        self.waves = self.waves.last().copied().into_iter().chain([wave]).collect();
+        if self.waves.last() != Some(&wave) {
+            self.waves = self.waves.last().copied().into_iter().chain([wave]).collect();
+        }
     }
 
     /// Whether an object in one of the folders was never saved. It is final once a later run has begun.

@@ -114,6 +114,26 @@ fn a_worker_that_a_job_needs_is_not_drained() {
     workers.drain(&scene, &only);
 }
 
+#[test]
+fn a_large_run_stays_in_place_for_one_newcomer_and_a_new_leader_reads_one_manifest() {
+    let (scene, mut workers) = (crate::scene(&PIPELINES.replace("n = 8", "n = 256")), Workers::default());
+    let [leader, ..] = [(); 64].map(|()| workers.add(&scene));
+    scene.expect(0, "submit network.toml");
+    await_work_on(&scene, &leader);
+    let newcomer = workers.add(&scene);
+    // Six seconds of output, which is long enough for a move, and for the newcomer to be made heir.
+    scene.await_saved("job", "out0", scene.await_saved("job", "out0", 0) + 6 * 500 * 8);
+    assert_eq!(causes(&scene, "move"), [""; 0]);
+    eventually("a merged manifest", || {
+        let mut entries = walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().flatten();
+        entries.find(|entry| entry.file_name().to_string_lossy().ends_with("-all"))
+    });
+    workers.0.remove(&leader);
+    await_work_on(&scene, &newcomer);
+    assert_eq!(causes(&scene, "recovery"), ["a new leader took over"]);
+    stop_and_check_pipelines(&scene);
+}
+
 /// Eight like branches, of which only the first two get tokens, so that they begin on one thread.
 fn lopsided(rate: &str) -> Scene {
     crate::scene(&format!(

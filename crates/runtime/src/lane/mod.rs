@@ -82,6 +82,13 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic in the runtime ends the worker")
 }
 
+/// Gives this thread a lane's priority.
+pub(crate) fn lower_priority() {
+    if let Err(error) = rustix::process::nice(NICENESS) {
+        tracing::warn!("a lane's priority cannot be lowered: {error}");
+    }
+}
+
 impl Lane {
     fn wake(&self) {
         lock(&self.thread).iter().for_each(Thread::unpark);
@@ -192,9 +199,7 @@ impl Lanes {
 
     /// Returns if another thread has taken the lane over.
     fn drive(&self, lane: &Lane) {
-        if let Err(error) = rustix::process::nice(NICENESS) {
-            tracing::warn!("a lane's priority cannot be lowered: {error}");
-        }
+        lower_priority();
         let (mut last_run, mut idle_runs, mut tidy_at) = (0, 0, 0);
         let mut shards = lock(&lane.shards);
         loop {

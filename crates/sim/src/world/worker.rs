@@ -65,6 +65,7 @@ impl World<'_> {
             timings: Timings {
                 model: machine.to_string(),
                 plain: 1.0 + (contact.id % 3) as f64,
+                sustained: contact.id.is_multiple_of(5).then_some(4.0),
                 kinds: BTreeMap::new(),
             },
         };

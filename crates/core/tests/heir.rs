@@ -1,0 +1,47 @@
+//! In a large cluster, a change of leader opens no connection between the heir and the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kahn_core::budget::Budget;
+use kahn_core::control::{Control, Timings};
+use kahn_core::io::{Action, Input, Link};
+use kahn_core::plan::Contact;
+use kahn_core::time::Moment;
+use kahn_core::{Node, NodeConfig};
+
+fn contact(id: u8) -> Contact {
+    Contact { id: id.into(), address: ([10, 0, 0, id], 7400).into() }
+}
+
+/// What the node does about a message.
+fn tell(node: &mut Node, link: Link, message: Control) -> Vec<Action> {
+    node.handle(Moment { now: 0, unix: 0.0 }, Input::Received(link, message));
+    node.advance(Moment { now: 0, unix: 0.0 });
+    std::iter::from_fn(|| node.action()).collect()
+}
+
+fn dialled(actions: &[Action]) -> Option<(Link, Contact)> {
+    actions
+        .iter()
+        .find_map(|action| if let Action::Dial(link, to) = action { Some((*link, *to)) } else { None })
+}
+
+#[test]
+fn a_worker_joins_the_heir_on_the_link_that_it_kept() {
+    let (leader, heir, budget) = (contact(1), contact(2), Arc::new(Budget::new(1 << 30, 1 << 20)));
+    let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
+    let config = NodeConfig { contact: contact(3), threads: 1, budget, registry: Arc::default(), timings };
+    let node = &mut Node::new(config, Moment { now: 0, unix: 0.0 });
+    let (link, _) = dialled(&tell(node, Link::Accepted(1), Control::Summons(leader, 1))).unwrap();
+
+    let beat = || Control::Beat { rank: 9, is_able: true, heir: Some(heir) };
+    let (kept, to) = dialled(&tell(node, link, beat())).unwrap();
+    assert_eq!((to, dialled(&tell(node, link, beat()))), (heir, None));
+
+    let actions = tell(node, kept, Control::Summons(heir, 2));
+    assert_eq!(dialled(&actions), None);
+    assert!(
+        actions.iter().any(|action| matches!(action, Action::Send(link, Control::Hello(_)) if *link == kept))
+    );
+}
