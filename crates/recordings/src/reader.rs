@@ -48,10 +48,10 @@ pub struct Description {
     pub start: Option<u64>,
 }
 
-/// The Unix nanosecond that is `samples` after a second.
-pub(crate) fn instant(second: u64, samples: u64, sample_rate: Option<f64>) -> Option<u64> {
+/// The Unix nanosecond that is `samples` after another.
+pub(crate) fn instant(nanosecond: u64, samples: u64, sample_rate: Option<f64>) -> Option<u64> {
     let later = samples as f64 * 1e9 / sample_rate.unwrap_or(SAMPLE_RATE.into());
-    second.checked_mul(1_000_000_000)?.checked_add(later.round() as u64)
+    nanosecond.checked_add(later.round() as u64)
 }
 
 /// A place in a stream. The default is its start.

@@ -76,11 +76,15 @@ impl Recording {
         Ok(reader)
     }
 
+    /// The Unix nanosecond of the first sample, if the file can be read and tells, and is to be believed.
+    pub fn start(&self) -> Option<u64> {
+        (!self.ignore_start).then(|| self.open_reader().ok()?.description().start)?
+    }
+
     /// Refuses recordings that are to be played side by side, if their files start at different times. One that
     /// cannot be opened is left for its process to refuse.
     pub fn check_in_step<'a>(recordings: impl IntoIterator<Item = &'a Self>) -> Result<()> {
-        let timed = recordings.into_iter().filter(|recording| !recording.ignore_start);
-        let mut starts = timed.filter_map(|each| Some((each, each.open_reader().ok()?.description().start?)));
+        let mut starts = recordings.into_iter().filter_map(|each| Some((each, each.start()?)));
         let Some((first, first_start)) = starts.next() else { return Ok(()) };
         for (other, start) in starts {
             let apart = Duration::from_nanos(start.abs_diff(first_start));

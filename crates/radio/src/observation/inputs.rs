@@ -44,6 +44,10 @@ impl Input {
         Ok(input)
     }
 
+    pub fn recording(&self) -> Option<&Recording> {
+        if let Self::Recording(recording) = self { Some(recording) } else { None }
+    }
+
     /// Adds the source of antenna `number`, and returns the process whose output 0 has its blocks.
     pub fn add_to(&self, network: &mut Network, plan: &Plan, number: usize) -> ProcessHandle {
         let (name, integration) = (format!("antenna_{number}"), plan.instrument.integration);

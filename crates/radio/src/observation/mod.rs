@@ -1,6 +1,7 @@
 //! An observation as the command line asks for it.
 
 mod array_file;
+mod doubts;
 mod inputs;
 mod manifest;
 mod site;
@@ -125,6 +126,11 @@ impl Observation {
         Ok(wiring::network(&self.name, &self.plan()?))
     }
 
+    /// What the request allows, but probably doesn't mean.
+    pub fn doubts(&self) -> Result<Vec<String>> {
+        Ok(doubts::about(&self.plan()?))
+    }
+
     /// What generators put in the sky.
     pub fn truth(&self) -> Result<Truth> {
         Ok(Truth::of(&self.plan()?))
@@ -172,10 +178,7 @@ impl Observation {
         let antennas = inputs.len();
         let inputs = recordings.unwrap_or(inputs);
         ensure!(inputs.len() == antennas, "--input has {} recordings, for {antennas} antennas", inputs.len());
-        Recording::check_in_step(inputs.iter().filter_map(|input| match input {
-            Input::Recording(recording) => Some(&**recording),
-            _ => None,
-        }))?;
+        Recording::check_in_step(inputs.iter().filter_map(Input::recording))?;
 
         let positions = instrument.layout.positions();
         let simulation = Simulation { seed: self.seed, antennas, radius: array_radius(&positions) };

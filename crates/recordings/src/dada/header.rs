@@ -32,7 +32,7 @@ pub(super) struct Header {
     pub stated_bytes: Option<u64>,
     /// `OBS_OFFSET`: the bytes of the observation that come before these.
     pub observation_offset: u64,
-    /// `UTC_START`, the time of the observation's first byte, as a Unix second.
+    /// `UTC_START` and `PICOSECONDS`, the time of the observation's first byte, in nanoseconds of Unix time.
     pub observation_start: Option<u64>,
     pub layout: Layout,
 }
@@ -70,6 +70,12 @@ impl Text {
         let count = self.number::<u32>(key)?.unwrap_or(1) as usize;
         ensure!((1..=BUFFER_BYTES).contains(&count), "{key} cannot be {count}");
         Ok(count)
+    }
+
+    fn start(&self) -> Option<u64> {
+        let time = DateTime::strptime("%Y-%m-%d-%H:%M:%S%.f", self.word("UTC_START")?).ok()?;
+        let nanoseconds = u64::try_from(TimeZone::UTC.to_timestamp(time).ok()?.as_nanosecond()).ok()?;
+        nanoseconds.checked_add(self.number::<u64>("PICOSECONDS").ok()?.unwrap_or(0) / 1000)
     }
 
     fn layout(&self) -> Result<Layout> {
@@ -121,15 +127,10 @@ impl Header {
             header_bytes,
             stated_bytes: text.number("FILE_SIZE")?.filter(|&bytes| bytes > 0),
             observation_offset: text.number("OBS_OFFSET")?.unwrap_or(0),
-            observation_start: text.word("UTC_START").and_then(unix_second),
+            observation_start: text.start(),
             layout: text.layout()?,
         })
     }
-}
-
-fn unix_second(time: &str) -> Option<u64> {
-    let time = DateTime::strptime("%Y-%m-%d-%H:%M:%S", time).ok()?;
-    TimeZone::UTC.to_timestamp(time).ok()?.as_second().try_into().ok()
 }
 
 /// The header of a file with one stream of 8+8-bit samples.

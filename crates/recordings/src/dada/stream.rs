@@ -64,7 +64,7 @@ impl Stream {
         }
         let samples = this.segments.last().map_or(0, Segment::end);
         let earlier = first.observation_offset / this.step_bytes();
-        let start = first.observation_start.and_then(|second| instant(second, earlier, sample_rate));
+        let start = first.observation_start.and_then(|start| instant(start, earlier, sample_rate));
         Ok((this, Description { samples, sample_rate, complex, bits: 8, start }))
     }
 

@@ -134,7 +134,7 @@ impl Stream {
         let sample_rate = frames_per_second.map(|frames| (frames * frame_samples) as f64);
         let second = unix_second(first.epoch, start.second);
         let description = Description {
-            start: instant(second, u64::from(start.number) * frame_samples, sample_rate),
+            start: instant(second * 1_000_000_000, u64::from(start.number) * frame_samples, sample_rate),
             samples: samples.context("its timestamps span an impossible time")?,
             sample_rate,
             complex: format.complex,

@@ -110,3 +110,16 @@ fn recordings_that_start_apart_are_not_played_side_by_side() {
     assert!(refusal.contains("b.dada") && refusal.contains("c.vdif start 1.6ms apart"), "{refusal}");
     Recording::check_in_step([&vdif, &Recording { ignore_start: true, ..late }]).unwrap();
 }
+
+#[test]
+fn a_dada_start_counts_to_a_fraction_of_a_second() {
+    let folder = Folder::new();
+    let [whole, fraction, picoseconds] = ["00", "00.25", "00\nPICOSECONDS 250000000000"].map(|seconds| {
+        let header = format!("NDIM 2\nUTC_START 2026-03-01-22:00:{seconds}");
+        Recording::new(folder.file(&format!("{}.dada", seconds.len()), &dada(&header, &[1; 8])))
+    });
+    Recording::check_in_step([&fraction, &picoseconds]).unwrap();
+    for late in [fraction, picoseconds] {
+        assert!(Recording::check_in_step([&whole, &late]).unwrap_err().to_string().contains("250ms apart"));
+    }
+}
