@@ -13,10 +13,15 @@ use crate::{Client, Cursor, Selection, bad_input};
 
 /// Small appends are gathered, since a file is open only while it is written.
 const BUFFER_BYTES: usize = 32 << 10;
+/// A file system commits syncs that wait together as one.
+const SYNCS_AT_ONCE: usize = 16;
 
 /// A file `NAME.bin` for each of any number of sinks. Until [`SinkFiles::finish`] they are called
 /// `NAME.bin.partial`, so a failed export neither looks whole nor spoils an earlier one.
-pub struct SinkFiles(BTreeMap<ProcessId, SinkFile>);
+pub struct SinkFiles {
+    directory: PathBuf,
+    files: BTreeMap<ProcessId, SinkFile>,
+}
 
 struct SinkFile {
     partial: PathBuf,
@@ -46,12 +51,12 @@ impl SinkFiles {
             File::create(&partial).with_context(|| partial.display().to_string())?;
             Ok((id, SinkFile { partial, buffer: Vec::new() }))
         };
-        sinks.into_iter().map(create).collect::<Result<_>>().map(Self)
+        Ok(Self { directory: directory.into(), files: sinks.into_iter().map(create).collect::<Result<_>>()? })
     }
 
     /// Adds bytes to a sink's file.
     pub fn append(&mut self, sink: ProcessId, bytes: &[u8]) -> Result<()> {
-        let file = self.0.get_mut(&sink).context("no file was made for the sink")?;
+        let file = self.files.get_mut(&sink).context("no file was made for the sink")?;
         if file.buffer.len() + bytes.len() > BUFFER_BYTES {
             return file.write_after_buffer(bytes);
         }
@@ -60,22 +65,60 @@ impl SinkFiles {
     }
 
     /// Gives the files their names.
-    pub fn finish(self) -> Result<()> {
-        self.0.into_values().try_for_each(|mut file| {
-            file.write_after_buffer(&[])?;
-            let whole = file.partial.with_extension("");
-            fs::rename(&file.partial, &whole).with_context(|| whole.display().to_string())
+    pub fn finish(mut self, durability: Durability) -> Result<()> {
+        self.files.values_mut().try_for_each(|file| file.write_after_buffer(&[]))?;
+        let partials: Vec<_> = self.files.values().map(|file| file.partial.as_path()).collect();
+        durability.ensure(&partials)?;
+        for partial in partials {
+            let whole = partial.with_extension("");
+            fs::rename(partial, &whole).with_context(|| whole.display().to_string())?;
+        }
+        durability.ensure(&[&self.directory])
+    }
+}
+
+/// What finished files must survive.
+#[derive(Clone, Copy, Debug)]
+pub enum Durability {
+    /// A power cut, since they are the only copy once their job is removed.
+    Synced,
+    /// Only the end of this process.
+    Scratch,
+}
+
+impl Durability {
+    fn ensure(self, paths: &[&Path]) -> Result<()> {
+        let Self::Synced = self else { return Ok(()) };
+        let sync = |path: &&Path| {
+            File::open(path).and_then(|file| file.sync_all()).with_context(|| path.display().to_string())
+        };
+        std::thread::scope(|scope| {
+            let shares = paths.chunks(paths.len() / SYNCS_AT_ONCE + 1);
+            let threads: Vec<_> =
+                shares.map(|paths| scope.spawn(|| paths.iter().try_for_each(sync))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a sync doesn't panic"))
         })
     }
 }
 
 impl Client {
-    /// Writes the selected bytes of each sink to `NAME.bin` in a directory.
+    /// Writes the selected bytes of each sink to `NAME.bin` in a directory, and syncs them.
     pub async fn export(&self, job: &Job, selection: &Selection, directory: &Path) -> Result<()> {
+        self.export_as(job, selection, directory, Durability::Synced).await
+    }
+
+    /// As [`Client::export`], with a choice of durability.
+    pub async fn export_as(
+        &self,
+        job: &Job,
+        selection: &Selection,
+        directory: &Path,
+        durability: Durability,
+    ) -> Result<()> {
         let sinks = selection.sinks.iter().map(|id| (*id, job.sinks[id].name.as_str()));
         let mut files = SinkFiles::create(directory, sinks)?;
         self.read_output(job, selection, &mut Cursor::default(), |sink, bytes| files.append(sink, bytes))
             .await?;
-        files.finish()
+        files.finish(durability)
     }
 }

@@ -26,7 +26,7 @@ mod stopping;
 mod tests;
 
 pub use client::Client;
-pub use export::SinkFiles;
+pub use export::{Durability, SinkFiles};
 pub use history::Cursor;
 pub use kahn_core::ledger;
 pub use output::Selection;

@@ -58,9 +58,10 @@ class Job:
                 raise
             raise JobStopped(str(error), status) from None
 
-    def stop(self) -> None:
-        """Ends the job's sources, so that it saves what it has and finishes."""
-        self._call("stop")
+    def stop(self, *, fill_gaps: bool = False, end_short: bool = False) -> None:
+        """Ends the job's sources, so that it saves what it has and finishes. The flags are `kahn stop`'s."""
+        with self.explaining_stop():
+            self._call("stop", fill_gaps=fill_gaps, end_short=end_short)
 
     def cancel(self) -> None:
         """Stops the job where it is. It keeps its output, and resumes if submitted again."""
@@ -79,7 +80,12 @@ class Job:
 
     def fed_bytes(self, source: str) -> int:
         """How many bytes of a `live` source are durable: the offset at which to carry on."""
-        return int(self._call("feed", source, acks=True, keep_open=True).split()[-1])
+        sources = self.status().json.get("live_sources", {})
+        if source not in sources:
+            # The command's refusal suggests a name.
+            self._call("feed", source, keep_open=True)
+            raise KahnError(f"the journal of `{source}` cannot be read")
+        return int(sources[source]["durable"])
 
     def read(
         self, sink: str, dtype: DTypeLike = np.uint8, start: int = 0, stop: int | None = None
@@ -144,11 +150,17 @@ class Job:
             raise _partial_row(sink, row, left_over)
 
     def export(
-        self, directory: PathLike, sinks: Iterable[str] = (), *, offset: int = 0, length: int | None = None
+        self,
+        directory: PathLike,
+        sinks: Iterable[str] = (),
+        *,
+        offset: int = 0,
+        length: int | None = None,
+        sync: bool = True,
     ) -> None:
         """Writes these sinks, or all, as `NAME.bin`. `offset` and `length` count bytes within each."""
         names = sinks if isinstance(sinks, str) else ",".join(sinks)
-        self._call("export", directory, sink=names or None, offset=offset, length=length)
+        self._call("export", directory, sink=names or None, offset=offset, length=length, no_sync=not sync)
 
 
 def _row_type(dtype: DTypeLike) -> np.dtype[Any]:

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use kahn_client::{Cursor, Selection, bad_input};
+use kahn_client::{Cursor, Durability, Selection, bad_input};
 use kahn_network::ByteSize;
 
 use super::JobArgument;
@@ -71,6 +71,9 @@ pub struct Export {
     /// Only these sinks, with commas between; `beam_*` stands for beam_0, beam_1 and so on
     #[arg(long = "sink", value_name = "NAMES", value_delimiter = ',')]
     sinks: Vec<String>,
+    /// Don't wait until the files are safe from a power cut
+    #[arg(long)]
+    no_sync: bool,
     #[command(flatten)]
     range: ByteRange,
 }
@@ -81,6 +84,9 @@ impl Export {
         let job = client.job(&self.job.name)?;
         let sinks =
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
-        client.export(job, &Selection { bytes: self.range.bytes(), ..sinks }, &self.directory).await
+        let durability = if self.no_sync { Durability::Scratch } else { Durability::Synced };
+        client
+            .export_as(job, &Selection { bytes: self.range.bytes(), ..sinks }, &self.directory, durability)
+            .await
     }
 }

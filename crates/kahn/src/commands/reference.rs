@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use kahn_client::{SinkFiles, bad_input};
+use kahn_client::{Durability, SinkFiles, bad_input};
 use kahn_network::{Graph, reference};
 use kahn_process::{Registry, Role};
 
@@ -74,7 +74,7 @@ pub fn export_meaning(
     let meaning = reference::stream_until(graph, registry, feeds, stops, None, |sink, bytes| {
         files.append(sink, bytes)
     })?;
-    files.finish()?;
+    files.finish(Durability::Scratch)?;
     for cycle in &meaning.cycles {
         note(format!("deadlock: each of these waits on the next: {}", cycle.join(", ")));
     }

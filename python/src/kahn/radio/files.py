@@ -1,5 +1,6 @@
 """Output files that appear whole or not at all."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,6 +19,17 @@ def replacing(path: PathLike) -> Iterator[Path]:
     partial = whole.with_name(f"{whole.name}.partial")
     try:
         yield partial
+        # Once the job is removed, this is the only copy.
+        _sync(partial)
         partial.replace(whole)
+        _sync(whole.parent)
     finally:
         partial.unlink(missing_ok=True)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

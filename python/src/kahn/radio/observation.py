@@ -166,7 +166,9 @@ class Observation:
         """One `export` passes over the log and the stored objects once, where each `cat` would again."""
         with tempfile.TemporaryDirectory(prefix="kahn-", dir=scratch) as directory:
             if sinks:
-                self.job.export(directory, sinks, offset=rows.start * row_bytes, length=len(rows) * row_bytes)
+                self.job.export(
+                    directory, sinks, offset=rows.start * row_bytes, length=len(rows) * row_bytes, sync=False
+                )
             paths = [Path(directory, f"{sink}.bin") for sink in sinks]
             if any(path.stat().st_size != len(rows) * row_bytes for path in paths):
                 raise KahnError(f"job `{self.job.name}` has less than it had: was it removed and run again?")
