@@ -41,6 +41,17 @@ def test_without_a_token_only_this_machine_is_answered_and_only_gets(submitted):
     assert {fetch(address, path, method)[0] for path in DATA for method in ["POST", "PUT", "DELETE"]} == {405}
 
 
+def test_another_user_of_the_machine_needs_a_token(submitted):
+    def status_as_nobody(address):
+        curl = ["curl", "--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"]
+        request = [*curl, "--oauth2-bearer", TOKEN, address + "metrics"]
+        return subprocess.check_output(request, user="nobody", cwd="/", text=True)
+
+    address = submitted.watch()
+    assert (status_as_nobody(address), fetch(address, "/metrics")[0]) == ("403", 200)
+    assert status_as_nobody(submitted.watch("--token-file=token")) == "200"
+
+
 def test_bad_settings_are_refused_before_anything_starts(submitted):
     (submitted.directory / "short").write_text("secret")
     taken = urlsplit(submitted.watch()).netloc

@@ -6,14 +6,18 @@ use anyhow::{Result, ensure};
 use axum::http::header::{AUTHORIZATION, HOST};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
+use rustix::process::{Uid, geteuid};
 use subtle::ConstantTimeEq;
+
+use crate::ends::{Ends, kernel_tells_users};
 
 const SHORTEST_TOKEN: usize = 16;
 
-/// Either a token, or else this machine's own users only.
+/// Either a token, or else only those who can read the store anyway: the server's own user, and root.
 #[derive(Clone)]
 pub struct Access {
     token: Option<String>,
+    checks_users: bool,
 }
 
 impl Access {
@@ -23,7 +27,7 @@ impl Access {
         ensure!(
             token.is_some() || is_loopback(address.ip()),
             "other machines could reach {address}, so it needs a token: make one with \
-             `openssl rand -hex 16 > FILE`, and add `--token-file FILE`"
+             `(umask 077; openssl rand -hex 16 > FILE)`, and add `--token-file FILE`"
         );
         ensure!(
             token.is_none_or(|token| {
@@ -31,7 +35,21 @@ impl Access {
             }),
             "a token is one word of at least {SHORTEST_TOKEN} ASCII letters, digits or signs"
         );
-        Ok(Self { token: token.map(String::from) })
+        Ok(Self { token: token.map(String::from), checks_users: token.is_none() && kernel_tells_users()? })
+    }
+
+    /// Without a token the connection must come from the server's user or from root.
+    pub(crate) fn check_user(&self, ends: Ends) -> Result<(), (StatusCode, &'static str)> {
+        let is_trusted = |user: Uid| user.is_root() || user == geteuid();
+        (!self.checks_users || ends.client_user().is_some_and(is_trusted)).then_some(()).ok_or((
+            StatusCode::FORBIDDEN,
+            "without a token, this server answers only its own user and root; start it with --token-file",
+        ))
+    }
+
+    /// Whether every user of this machine can look.
+    pub fn is_open(&self) -> bool {
+        self.token.is_none() && !self.checks_users
     }
 
     /// Without a token the request must name this machine. Any site can point a name of its own at

@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
+
+use crate::ends::Ends;
 
 /// Beyond this the oldest gives way, so silent ones keep no viewer out.
 const MOST_CONNECTIONS: usize = 384;
@@ -19,7 +21,7 @@ const LONGEST_REQUEST: usize = 32 << 10;
 const ASK_WITHIN: Duration = Duration::from_secs(5);
 const FINISH_WITHIN: Duration = Duration::from_secs(60);
 
-/// Answers one request on each connection.
+/// Answers one request on each connection. Its [`Ends`] come with the request.
 pub async fn accept(mut listener: TcpListener, router: Router) -> Infallible {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
@@ -29,13 +31,14 @@ pub async fn accept(mut listener: TcpListener, router: Router) -> Infallible {
     let mut oldest_first = VecDeque::<JoinHandle<_>>::new();
     loop {
         // This one waits out errors, such as a lack of file descriptors.
-        let (socket, _) = axum::serve::Listener::accept(&mut listener).await;
+        let (socket, client) = axum::serve::Listener::accept(&mut listener).await;
+        let Ok(server) = socket.local_addr() else { continue };
         oldest_first.retain(|connection| !connection.is_finished());
         if oldest_first.len() == MOST_CONNECTIONS {
             oldest_first.pop_front().inspect(JoinHandle::abort);
         }
-        let connection =
-            http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(router.clone()));
+        let service = TowerToHyperService::new(router.clone().layer(Extension(Ends { client, server })));
+        let connection = http.serve_connection(TokioIo::new(socket), service);
         oldest_first.push_back(tokio::spawn(timeout(FINISH_WITHIN, connection)));
     }
 }

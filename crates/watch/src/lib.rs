@@ -7,6 +7,7 @@
 
 mod access;
 mod connections;
+mod ends;
 mod episodes;
 mod job;
 mod lag;

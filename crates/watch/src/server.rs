@@ -11,7 +11,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use kahn_client::{BadInput, NO_WORKER};
 use kahn_core::ledger::EventKind;
 use kahn_network::did_you_mean;
@@ -22,6 +22,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::LocalSet;
 
+use crate::ends::Ends;
 use crate::job::JobView;
 use crate::observer::{Cluster, Observer, Snapshot, Wanted};
 use crate::{Access, connections, metrics};
@@ -116,8 +117,13 @@ fn routes(server: Server, access: Access) -> Router {
     router.layer(middleware::map_response(add_headers)).with_state(server)
 }
 
-async fn guard(State(access): State<Access>, request: Request, next: Next) -> Response {
-    match access.check(request.headers()) {
+async fn guard(
+    State(access): State<Access>,
+    Extension(ends): Extension<Ends>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match access.check(request.headers()).and_then(|()| access.check_user(ends)) {
         Ok(()) => next.run(request).await,
         Err(refusal) => ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response(),
     }

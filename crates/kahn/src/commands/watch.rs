@@ -56,7 +56,7 @@ const HANDED_TOKEN: &str = "KAHN_HANDED_TOKEN";
 
 #[derive(Args)]
 struct TokenFile {
-    /// A file with the token that viewers must give. It is needed unless --http is a loopback address
+    /// A file with the token that viewers must give. Without one, only you and root can look, and only on loopback
     #[arg(long, value_name = "FILE", env = "KAHN_TOKEN_FILE")]
     token_file: Option<PathBuf>,
 }
@@ -65,10 +65,15 @@ impl TokenFile {
     /// Listens, if the token allows that address. Returns the token too.
     fn listen(&self, address: SocketAddr) -> Result<(TcpListener, Option<String>)> {
         let token = self.read().map_err(bad_input)?;
-        Access::new(address, token.as_deref()).map_err(bad_input)?;
+        let access = Access::new(address, token.as_deref()).map_err(bad_input)?;
         let listener = TcpListener::bind(address);
         let listener = listener.map_err(|error| bad_input(format!("cannot serve on {address}: {error}")))?;
         note(format!("watch at http://{}/", listener.local_addr()?));
+        if access.is_open() {
+            note(
+                "this kernel doesn't tell who connects, so any user of the machine can look; add --token-file",
+            );
+        }
         if !address.ip().is_loopback() {
             note(
                 "the token travels unencrypted: on a network that others can read, use an SSH tunnel or a TLS proxy",
