@@ -1,7 +1,7 @@
 //! Following one job, and putting its graph, counters and events together.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,7 +108,8 @@ pub struct Reading<'a> {
     pub status: Status<'a>,
     /// Set while the leader runs it.
     pub usage: Option<&'a Usage>,
-    pub fed: Option<Progress>,
+    /// Set if it has live sources, and their journal could be read.
+    pub journal: Option<BTreeMap<String, Progress>>,
 }
 
 impl JobWatch {
@@ -141,7 +142,8 @@ impl JobWatch {
         }
     }
 
-    pub fn view(&mut self, Reading { time, job, status, usage, fed }: Reading) -> JobView {
+    pub fn view(&mut self, Reading { time, job, status, usage, journal }: Reading) -> JobView {
+        let fed = journal.as_ref().map(|sources| total(sources.values()));
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
             self.usage = Window::default();
         }
@@ -154,7 +156,7 @@ impl JobWatch {
         }
         self.durable.push(time, Durable { saved: saved.clone(), fed: fed.map_or(0, |fed| fed.durable) });
 
-        let lag = Lag::of(job, usage, fed.map(|fed| fed.durable));
+        let lag = Lag::of(job, usage, journal.as_ref());
         let intake = self.durable.rate(|durable| durable.fed).filter(|&rate| rate > 0.0);
         let is_running = usage.is_some();
         // A job's last counters are up to a second old, which misleads unless it had come to a stand.
@@ -234,4 +236,14 @@ impl Drop for JobWatch {
     fn drop(&mut self) {
         self.reading.iter().for_each(JoinHandle::abort);
     }
+}
+
+fn total<'a>(sources: impl Iterator<Item = &'a Progress>) -> Progress {
+    let add = |sum: Progress, source: Progress| Progress {
+        durable: sum.durable + source.durable,
+        ended: sum.ended && source.ended,
+        gap_bytes: sum.gap_bytes + source.gap_bytes,
+        trimmed: sum.trimmed + source.trimmed,
+    };
+    sources.copied().reduce(add).unwrap_or_default()
 }

@@ -1,7 +1,10 @@
 //! How far a job's sources are behind.
 
+use std::collections::BTreeMap;
+
 use kahn_core::ledger::Job;
 use kahn_core::shard::Usage;
+use kahn_ingest::Progress;
 use serde::Serialize;
 
 /// How far a job's sources are behind.
@@ -14,15 +17,25 @@ pub struct Lag {
 }
 
 impl Lag {
-    /// Takes the job's counters if it is running, and the bytes that its live sources have been fed. A job
-    /// that isn't running will read on from its checkpoint, unless it is over for good.
-    pub fn of(job: &Job, usage: Option<&Usage>, durable_bytes: Option<u64>) -> Self {
-        let checkpointed =
-            || job.checkpoint.iter().flat_map(|last| &last.fed).map(|(_, offset)| offset).sum();
-        let read = usage.and_then(Usage::fed_bytes).unwrap_or(0).max(checkpointed());
+    /// Takes the job's counters if it is running, and its journal if it has one.
+    pub fn of(job: &Job, usage: Option<&Usage>, journal: Option<&BTreeMap<String, Progress>>) -> Self {
         Self {
             lag_seconds: usage.and_then(Usage::lag_nanoseconds).map(|lag| lag as f64 / 1e9),
-            unread_bytes: durable_bytes.filter(|_| !job.state.is_final()).map(|fed| fed.saturating_sub(read)),
+            unread_bytes: journal
+                .filter(|_| !job.state.is_final())
+                .map(|journal| unread(job, usage, journal)),
         }
     }
+}
+
+/// A job that isn't running will read on from its checkpoint. There, a source that has ended is at `u64::MAX`.
+fn unread(job: &Job, usage: Option<&Usage>, journal: &BTreeMap<String, Progress>) -> u64 {
+    let offsets: BTreeMap<_, _> = job.checkpoint.iter().flat_map(|last| &last.fed).copied().collect();
+    let (mut durable, mut since_checkpoint) = (0, 0);
+    for (id, name) in &job.submission.live_sources {
+        let bytes = journal.get(name).map_or(0, |progress| progress.durable);
+        durable += bytes;
+        since_checkpoint += bytes.saturating_sub(offsets.get(id).copied().unwrap_or(0));
+    }
+    since_checkpoint.min(durable.saturating_sub(usage.and_then(Usage::fed_bytes).unwrap_or(0)))
 }

@@ -10,7 +10,7 @@ use kahn_client::{Client, NO_WORKER};
 use kahn_core::ledger::JobState;
 use kahn_core::plan::Contact;
 use kahn_core::shard::Usage;
-use kahn_ingest::{Journal, Progress, SpoolStatus};
+use kahn_ingest::{Journal, SpoolStatus};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -169,28 +169,16 @@ impl Observer {
             return Ok(view.clone());
         }
         followed.watch.read_events(&self.archive, job).await;
-        let fed = match job.submission.live_sources.is_empty() {
+        let journal = match job.submission.live_sources.is_empty() {
             true => None,
-            false => {
-                promptly(self.journal.progress(folder)).await.ok().map(|sources| total(sources.values()))
-            }
+            false => promptly(self.journal.progress(folder)).await.ok(),
         };
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
-        let view = followed.watch.view(Reading { time: self.cluster.time, job, status, usage, fed });
+        let view = followed.watch.view(Reading { time: self.cluster.time, job, status, usage, journal });
         Ok(followed.view.insert(Arc::new(view)).clone())
     }
 }
 
 async fn promptly<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(PATIENCE, request).await.ok().with_context(|| format!("no answer in {} s", PATIENCE.as_secs()))?
-}
-
-fn total<'a>(sources: impl Iterator<Item = &'a Progress>) -> Progress {
-    let add = |sum: Progress, source: Progress| Progress {
-        durable: sum.durable + source.durable,
-        ended: sum.ended && source.ended,
-        gap_bytes: sum.gap_bytes + source.gap_bytes,
-        trimmed: sum.trimmed + source.trimmed,
-    };
-    sources.copied().reduce(add).unwrap_or_default()
 }

@@ -38,7 +38,7 @@ impl Status {
         let status = client.status(&self.job.name)?;
         let job = client.job(&self.job.name)?;
         let (journal, usage) = tokio::join!(JournalStatus::of(&client, job), usage_now(&client, &status));
-        let lag = Lag::of(job, usage.as_ref(), journal.durable_bytes());
+        let lag = Lag::of(job, usage.as_ref(), journal.sources());
         if self.json {
             return print_json(&FullStatus { status, journal, lag });
         }

@@ -70,9 +70,9 @@ pub struct JournalStatus {
 }
 
 impl JournalStatus {
-    /// The bytes that all of the live sources have been fed, if there are any.
-    pub fn durable_bytes(&self) -> Option<u64> {
-        self.live_sources.values().map(|progress| progress.durable).reduce(u64::saturating_add)
+    /// How far each live source has come, if there are any.
+    pub fn sources(&self) -> Option<&BTreeMap<String, Progress>> {
+        (!self.live_sources.is_empty()).then_some(&self.live_sources)
     }
 
     /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.

@@ -59,3 +59,18 @@ fn a_status_says_how_far_the_sources_are_behind() {
     });
     assert!(scene.expect(0, "status behind").text().contains("behind the clock"));
 }
+
+#[test]
+fn a_source_that_has_ended_hides_no_unread_input() {
+    let scene = scene(&BEHIND.replace(r#""count", rate = 1e12"#, r#""live""#));
+    scene.expect(0, "submit network.toml");
+    scene.expect(0, "feed behind hasty -- seq 100");
+    let run = scene.start(crate::RUN);
+    eventually("a checkpoint", || {
+        (scene.status("behind")["live_sources"]["hasty"]["trimmed"] == 292).then_some(())
+    });
+    scene.expect(0, "cancel behind");
+    run.expect(1);
+    scene.expect(0, "feed behind fed -- head -c 800 /dev/zero");
+    assert_eq!(scene.status("behind")["unread_bytes"], 800);
+}
