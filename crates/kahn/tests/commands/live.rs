@@ -146,3 +146,11 @@ fn a_job_resumes_from_checkpoints_on_spools_after_two_are_destroyed() {
     scene.expect(0, RUN);
     scene.assert_right("uneven");
 }
+
+#[test]
+fn a_feed_says_when_it_skips_input() {
+    let scene = submitted();
+    assert_eq!(feed(&scene, "--keep-open", b"abc").expect(0).error, "");
+    feed(&scene, "--keep-open", b"de").expect(0).complains_of(&["skipped", "--offset 3"]);
+    assert_eq!(feed(&scene, "--offset 3", b"de").expect(0).error, "");
+}

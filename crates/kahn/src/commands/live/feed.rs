@@ -12,7 +12,7 @@ use tokio::process::Command;
 use super::{blame, check_source};
 use crate::commands::JobArgument;
 use crate::journal_events::with_stall_events;
-use crate::terminal::Output;
+use crate::terminal::{Output, note};
 
 /// A pipe's usual 64 KiB costs a hand-over between threads for each.
 const PIPE_BYTES: usize = 1 << 20;
@@ -44,10 +44,15 @@ impl Feed {
         let job = client.job(name)?;
         check_source(job, source)?;
         let folder = job.submission.folder.clone();
-        let (mut output, mut printed, mut has_gaps) = (Output::open()?, None, false);
+        let (mut output, mut acknowledged, mut has_gaps) = (Output::open()?, None, false);
         let acknowledge = |Progress { durable, gap_bytes, .. }| {
             has_gaps = gap_bytes > 0;
-            if self.acks && printed.replace(durable) != Some(durable) {
+            if acknowledged.is_none() && durable > self.offset {
+                note(format!(
+                    "`{source}` has {durable} bytes, so input up to there is skipped; new input needs --offset {durable}"
+                ));
+            }
+            if acknowledged.replace(durable) != Some(durable) && self.acks {
                 // Samples matter more than whoever was listening.
                 output.line(durable).ok();
             }
