@@ -31,6 +31,7 @@ pub use history::Cursor;
 pub use kahn_core::ledger;
 pub use output::Selection;
 pub use status::{NO_WORKER, SinkStatus, Status, StopStatus};
+pub use stopping::{Shortfall, Shortfalls};
 
 /// An error that is the request's fault, such as a name that no job has. Nothing was changed.
 #[derive(Debug, thiserror::Error)]

@@ -12,6 +12,18 @@ use crate::{Client, bad_input};
 /// Longer than captures take to make gaps of their own when all of their antennas fall silent.
 const FEEDER_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The live streams that no feeder has brought to a stop's position.
+pub type Shortfalls = BTreeMap<String, Shortfall>;
+
+/// How a live stream falls short of a stop's position, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Shortfall {
+    /// The length that it should have.
+    pub position: u64,
+    /// How much of that it lacks.
+    pub missing: u64,
+}
+
 impl Client {
     /// Asks the job to stop, unless it has been asked or has nothing more to save. All that its live
     /// sources have acknowledged by now comes before the stop. [`Client::end_live_streams`] is next.
@@ -36,21 +48,20 @@ impl Client {
     }
 
     /// Ends the live streams of a job that has been asked to stop. One with a position ends once it is there;
-    /// if no feeder brings it there, the rest is a gap. Returns the length of each such gap.
+    /// those that no feeder brings there stay open, and are returned.
     ///
     /// Positions are chosen by the leader. Without one, streams that need them stay open.
-    pub async fn end_live_streams(&mut self, name: &str) -> Result<BTreeMap<String, u64>> {
+    pub async fn end_live_streams(&mut self, name: &str) -> Result<Shortfalls> {
         let (journal, submission) = (Journal::new(self.store.clone()), self.job(name)?.submission.clone());
         let mut open: BTreeMap<_, _> =
             submission.live_sources.into_iter().map(|(_, name)| (name, 0)).collect();
-        let mut gaps = BTreeMap::new();
         while submission.lockstep && !open.is_empty() {
             let job = self.job(name)?;
             if let Some(positions) = job.stop_positions() {
                 open.iter_mut().for_each(|(source, end)| *end = positions[source].bytes.unwrap_or(0));
                 break;
             } else if job.state.has_stopped() || self.leader().is_none() {
-                return Ok(gaps);
+                return Ok(Shortfalls::new());
             }
             self.poll(name).await?;
         }
@@ -66,14 +77,23 @@ impl Client {
             if now_missing < missing {
                 (missing, moved_at) = (now_missing, Instant::now());
             }
-            let gives_up = moved_at.elapsed() >= FEEDER_PATIENCE;
-            let due: BTreeMap<_, _> =
-                open.extract_if(.., |source, end| gives_up || lack(source, *end) == 0).collect();
+            let is_silent = moved_at.elapsed() >= FEEDER_PATIENCE;
+            let due = open.extract_if(.., |source, end| lack(source, *end) == 0).collect();
             journal.end(&submission.folder, &due).await?;
-            gaps.extend(due.iter().map(|(source, &end)| (source.clone(), lack(source, end))));
+            if is_silent {
+                let shortfall = |(source, position)| {
+                    let missing = lack(&source, position);
+                    (source, Shortfall { position, missing })
+                };
+                return Ok(open.into_iter().map(shortfall).collect());
+            }
             self.poll(name).await?;
         }
-        gaps.retain(|_, bytes| *bytes > 0);
-        Ok(gaps)
+        Ok(Shortfalls::new())
+    }
+
+    /// Ends live streams. One that is shorter than the length given for it is first filled up with a gap.
+    pub async fn end_streams_at(&self, name: &str, lengths: &BTreeMap<String, u64>) -> Result<()> {
+        Journal::new(self.store.clone()).end(&self.job(name)?.submission.folder, lengths).await
     }
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use kahn_client::{Client, Cursor, Selection, bad_input};
+use kahn_network::{Network, ProcessSpec};
 use kahn_process::Registry;
 use kahn_radio::elements::{BLOCK_BYTES, Candidate};
 use kahn_radio::units::BLOCK_SECONDS;
@@ -46,10 +47,7 @@ impl Observe {
     pub async fn run(self, registry: &Registry) -> Result<Exit> {
         let network = self.observation.network().map_err(bad_input)?;
         let graph = network.resolve(registry).map_err(bad_input)?;
-        let has = |kind: &str| graph.processes.iter().any(|process| process.kind == kind);
-        if self.observation.seconds.is_none() && has("generator") && has("live") {
-            note("the array's generators end the observation after 60.4 s; give --seconds for a longer one");
-        }
+        self.observation.doubts()?.into_iter().for_each(note);
         if self.print {
             print(network.to_json())?;
         } else if self.truth {
@@ -68,6 +66,11 @@ impl Observe {
         }
         Ok(Exit::Success)
     }
+}
+
+/// The process that describes the array, which only an observation has.
+pub fn instrument_of(network: &Network) -> Option<&ProcessSpec> {
+    network.processes.iter().find(|process| process.kind == "instrument")
 }
 
 /// Tells of the pulses and, if the whole observation ran at one go on `cores`, of its speed.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
-use kahn_client::NO_WORKER;
 use kahn_client::ledger::{Job, JobState};
+use kahn_client::{Client, NO_WORKER, Shortfall, Shortfalls};
 use kahn_network::{ByteSize, stage_of};
 
 use super::JobArgument;
+use super::observe::instrument_of;
 use crate::exit::{self, Exit};
 use crate::terminal::{counted, note, print, state_name};
 
@@ -16,6 +17,12 @@ use crate::terminal::{counted, note, print, state_name};
 pub struct Stop {
     #[command(flatten)]
     job: JobArgument,
+    /// In lockstep, fill a live source that nothing feeds with zeros [default: only in an observation]
+    #[arg(long)]
+    fill_gaps: bool,
+    /// In lockstep, end such a source where it is, before the others
+    #[arg(long, conflicts_with = "fill_gaps")]
+    end_short: bool,
 }
 
 impl Stop {
@@ -30,9 +37,8 @@ impl Stop {
         if client.leader().is_some() && matches!(state, JobState::Waiting | JobState::Paused) {
             note(format!("job `{name}` is {}, and stops once it runs", state_name(state)));
         }
-        for (source, bytes) in client.end_live_streams(name).await? {
-            note(format!("nothing feeds `{source}`, so its last {} are a gap", ByteSize(bytes)));
-        }
+        let shortfalls = client.end_live_streams(name).await?;
+        self.end_silent_streams(&client, &shortfalls).await?;
         loop {
             let status = client.status(name)?;
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {
@@ -49,6 +55,29 @@ impl Stop {
         let job = client.job(name)?;
         print(format!("job `{name}` is {}{}", state_name(job.state), positions(job)))?;
         exit::of_job(&client, name, &Default::default()).await
+    }
+
+    /// Zeros have no weight in an observation, but any other network would take them for data. Ending short may
+    /// leave the other sources' input unused. Neither can be undone, so the user chooses.
+    async fn end_silent_streams(&self, client: &Client, shortfalls: &Shortfalls) -> Result<()> {
+        if shortfalls.is_empty() {
+            return Ok(());
+        }
+        let name = &self.job.name;
+        let fills = self.fill_gaps
+            || !self.end_short && instrument_of(&client.network(client.job(name)?).await?).is_some();
+        let outcome = if fills { "are a gap" } else { "are missing" };
+        for (source, &Shortfall { missing, .. }) in shortfalls {
+            note(format!("nothing feeds `{source}`, so its last {} {outcome}", ByteSize(missing)));
+        }
+        ensure!(
+            fills || self.end_short,
+            "job `{name}` waits for those bytes. Feed them and run `kahn stop {name}` again; or add --fill-gaps to \
+             put zeros in their place, or --end-short to do without them"
+        );
+        let lengths =
+            shortfalls.iter().map(|(source, short)| (source.clone(), if fills { short.position } else { 0 }));
+        client.end_streams_at(name, &lengths.collect()).await
     }
 }
 

@@ -122,7 +122,7 @@ fn feeds_in_lockstep_end_together_with_gaps_for_what_never_comes() {
     let feeders = [feed(&scene, "feed_0", 4000), feed(&scene, "feed_1", 1500)];
     let run = scene.start(RUN);
     scene.await_saved("night", "out_1", 0);
-    scene.expect(0, "stop night").complains_of(&["`feed_1`", "gap"]);
+    scene.expect(0, "stop night --fill-gaps").complains_of(&["`feed_1`", "gap"]);
     run.expect(0);
     for (feeder, _pipe) in feeders {
         feeder.expect(1).complains_of(&["was stopped", "4000 bytes"]);
@@ -132,4 +132,36 @@ fn feeds_in_lockstep_end_together_with_gaps_for_what_never_comes() {
         .complains_of(&["2500 of them in gaps"]);
     assert_eq!(scene.expect(0, "cat night out_0").out, [7; 4000]);
     assert_eq!(scene.expect(0, "cat night out_1").out, [[7; 1500].as_slice(), &[0; 2500]].concat());
+}
+
+#[test]
+fn a_stop_invents_no_input_unasked() {
+    let scene = scene(&format!("lockstep = true{FED}"));
+    scene.expect(0, "submit network.toml");
+    let _feeders = [feed(&scene, "feed_0", 4000), feed(&scene, "feed_1", 1500)];
+    let run = scene.start(RUN);
+    scene.await_saved("night", "out_1", 0);
+    scene.expect(1, "stop night").complains_of(&["`feed_1`", "--fill-gaps", "--end-short"]);
+    let silent = &scene.status("night")["live_sources"]["feed_1"];
+    assert!(silent["durable"] == 1500 && silent["ended"] == false, "{silent}");
+    scene.expect(0, "stop night --end-short");
+    run.expect(0);
+    assert_eq!(scene.expect(0, "cat night out_0").out, [7; 4000]);
+    assert_eq!(scene.expect(0, "cat night out_1").out, [7; 1500]);
+}
+
+#[test]
+fn a_dead_antenna_does_not_cut_an_observation_short() {
+    const BLOCK_BYTES: usize = 512 << 10;
+    let scene = scene("");
+    let live = "{ position = [0, 0, 0], input = { kind = 'live' } }";
+    let array =
+        format!("latitude = 0\nlongitude = 0\nbeams = [{{ ra = 0, dec = 0 }}]\nantennas = [{live}, {live}]");
+    std::fs::write(scene.path("array.toml"), array).unwrap();
+    let run = scene.start("observe --array array.toml --start 2027-01-05T14:00:00Z --name night --workers 2");
+    scene.await_saved("night", "manifest", 0);
+    let _feeders = [feed(&scene, "antenna_0", 3 * BLOCK_BYTES), feed(&scene, "antenna_1", BLOCK_BYTES + 1)];
+    scene.expect(0, "stop night").complains_of(&["`antenna_1`", "gap"]);
+    run.expect(0);
+    assert_eq!(scene.status("night")["sinks"]["verdicts"]["saved_bytes"], 3);
 }

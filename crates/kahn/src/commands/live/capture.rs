@@ -12,6 +12,7 @@ use kahn_network::{ByteSize, Network};
 
 use super::{Streams, blame, check_source, parse_seconds};
 use crate::commands::JobArgument;
+use crate::commands::observe::instrument_of;
 use crate::journal_events::with_stall_events;
 use crate::terminal::note;
 
@@ -94,8 +95,8 @@ impl Capture {
 
 /// An observation takes its first sample to be from its array's `start`, and turns its phases from there.
 fn choose_start(network: &Network, given: Option<u64>) -> Result<Option<u64>> {
-    let instrument = network.processes.iter().find(|process| process.kind == "instrument");
-    let Some(array) = instrument.and_then(|instrument| instrument.params.get("site")?["start"].as_f64())
+    let Some(array) =
+        instrument_of(network).and_then(|instrument| instrument.params.get("site")?["start"].as_f64())
     else {
         return Ok(given);
     };
