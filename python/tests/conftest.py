@@ -1,6 +1,7 @@
 """Clusters, and the observations that several tests read."""
 
 import os
+import uuid
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -56,8 +57,18 @@ def seeded(tmp_path_factory):
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def bucket():
+    """A new store on the etcd and S3 servers that `.ci/services` starts."""
+    if "KAHN_TEST_S3" not in os.environ:
+        pytest.skip("KAHN_TEST_ETCD and KAHN_TEST_S3 are not set")
+    store = f"{os.environ['KAHN_TEST_S3']}/python-{uuid.uuid4()}"
+    kahn.Cluster().binary.call("init", store=store, etcd=os.environ["KAHN_TEST_ETCD"])
+    return store
+
+
+@pytest.fixture(params=["directory", "s3"])
+def cluster(request, tmp_path):
     """A running cluster with no jobs."""
-    cluster = kahn.Cluster(tmp_path / "store")
+    cluster = kahn.Cluster(request.getfixturevalue("bucket") if request.param == "s3" else tmp_path / "store")
     with cluster.local_workers(2):
         yield cluster

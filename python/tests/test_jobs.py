@@ -125,3 +125,19 @@ with kahn.Cluster(sys.argv[1]).job("echo").feed("input") as feeder:
     assert np.array_equal(job.read("out", "<u8"), samples + 1)
     with pytest.raises(kahn.BadInput), job.feed("input", offset=800) as feeder:
         feeder.write(np.zeros(1 << 20))
+
+
+def test_a_stopped_job_still_tells_how_much_it_was_fed(cluster):
+    network = echo()
+    network.document["lockstep"] = True
+    network.chain(network.add("other", "live"), network.add("copy", "sink"))
+    job = cluster.submit(network)
+    for source, length in [("input", 80), ("other", 16)]:
+        with job.feed(source, keep_open=True) as feeder:
+            feeder.write(b"x" * length)
+    next(job.stream("out", follow=True))
+    job.stop(fill_gaps=True)
+    assert job.read("copy").tobytes() == b"x" * 16 + bytes(64)
+    assert [job.fed_bytes(source) for source in ["input", "other"]] == [80, 80]
+    with pytest.raises(kahn.BadInput, match="no live source `inpt`"):
+        job.fed_bytes("inpt")

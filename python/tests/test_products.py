@@ -1,8 +1,10 @@
 """The arrays behind the pictures, and the installed command."""
 
+import os
 import subprocess
 import sysconfig
 from pathlib import Path
+from types import SimpleNamespace
 
 import h5py
 import numpy as np
@@ -10,7 +12,8 @@ import pytest
 from matplotlib.image import imread
 
 import kahn
-from kahn.radio import Manifest, astrometry
+from kahn.radio import Manifest, astrometry, observation_network
+from kahn.radio.files import replacing
 from kahn.radio.imaging import sky_image, waterfall
 
 
@@ -82,3 +85,24 @@ def test_bad_requests_are_refused_and_spoil_nothing(night, tmp_path, arguments, 
 def test_a_later_format_is_refused(night):
     with pytest.raises(kahn.BadInput, match="version 2"):
         Manifest.from_json(night.truth | {"version": 2})
+
+
+def test_products_are_the_same_from_s3(bucket, tmp_path):
+    for store, folder in [(bucket, tmp_path / "s3"), (tmp_path / "store", tmp_path / "directory")]:
+        cluster = kahn.Cluster(store)
+        cluster.run(observation_network(cluster, antennas=3, seconds=1, integration=4), workers=2, threads=1)
+        folder.mkdir()
+        for command, output in [("uvh5", "a.uvh5"), ("filterbank", "."), ("plot", "a.png")]:
+            done = products(SimpleNamespace(cluster=cluster), folder, command, "observation", output)
+            assert done.returncode == 0, done.stderr
+    assert (tmp_path / "s3/beam_0.fil").read_bytes() == (tmp_path / "directory/beam_0.fil").read_bytes()
+    with h5py.File(tmp_path / "s3/a.uvh5") as one, h5py.File(tmp_path / "directory/a.uvh5") as other:
+        assert np.any(one["Data/visdata"]) and np.array_equal(one["Data/visdata"], other["Data/visdata"])
+
+
+def test_a_file_is_synced_before_it_gets_its_name(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(Path(f"/proc/self/fd/{file}").resolve()))
+    with replacing(tmp_path / "a") as partial:
+        partial.write_text("whole")
+    assert synced == [partial, tmp_path]
