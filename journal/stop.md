@@ -38,7 +38,9 @@ different rates would then be forced to one count, and a slow feed filled up wit
 **Live input.** A paused job may have an hour of acknowledged samples in its journal, and a stop must not drop them. The
 request therefore carries how much was durable. Outside lockstep the client just ends the stream, which the journal orders
 against the feeder's commits. In lockstep a dead feeder would hold the job for ever, or leave one antenna short, so after 5 s
-the client fills a gap, as a capture does for a dead antenna. The client does this and not the leader, which has no way to
+the client fills a gap, as a capture does for a dead antenna. That was first done for every network, but only an observation gives zeros
+no weight, and any other saves them as data. Ending the stream short invents nothing, but can leave the other feeds' input unused.
+Neither can be undone, so outside an observation `stop` now exits 1 and leaves the choice to a flag. The client does this and not the leader, which has no way to
 write a journal; the price is that an interrupted `stop` may have to be run again.
 
 **Not covered.** What a user's sink wrote outside the store before a crash is unknown to the log, so a stop during the

@@ -48,6 +48,9 @@ journal and asks every spool.
 
 - Loopback is not private from a browser: a site can point its own name at 127.0.0.1. Without a token, the `Host` must be
   `localhost` or a loopback address.
+- Nor is it private from the machine's other users, though a directory store is. So without a token the server asks the kernel who
+  owns the client's socket. The first attempt read `/proc/net/tcp`, which took 18 ms with 726 sockets and grows with them; one
+  `sock_diag` question doesn't. A token made at each start was not built: it would have to be copied for every look.
 - The token is not the cluster's secret, because it crosses plain HTTP. It goes in a header, so that it is in no address,
   log or history, and in no cookie, which every port of the host would be sent. TLS is left to a proxy or a tunnel.
 - The page builds elements and text nodes only, and its security policy makes the browser refuse markup from strings.
