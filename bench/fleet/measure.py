@@ -91,10 +91,10 @@ def summarize(run: Json) -> None:
     print(
         f"events: {dict(Counter(event['event'] for event in events))}; gap bytes: {samples[-1]['gap_bytes']}"
     )
-    for event in [event for event in events if event["event"] == "recovery"][:30]:
+    for event in [event for event in events if event["event"] in ("recovery", "move")][:30]:
         print(
-            f"recovery at {event['time']:.2f}, {event['time'] - status['origin']:.0f} s in: paused {event['paused_ms']:.0f} ms, "
-            f"lost {len(event['lost'])}; {event['cause'][:120]}"
+            f"{event['event']} at {event['time']:.2f}, {event['time'] - status['origin']:.0f} s in: "
+            f"paused {event['paused_ms']:.0f} ms, lost {len(event.get('lost', []))}; {event['cause'][:120]}"
         )
 
 
