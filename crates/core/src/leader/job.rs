@@ -143,8 +143,10 @@ impl Driver {
 
     /// Whether the job in the log is still the one that this drives.
     pub fn is_current(&self, context: &Context) -> bool {
-        context.writer.ledger().jobs.get(&self.name).is_some_and(|job| {
-            let is_same_run = job.run == self.run || matches!(self.phase, Phase::Beginning);
+        let ledger = context.writer.ledger();
+        ledger.jobs.get(&self.name).is_some_and(|job| {
+            // Runs reach the log in order, so a higher number is still on its way.
+            let is_same_run = job.run == self.run || self.run > ledger.last_run;
             !job.state.has_stopped() && job.submission.folder == self.folder && is_same_run
         })
     }

@@ -184,6 +184,7 @@ impl Leader {
             let is_current = driver.is_current(&context);
             if !is_current {
                 driver.retire(&mut context);
+                context.writer.withdraw(&driver.name);
             }
             is_current
         });

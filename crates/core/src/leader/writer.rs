@@ -107,6 +107,12 @@ impl Writer {
         self.changes.push(Change::Job(job.to_owned(), change));
     }
 
+    /// Drops what a job's runs have yet to append. Changes go by name, so they would otherwise fall on
+    /// whatever has been submitted under that name since.
+    pub fn withdraw(&mut self, job: &str) {
+        self.changes.retain(|change| !matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::InRun(..)) if name == job));
+    }
+
     /// Has a run told when everything given to [`Writer::commit`] so far is in the log.
     pub fn then(&mut self, run: RunId, sequel: Sequel) {
         self.sequels.push((run, sequel));
