@@ -13,6 +13,11 @@ use crate::wire::{self, Greeting};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// The worker that was asked is not there or doesn't lead. The log may soon name another.
+#[derive(Debug, thiserror::Error)]
+#[error("the leader at {0} cannot be reached")]
+pub struct LeaderGone(SocketAddr);
+
 /// The live workers, and the counters of the running jobs.
 pub async fn overview(store: &Store, leader: Contact) -> Result<Overview> {
     let Answer::Overview(overview) = ask(store, leader, Question::Overview).await? else {
@@ -58,8 +63,8 @@ async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answe
     let reply = tokio::time::timeout(PATIENCE, exchange)
         .await
         .context("no answer came: a worker may be out of reach")?;
-    match reply.with_context(|| format!("the leader at {} cannot be reached", leader.address))? {
+    match reply.context(LeaderGone(leader.address))? {
         Control::Answer(answer) => answer.map_err(|error| anyhow!(error)),
-        _ => bail!("the worker at {} no longer leads", leader.address),
+        _ => Err(anyhow!("it no longer leads").context(LeaderGone(leader.address))),
     }
 }

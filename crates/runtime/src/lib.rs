@@ -17,7 +17,8 @@ mod timings;
 mod wire;
 mod worker;
 
-pub use ask::{drain, may_leave, overview, why};
+pub use ask::{LeaderGone, drain, may_leave, overview, why};
 pub use kahn_core::control::{Overview, Why, WorkerView};
+pub use kahn_core::plan::Contact;
 pub use kahn_core::shard::Usage;
 pub use worker::{WorkerConfig, run_worker};

@@ -1,13 +1,14 @@
 //! `workers` and `why`: what only the leader knows.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use clap::Args;
 use kahn_client::ledger::JobState;
 use kahn_client::{Client, NO_WORKER, Status, bad_input};
 use kahn_network::{ByteSize, did_you_mean};
-use kahn_runtime::Usage;
+use kahn_runtime::{Contact, LeaderGone, Usage};
+use kahn_store::Store;
 use tokio::time::timeout;
 
 use super::{JobArgument, StoreArgument};
@@ -15,6 +16,30 @@ use crate::terminal::{print, print_json, table};
 
 /// A status is wanted most when something is broken, so it doesn't wait long for the leader.
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+/// Long enough for workers that have just started, or have just lost their leader, to find one.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Puts a question to the leader, and waits a moment if there is none.
+pub async fn ask_leader<T>(
+    client: &mut Client,
+    ask: impl AsyncFn(&Store, Contact) -> Result<T>,
+) -> Result<T> {
+    let deadline = Instant::now() + ELECTION_PATIENCE;
+    loop {
+        let error = match client.leader() {
+            Some(leader) => match ask(client.store(), leader).await {
+                Err(error) if error.is::<LeaderGone>() => error,
+                outcome => return outcome,
+            },
+            None => anyhow!(NO_WORKER),
+        };
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        tokio::time::sleep(ELECTION_PATIENCE / 30).await;
+        client.refresh().await?;
+    }
+}
 
 /// A running job's counters, if the leader gives them promptly.
 pub async fn usage_now(client: &Client, status: &Status<'_>) -> Option<Usage> {
@@ -34,8 +59,7 @@ pub struct Workers {
 
 impl Workers {
     pub async fn run(self) -> Result<()> {
-        let client = self.store.open().await?.look_for_leader().await?;
-        let overview = kahn_runtime::overview(client.store(), client.leader().context(NO_WORKER)?).await?;
+        let overview = ask_leader(&mut self.store.open().await?, kahn_runtime::overview).await?;
         if self.json {
             return print_json(&overview);
         }
@@ -70,15 +94,17 @@ pub struct Why {
 
 impl Why {
     pub async fn run(self) -> Result<()> {
-        let (client, job) = (self.job.store.open().await?, &self.job.name);
+        let (mut client, job) = (self.job.store.open().await?, &self.job.name);
         let network = client.network(client.job(job)?).await?;
         let names = || network.processes.iter().map(|process| process.name.as_str());
         if !names().any(|name| name == self.process) {
             let hint = did_you_mean(&self.process, names());
             return Err(bad_input(format!("the job has no process `{}`; {hint}", self.process)));
         }
-        let why = kahn_runtime::why(client.store(), client.leader().context(NO_WORKER)?, job, &self.process)
-            .await?;
+        let why = ask_leader(&mut client, async |store, leader| {
+            kahn_runtime::why(store, leader, job, &self.process).await
+        })
+        .await?;
         if self.json {
             return print_json(&why);
         }

@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
-use kahn_client::{NO_WORKER, bad_input};
+use kahn_client::bad_input;
 
 use super::StoreArgument;
+use super::ask::ask_leader;
 use crate::terminal::{note, print};
 
 #[derive(Args)]
@@ -19,9 +20,11 @@ pub struct Drain {
 
 impl Drain {
     pub async fn run(self) -> Result<()> {
-        let (client, address) = (self.store.open().await?, self.worker);
-        let leader = client.leader().context(NO_WORKER)?;
-        let worker = kahn_runtime::may_leave(client.store(), leader, address).await?;
+        let (mut client, address) = (self.store.open().await?, self.worker);
+        let worker = ask_leader(&mut client, async |store, leader| {
+            kahn_runtime::may_leave(store, leader, address).await
+        })
+        .await?;
         let worker = worker.ok_or_else(|| {
             bad_input(format!("no worker has the address {address}; `kahn workers` lists those that are up"))
         })?;

@@ -104,3 +104,17 @@ fn run_fails_if_the_survivors_cannot_hold_the_job() {
     run.workers().into_iter().skip(1).for_each(|worker| signal(worker, Signal::KILL));
     run.expect(1).complains_of(&["cannot go on", "fit"]);
 }
+
+#[test]
+fn a_question_waits_a_moment_for_a_dead_leaders_successor() {
+    const WORKER: &str = "worker --threads 1 --memory 128MiB";
+    let scene = paced_scene();
+    scene.expect(0, "submit network.toml --workers 1");
+    let leader = scene.start(WORKER);
+    scene.await_saved("uneven", "out", 0);
+    drop(leader);
+    let asking = scene.start("workers");
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    let _successor = scene.start(WORKER);
+    assert_eq!(asking.expect(0).text().matches("leader").count(), 1);
+}
