@@ -2,20 +2,19 @@
 //!
 //! The lane's thread holds its shards' lock while it runs short firings, and lets go for a long one. Then
 //! whoever brings mail attends to the shards, so that probes and credit never queue behind a firing.
-//! If the firing doesn't return, a new thread takes the lane over, so that other runs go on.
 
 mod gather;
 mod mail;
 mod receiver;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::Thread;
 
-use kahn_core::io::Input;
 use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
 use kahn_core::shard::{Shard, ShardSeed, Turn};
@@ -30,10 +29,6 @@ use crate::worker::Inputs;
 
 /// Lanes yield to the threads that carry heartbeats, probes and credit.
 const NICENESS: i32 = 5;
-/// A lane that holds its lock this long is stuck in a process that used to be quick.
-const HUNG_AFTER: Time = 4 * SECOND;
-/// Other runs wait no longer than this for one run's firing.
-const TAKE_OVER_AFTER: Time = 2 * SECOND;
 
 enum Stage {
     /// The shard is yet to be built, or being built, and its mail waits.
@@ -63,10 +58,7 @@ struct Lane {
     thread: Mutex<Option<Thread>>,
     /// When that thread let go of the shards for a long firing, or 0.
     firing_since: AtomicU64,
-    /// When the lane's thread began its present call of `Shard::run`, or 0, and what that is running.
-    running_since: AtomicU64,
-    run: AtomicU64,
-    process: AtomicU32,
+    running: watch::Running,
 }
 
 /// All of a worker's lanes.
@@ -135,66 +127,6 @@ impl Lanes {
 
     pub fn count(&self) -> u32 {
         self.lanes.len() as u32
-    }
-
-    /// Gives each lane that has no shards a new thread. What the kinds kept for the old one goes with it.
-    pub fn renew(self: &Arc<Self>) {
-        for (index, lane) in self.lanes.iter().enumerate() {
-            let old = lock(&lane.thread).clone();
-            if let (Some(old), Ok(shards)) = (old, lane.shards.try_lock())
-                && shards.is_empty()
-                && self.give_new_thread(index).is_ok()
-            {
-                old.unpark();
-            }
-        }
-    }
-
-    pub fn is_any_busy(&self) -> bool {
-        self.lanes
-            .iter()
-            .any(|lane| lane.firing_since.load(Relaxed) > 0 || lane.running_since.load(Relaxed) > 0)
-    }
-
-    /// Keeps the timers of lanes in long firings going, and names processes that don't return.
-    pub fn watch(self: &Arc<Self>) {
-        for (index, lane) in self.lanes.iter().enumerate() {
-            lane.read_sockets();
-            self.stand_in(lane);
-            let is_overdue = || {
-                (1..self.clock.now().saturating_sub(TAKE_OVER_AFTER))
-                    .contains(&lane.firing_since.load(SeqCst))
-            };
-            if is_overdue()
-                && let Ok(shards) = lane.shards.try_lock()
-                && is_overdue()
-                && shards.values().any(|hosted| !hosted.is_busy)
-                && let Err(error) = self.give_new_thread(index)
-            {
-                tracing::warn!("no thread can take over from a process that doesn't return: {error}");
-            }
-            let since = lane.running_since.load(Relaxed);
-            if since > 0
-                && self.clock.now() > since + HUNG_AFTER
-                && lane.running_since.compare_exchange(since, 0, Relaxed, Relaxed).is_ok()
-            {
-                self.inputs.give(Input::Hung(lane.run.load(Relaxed), lane.process.load(Relaxed)));
-            }
-        }
-    }
-
-    fn stand_in(&self, lane: &Lane) {
-        if lane.firing_since.load(SeqCst) > 0
-            && let Ok(mut shards) = lane.shards.try_lock()
-        {
-            self.open_mail(lane, &mut shards);
-            for (&run, hosted) in shards.iter_mut() {
-                if let Stage::Built(shard) = &mut hosted.stage {
-                    shard.attend(&self.clock);
-                    self.send(run, hosted, false);
-                }
-            }
-        }
     }
 
     /// Returns if another thread has taken the lane over.
@@ -267,11 +199,10 @@ impl Lanes {
                 });
             }
         };
-        lane.run.store(run, Relaxed);
-        lane.running_since.store(self.clock.now(), Relaxed);
-        let turn = shard.run(&self.clock, |process| lane.process.store(process, Relaxed));
-        lane.running_since.store(0, Relaxed);
-        self.send(run, hosted, !matches!(turn, Turn::Busy | Turn::Fire(_)));
+        lane.running.begin(self.clock.now(), run);
+        let turn = shard.run(&self.clock, |process| lane.running.enter(process));
+        lane.running.end();
+        self.send(run, hosted, matches!(turn, Turn::Idle));
         let Turn::Fire(mut firing) = turn else { return Some((shards, matches!(turn, Turn::Busy))) };
         let fire = || {
             firing.fire();
