@@ -8,12 +8,15 @@
 
 mod ask;
 mod clock;
+mod driver;
+mod inputs;
 mod lane;
 mod links;
 mod memory;
 mod peers;
 mod requests;
 mod timings;
+mod upkeep;
 mod wire;
 mod worker;
 

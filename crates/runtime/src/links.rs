@@ -9,8 +9,8 @@ use kahn_transport::{Credentials, Stream};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use crate::inputs::Inputs;
 use crate::wire::{self, Greeting};
-use crate::worker::Inputs;
 
 pub(crate) async fn dial(
     link: Link,

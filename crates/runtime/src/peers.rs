@@ -24,9 +24,9 @@ use kahn_transport::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
 
+use crate::inputs::Inputs;
 use crate::lane::{Lanes, Mail, lock};
 use crate::wire::{self, Greeting};
-use crate::worker::Inputs;
 
 /// Messages are encoded, and handed to lanes, in lumps of about this size.
 const LUMP_BYTES: usize = 256 << 10;

@@ -4,38 +4,29 @@ use std::collections::HashMap;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kahn_core::budget::Budget;
-use kahn_core::control::Control;
-use kahn_core::io::{Action, Input, Link, Request, Ticket};
-use kahn_core::ledger::RunId;
+use kahn_core::io::{Action, Input};
 use kahn_core::plan::Contact;
 use kahn_core::{Node, NodeConfig};
 use kahn_process::Registry;
 use kahn_store::Store;
-use kahn_transport::{Credentials, Listener, Stream};
+use kahn_transport::Listener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
-use tokio::task::AbortHandle;
 
 use crate::clock::RealClock;
-use crate::lane::{Lanes, Mail};
+use crate::driver::Driver;
+use crate::inputs::{Event, Inputs};
+use crate::lane::Lanes;
 use crate::peers::Peers;
-use crate::requests::Storage;
+use crate::upkeep::keep_watch;
 use crate::wire::{self, Greeting};
-use crate::{links, memory, timings};
+use crate::{memory, timings};
 
-/// How often lanes in long firings are looked at while there are runs.
-const WATCH_PERIOD: Duration = Duration::from_millis(20);
-/// While every look finds them asleep, the period doubles up to this.
-const LONGEST_WATCH_PERIOD: Duration = Duration::from_millis(320);
-const FOLLOW_PERIOD: Duration = Duration::from_secs(2);
-/// A worker that has had no runs for this long gives back all the memory that it can.
-const REST_AFTER: Duration = Duration::from_millis(1500);
 /// Under the 30 s after which service managers commonly kill.
 const TERMINATION_GRACE: Duration = Duration::from_secs(25);
 
@@ -50,22 +41,6 @@ pub struct WorkerConfig {
     pub threads: u32,
     /// The most that its resident size may reach.
     pub memory: u64,
-}
-
-enum Event {
-    Input(Input),
-    Accepted(Stream),
-    Exit,
-}
-
-/// The way to the node, from any thread.
-#[derive(Clone)]
-pub(crate) struct Inputs(UnboundedSender<Event>);
-
-impl Inputs {
-    pub fn give(&self, input: Input) {
-        _ = self.0.send(Event::Input(input));
-    }
 }
 
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
@@ -91,8 +66,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
 
-    let (sender, mut events) = mpsc::unbounded_channel();
-    let (inputs, clock) = (Inputs(sender), RealClock::start());
+    let ((inputs, mut events), clock) = (Inputs::channel(), RealClock::start());
     let peers = |lanes| {
         let _entered = bulk.enter();
         Peers::new(id, credentials.clone(), inputs.clone(), lanes)
@@ -107,18 +81,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));
     let mut node =
         Node::new(NodeConfig { contact, threads: config.threads, budget, registry, timings }, clock.moment());
-    let (links, requests) = Default::default();
-    let mut driver = Driver {
-        storage: Storage::new(store),
-        bulk: bulk.clone(),
-        credentials,
-        inputs,
-        lanes,
-        runs,
-        links,
-        requests,
-        accepted: 0,
-    };
+    let mut driver = Driver::new(store, bulk.clone(), inputs, lanes, runs);
     let mut arrived = vec![];
     loop {
         memory::tidy();
@@ -147,7 +110,7 @@ async fn drain_when_terminated(mut signals: Signal, inputs: Inputs) {
     signals.recv().await;
     inputs.give(Input::Drain);
     _ = tokio::time::timeout(TERMINATION_GRACE, signals.recv()).await;
-    _ = inputs.0.send(Event::Exit);
+    inputs.send(Event::Exit);
 }
 
 /// A worker may be started before its store, or while that is down.
@@ -174,106 +137,10 @@ async fn accept(listener: Listener, peers: Arc<Peers>, inputs: Inputs) {
         let (peers, inputs) = (peers.clone(), inputs.clone());
         tokio::spawn(async move {
             match wire::read_greeting(&mut stream).await {
-                Ok(Greeting::Control) => _ = inputs.0.send(Event::Accepted(stream)),
+                Ok(Greeting::Control) => inputs.send(Event::Accepted(stream)),
                 Ok(Greeting::Shards { from, to, patience }) => peers.accept(stream, from, to, patience).await,
                 Err(error) => tracing::info!("a connection was dropped: {error}"),
             }
         });
-    }
-}
-
-type Runs = HashMap<RunId, Arc<[Contact]>>;
-
-async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs>, budget: Arc<Budget>) {
-    let has_runs = |runs: &Runs| !runs.is_empty();
-    loop {
-        if tokio::time::timeout(REST_AFTER, runs.wait_for(has_runs)).await.is_err() {
-            lanes.renew();
-            // The old threads take a moment to end.
-            tokio::time::sleep(5 * WATCH_PERIOD).await;
-            memory::rest(&budget);
-            _ = runs.wait_for(has_runs).await;
-        }
-        let (mut period, mut follow_at) = (WATCH_PERIOD, Instant::now());
-        while has_runs(&runs.borrow()) {
-            if Instant::now() >= follow_at {
-                memory::follow(&budget);
-                follow_at = Instant::now() + FOLLOW_PERIOD;
-            }
-            tokio::time::sleep(period).await;
-            lanes.watch();
-            period = if lanes.is_any_busy() { WATCH_PERIOD } else { (2 * period).min(LONGEST_WATCH_PERIOD) };
-        }
-    }
-}
-
-struct Driver {
-    storage: Storage,
-    bulk: Handle,
-    credentials: Credentials,
-    inputs: Inputs,
-    lanes: Arc<Lanes>,
-    runs: watch::Sender<Runs>,
-    links: HashMap<Link, UnboundedSender<Control>>,
-    requests: HashMap<Ticket, AbortHandle>,
-    accepted: u64,
-}
-
-impl Driver {
-    fn take_link(&mut self, stream: Stream) {
-        self.accepted += 1;
-        let (link, (sender, outgoing)) = (Link::Accepted(self.accepted), mpsc::unbounded_channel());
-        self.links.insert(link, sender);
-        tokio::spawn(links::accept(link, stream, outgoing, self.inputs.clone()));
-    }
-
-    /// Also forgets the link or request that the input ends.
-    fn is_wanted(&mut self, input: &Input) -> bool {
-        match input {
-            Input::Answer(ticket, _) => self.requests.remove(ticket).is_some(),
-            Input::Received(link, _) => self.links.contains_key(link),
-            Input::Closed { link, .. } => self.links.remove(link).is_some(),
-            _ => true,
-        }
-    }
-
-    fn carry_out(&mut self, action: Action) {
-        match action {
-            Action::Request(ticket, request) => {
-                let (storage, inputs) = (self.storage.clone(), self.inputs.clone());
-                let is_log = matches!(
-                    request,
-                    Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. }
-                );
-                let task = if is_log { Handle::current() } else { self.bulk.clone() }.spawn(async move {
-                    let result = storage.perform(request).await;
-                    inputs.give(Input::Answer(ticket, result.map_err(|error| format!("{error:#}"))));
-                });
-                self.requests.insert(ticket, task.abort_handle());
-            }
-            Action::Cancel(ticket) => self.requests.remove(&ticket).iter().for_each(AbortHandle::abort),
-            Action::Dial(link, to) => {
-                let (sender, outgoing) = mpsc::unbounded_channel();
-                self.links.insert(link, sender);
-                tokio::spawn(links::dial(link, to, self.credentials.clone(), outgoing, self.inputs.clone()));
-            }
-            Action::Send(link, message) => {
-                _ = self.links.get(&link).map(|sender| sender.send(message).is_ok())
-            }
-            Action::HangUp(link) => drop(self.links.remove(&link)),
-            Action::StartRun(run, workers) => {
-                self.runs.send_modify(|runs| drop(runs.insert(run, workers.into())))
-            }
-            Action::StartShard(run, seed) => {
-                let (thread, workers) = (seed.plan.seat.thread, self.runs.borrow()[&run].clone());
-                self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
-            }
-            Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
-            Action::Exit => {}
-            Action::StopRun(run) => {
-                self.runs.send_modify(|runs| drop(runs.remove(&run)));
-                (0..self.lanes.count()).for_each(|thread| self.lanes.post(thread, [Mail::Stop(run)]));
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! The part of a job that one worker is sent, and how the leader makes it.
 
 mod footprint;
+mod memory;
 mod planner;
 mod sizing;
 
@@ -10,7 +11,8 @@ pub use footprint::Footprint;
 use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::Ending;
-pub(crate) use planner::{Layout, Planner, Unfit, reservations};
+pub(crate) use memory::reservations;
+pub(crate) use planner::{Layout, Planner, Unfit};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::PieceEntry;

@@ -18,14 +18,14 @@ use std::thread::Thread;
 use kahn_core::ledger::RunId;
 use kahn_core::plan::Contact;
 use kahn_core::shard::{Shard, ShardSeed, Turn};
-use kahn_core::time::{Clock, NEVER, SECOND, Time};
+use kahn_core::time::{Clock, SECOND, Time};
 use kahn_process::Registry;
 
 pub(crate) use self::mail::Mail;
 use crate::clock::RealClock;
+use crate::inputs::Inputs;
 use crate::memory;
 use crate::peers::{Connection, Peers};
-use crate::worker::Inputs;
 
 /// Lanes yield to the threads that carry heartbeats, probes and credit.
 const NICENESS: i32 = 5;
@@ -48,6 +48,13 @@ struct Hosted {
 }
 
 type Shards = BTreeMap<RunId, Hosted>;
+
+fn built(shards: &mut Shards) -> impl Iterator<Item = &mut Shard> {
+    shards.values_mut().filter_map(|hosted| match &mut hosted.stage {
+        Stage::Built(shard) => Some(&mut **shard),
+        Stage::Building(..) => None,
+    })
+}
 
 #[derive(Default)]
 struct Lane {
@@ -141,13 +148,7 @@ impl Lanes {
             }
             if memory::is_cramped() {
                 self.lanes.iter().for_each(Lane::wake);
-                memory::relieve(self.lanes.len(), || {
-                    for hosted in shards.values_mut() {
-                        if let Stage::Built(shard) = &mut hosted.stage {
-                            shard.relocate_tokens();
-                        }
-                    }
-                });
+                memory::relieve(self.lanes.len(), || built(&mut shards).for_each(Shard::relocate_tokens));
             }
             if self.clock.now() >= tidy_at {
                 memory::tidy();
@@ -156,10 +157,7 @@ impl Lanes {
             // Runs take turns, until each has found nothing to do.
             let next = shards.range(last_run + 1..).chain(&*shards).next().map(|(&run, _)| run);
             let Some(run) = next.filter(|_| idle_runs < shards.len()) else {
-                let alarms = shards.values().map(|hosted| {
-                    if let Stage::Built(shard) = &hosted.stage { shard.next_alarm() } else { NEVER }
-                });
-                let wake_at = alarms.fold(tidy_at, Time::min);
+                let wake_at = built(&mut shards).map(|shard| shard.next_alarm()).fold(tidy_at, Time::min);
                 drop(shards);
                 std::thread::park_timeout(self.clock.until(wake_at));
                 (shards, idle_runs) = (lock(&lane.shards), 0);

@@ -1,0 +1,70 @@
+//! The memory that placement reserves for processes and their queues.
+
+use kahn_network::{Graph, GraphChannel, GraphProcess};
+use kahn_process::Role;
+use kahn_process::engine::TokenSizes;
+
+use super::{Beyond, EndPlan, Footprint};
+
+/// The runtime's own memory for a process, for a queue, and for a pair of connections.
+const PROCESS_BYTES: u64 = 1536;
+pub(super) const END_BYTES: u64 = 768;
+pub(super) const PEER_BYTES: u64 = 96 << 10;
+
+/// The memory for each process and its ends of channels, if every channel is `remote`, or if none is.
+pub(crate) fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
+    let mut memory: Vec<u64> = graph.processes.iter().map(process_bytes).collect();
+    for channel in &graph.channels {
+        let (writer, reader) = (channel.writer as usize, channel.reader as usize);
+        memory[writer] += footprint(channel, true, false).least() + END_BYTES;
+        memory[reader] += footprint(channel, false, true).least();
+        if remote {
+            memory[writer] += footprint(channel, true, false).memory(channel.sizes.heaviest());
+            memory[reader] += END_BYTES;
+        }
+    }
+    memory
+}
+
+pub(super) fn footprint(channel: &GraphChannel, writes: bool, reads: bool) -> Footprint {
+    Footprint {
+        sizes: channel.sizes,
+        read_tokens: if reads { channel.read_tokens } else { 0 },
+        write_tokens: if writes { channel.write_tokens } else { 0 },
+    }
+}
+
+pub(super) fn outside_footprint(process: &GraphProcess) -> Option<Footprint> {
+    match process.role {
+        Role::Live { token_bytes } => {
+            let sizes = TokenSizes { largest: token_bytes as u32, uniform: true };
+            Some(Footprint { sizes, read_tokens: 1, write_tokens: 1 })
+        }
+        _ => process.saved.map(|saved| Footprint {
+            sizes: saved.sizes,
+            read_tokens: 0,
+            write_tokens: saved.write_tokens,
+        }),
+    }
+}
+
+pub(super) fn process_bytes(process: &GraphProcess) -> u64 {
+    let outside = outside_footprint(process).map_or(0, |footprint| footprint.least() + END_BYTES);
+    PROCESS_BYTES + process.state_bytes + process.table_bytes + outside
+}
+
+/// Memory that a process needs only while its thread attends to it: scratch, tokens whose credit has gone
+/// back before they are used, and the piece by which saving or restoring it can pass the staging limit.
+pub(super) fn passing_bytes(
+    process: &GraphProcess,
+    inputs: &[u32],
+    outputs: &[u32],
+    ends: &[EndPlan],
+) -> u64 {
+    let end = |&index: &u32| &ends[index as usize];
+    let inbound = inputs.iter().map(end).filter(|end| !matches!(end.beyond, Beyond::Nothing));
+    let largest_token = inputs.iter().chain(outputs).map(|index| end(index).footprint.sizes.heaviest()).max();
+    process.scratch_bytes
+        + inbound.map(|end| end.footprint.read_weight()).sum::<u64>()
+        + process.state_bytes.max(largest_token.unwrap_or(0))
+}

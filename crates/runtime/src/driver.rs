@@ -1,0 +1,106 @@
+//! Carrying out a node's actions.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use kahn_core::control::Control;
+use kahn_core::io::{Action, Input, Link, Request, Ticket};
+use kahn_core::ledger::RunId;
+use kahn_core::plan::Contact;
+use kahn_store::Store;
+use kahn_transport::{Credentials, Stream};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{self, UnboundedSender};
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+
+use crate::inputs::Inputs;
+use crate::lane::{Lanes, Mail};
+use crate::links;
+use crate::requests::Storage;
+
+/// Each run's workers.
+pub(crate) type Runs = HashMap<RunId, Arc<[Contact]>>;
+
+pub(crate) struct Driver {
+    storage: Storage,
+    bulk: Handle,
+    credentials: Credentials,
+    inputs: Inputs,
+    lanes: Arc<Lanes>,
+    runs: watch::Sender<Runs>,
+    links: HashMap<Link, UnboundedSender<Control>>,
+    requests: HashMap<Ticket, AbortHandle>,
+    accepted: u64,
+}
+
+impl Driver {
+    pub fn new(
+        store: Store,
+        bulk: Handle,
+        inputs: Inputs,
+        lanes: Arc<Lanes>,
+        runs: watch::Sender<Runs>,
+    ) -> Self {
+        let (credentials, storage) = (store.credentials(), Storage::new(store));
+        let (links, requests) = Default::default();
+        Self { storage, bulk, credentials, inputs, lanes, runs, links, requests, accepted: 0 }
+    }
+
+    pub fn take_link(&mut self, stream: Stream) {
+        self.accepted += 1;
+        let (link, (sender, outgoing)) = (Link::Accepted(self.accepted), mpsc::unbounded_channel());
+        self.links.insert(link, sender);
+        tokio::spawn(links::accept(link, stream, outgoing, self.inputs.clone()));
+    }
+
+    /// Also forgets the link or request that the input ends.
+    pub fn is_wanted(&mut self, input: &Input) -> bool {
+        match input {
+            Input::Answer(ticket, _) => self.requests.remove(ticket).is_some(),
+            Input::Received(link, _) => self.links.contains_key(link),
+            Input::Closed { link, .. } => self.links.remove(link).is_some(),
+            _ => true,
+        }
+    }
+
+    pub fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Request(ticket, request) => {
+                let (storage, inputs) = (self.storage.clone(), self.inputs.clone());
+                let is_log = matches!(
+                    request,
+                    Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. }
+                );
+                let task = if is_log { Handle::current() } else { self.bulk.clone() }.spawn(async move {
+                    let result = storage.perform(request).await;
+                    inputs.give(Input::Answer(ticket, result.map_err(|error| format!("{error:#}"))));
+                });
+                self.requests.insert(ticket, task.abort_handle());
+            }
+            Action::Cancel(ticket) => self.requests.remove(&ticket).iter().for_each(AbortHandle::abort),
+            Action::Dial(link, to) => {
+                let (sender, outgoing) = mpsc::unbounded_channel();
+                self.links.insert(link, sender);
+                tokio::spawn(links::dial(link, to, self.credentials.clone(), outgoing, self.inputs.clone()));
+            }
+            Action::Send(link, message) => {
+                _ = self.links.get(&link).map(|sender| sender.send(message).is_ok())
+            }
+            Action::HangUp(link) => drop(self.links.remove(&link)),
+            Action::StartRun(run, workers) => {
+                self.runs.send_modify(|runs| drop(runs.insert(run, workers.into())))
+            }
+            Action::StartShard(run, seed) => {
+                let (thread, workers) = (seed.plan.seat.thread, self.runs.borrow()[&run].clone());
+                self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
+            }
+            Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
+            Action::Exit => {}
+            Action::StopRun(run) => {
+                self.runs.send_modify(|runs| drop(runs.remove(&run)));
+                (0..self.lanes.count()).for_each(|thread| self.lanes.post(thread, [Mail::Stop(run)]));
+            }
+        }
+    }
+}

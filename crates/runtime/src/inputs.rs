@@ -1,0 +1,29 @@
+//! The way to a worker's node, from any thread.
+
+use kahn_core::io::Input;
+use kahn_transport::Stream;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+pub(crate) enum Event {
+    Input(Input),
+    Accepted(Stream),
+    Exit,
+}
+
+#[derive(Clone)]
+pub(crate) struct Inputs(UnboundedSender<Event>);
+
+impl Inputs {
+    pub fn channel() -> (Self, UnboundedReceiver<Event>) {
+        let (sender, events) = mpsc::unbounded_channel();
+        (Self(sender), events)
+    }
+
+    pub fn send(&self, event: Event) {
+        _ = self.0.send(event);
+    }
+
+    pub fn give(&self, input: Input) {
+        self.send(Event::Input(input));
+    }
+}
