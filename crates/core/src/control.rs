@@ -129,10 +129,23 @@ pub enum News {
     Notice(Notice),
     /// It cannot reach the worker with this index.
     PeerLost(u32),
-    /// The store has not answered for seconds: the sinks whose output waits, and the last error.
-    StoreTrouble(Vec<ProcessId>, Option<String>),
+    /// It has waited seconds for the store, or with `None`, no longer does.
+    StoreWait(Option<StoreWait>),
     /// This process doesn't return.
     Hung(ProcessId),
+}
+
+/// What a worker waits for the store to do.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StoreWait {
+    /// The sinks whose output waits, and the sources whose input does.
+    pub processes: Vec<ProcessId>,
+    /// The oldest request, in words.
+    pub task: String,
+    /// How that last failed, if it has had any answer.
+    pub error: Option<String>,
+    /// Whether another worker might fare better.
+    pub may_be_local: bool,
 }
 
 /// One worker's part of a checkpoint.

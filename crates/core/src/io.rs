@@ -10,9 +10,11 @@ use crate::control::Control;
 use crate::ledger::{LogTail, RunId};
 use crate::plan::Contact;
 use crate::shard::{Order, Report, ShardSeed};
-use crate::time::{MILLISECOND, Moment, NEVER, Time};
+use crate::time::{MILLISECOND, Moment, NEVER, SECOND, Time};
 
 const RETRY_DELAY: Time = 200 * MILLISECOND;
+/// A quiet journal is an answer too, so that any request which lasts is the store's doing.
+pub const QUIET_AFTER: Time = SECOND;
 
 /// Names a request to the store until it is answered.
 pub type Ticket = u64;
@@ -46,10 +48,23 @@ pub enum Request {
     Append { index: u64, record: Bytes },
     /// Answered by [`Reply::Done`].
     Compact { index: u64, snapshot: Bytes },
-    /// Answered by [`Reply::Fed`] once there are `least` bytes, or the stream has ended.
+    /// Answered by [`Reply::Fed`] once there are `least` bytes, or the stream has ended, and by
+    /// [`Reply::Quiet`] if neither is so after [`QUIET_AFTER`].
     ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64 },
     /// Frees what it can of each live source's bytes below an offset. Answered by [`Reply::Done`].
     TrimJournal { folder: String, needed: BTreeMap<String, u64> },
+}
+
+impl Request {
+    /// What the store is asked to do, in words.
+    pub(crate) fn task(&self) -> String {
+        match self {
+            Self::Put { name, .. } => format!("take {name}"),
+            Self::Get { name, .. } => format!("deliver {name}"),
+            Self::ReadJournal { source, .. } => format!("deliver the journal of `{source}`"),
+            _ => "answer".into(),
+        }
+    }
 }
 
 /// The answer to a [`Request`].
@@ -69,6 +84,8 @@ pub enum Reply {
     Appended(bool),
     /// Bytes of a live source, and whether they are its last.
     Fed(Bytes, bool),
+    /// The journal answers, and does not have the bytes yet.
+    Quiet,
 }
 
 /// Something for the driver to do.
@@ -221,6 +238,14 @@ impl<P> Requests<P> {
             }
             is_kept
         });
+    }
+
+    /// The wanted requests that have lasted this long, oldest first, with their purposes and last errors.
+    pub fn overdue(&self, now: Time, patience: Time) -> impl Iterator<Item = (&P, &Request, Option<&str>)> {
+        let overdue = self.open.values().take_while(move |open| now >= open.since + patience);
+        overdue
+            .filter(|open| open.is_wanted)
+            .map(|open| (&open.purpose, &open.request, open.error.as_deref()))
     }
 
     /// The wanted requests, oldest first: their purposes, when they were first made, and their last errors.

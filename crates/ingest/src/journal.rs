@@ -14,7 +14,7 @@ use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Content, Lane, Piece, Progress, Writer};
 use crate::replica::Replica;
 use crate::spool::{Objects, SpoolStatus, Spools};
-use crate::troubles::Troubles;
+use crate::troubles::{Trouble, Troubles};
 
 /// Keeps records, and what a reader holds of them, small.
 const SOURCES_PER_LANE: usize = 64;
@@ -47,8 +47,8 @@ impl Journal {
         }
     }
 
-    /// Changes, to the reason, whenever a write through this handle has been failing for a second.
-    pub fn troubles(&self) -> watch::Receiver<String> {
+    /// Whether writes through this handle are held up, and why.
+    pub fn troubles(&self) -> watch::Receiver<Trouble> {
         self.troubles.subscribe()
     }
 
@@ -71,6 +71,33 @@ impl Journal {
             self.lane(folder, seat.lane).await?.read(seat.source, offset, least, most).await
         };
         read.await.with_context(|| format!("cannot read the journal of `{source}`"))
+    }
+
+    /// Returns true once a source has `length` durable bytes or has ended, and false if the log still shows
+    /// neither after `patience`. So only a log that is slow makes it take much longer than that.
+    pub async fn reaches_within(
+        &self,
+        folder: &str,
+        source: &str,
+        length: u64,
+        patience: Duration,
+    ) -> Result<bool> {
+        let deadline = Instant::now() + patience;
+        let reaches = async {
+            let catalog = self.catalog(folder).await?;
+            let Some(seat) =
+                catalog.wait_until(deadline, |catalog| catalog.seats.get(source).copied()).await?
+            else {
+                return anyhow::Ok(false);
+            };
+            let lane = self.lane(folder, seat.lane).await?;
+            Ok(lane
+                .contents
+                .wait_until(deadline, |contents| contents.reaching(seat.source, length))
+                .await?
+                .is_some())
+        };
+        reaches.await.with_context(|| format!("cannot read the journal of `{source}`"))
     }
 
     /// How far each source that was ever written to has come.

@@ -37,6 +37,7 @@ pub use journal::Journal;
 pub use lane::Progress;
 pub use spool::{Objects, Spool, SpoolStatus};
 use troubles::Complaints;
+pub use troubles::Trouble;
 
 /// A request that the journal can never meet. Trying again is of no use.
 #[derive(Debug, thiserror::Error)]

@@ -40,6 +40,8 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + 'static {
 pub struct View<S> {
     pub index: u64,
     pub state: S,
+    /// How often the log has been read, with or without news.
+    reads: u64,
 }
 
 struct Polling {
@@ -71,10 +73,11 @@ impl<S: State> Replica<S> {
         let mut index = self.view().index;
         let tail = self.log.read(index + 1).await?;
         let mut view = self.view();
+        view.reads += 1;
         if let Some((trimmed, snapshot)) = tail.snapshot {
             index = trimmed;
             if index > view.index {
-                *view = View { index, state: decode(&snapshot)? };
+                (view.index, view.state) = (index, decode(&snapshot)?);
             }
         }
         for record in tail.records.iter().skip((view.index - index) as usize) {
@@ -87,15 +90,15 @@ impl<S: State> Replica<S> {
     /// Waits until `look` finds something. All who wait share one poll of the log.
     pub async fn wait_for<T>(&self, mut look: impl FnMut(&S) -> Option<T>) -> Result<T> {
         loop {
-            let seen = {
+            let (seen, reads) = {
                 let view = self.view();
                 match look(&view.state) {
                     Some(found) => return Ok(found),
-                    None => view.index,
+                    None => (view.index, view.reads),
                 }
             };
             let mut polling = self.polling.lock().await;
-            if self.view().index > seen {
+            if self.view().index > seen || self.view().reads > reads {
                 continue;
             }
             sleep_until(polling.next).await;
@@ -107,6 +110,16 @@ impl<S: State> Replica<S> {
             let pause = (asked.elapsed() * POLL_SHARE).max(polling.last_news.elapsed() / POLL_SHARE);
             polling.next = asked + pause.clamp(SHORTEST_POLL, LONGEST_POLL);
         }
+    }
+
+    /// Like [`Replica::wait_for`], but gives up at the first look after the deadline.
+    pub async fn wait_until<T>(
+        &self,
+        deadline: std::time::Instant,
+        look: impl Fn(&S) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let is_late = || std::time::Instant::now() >= deadline;
+        self.wait_for(|state| Some(look(state)).filter(|found| found.is_some() || is_late())).await
     }
 
     /// Commits the change, if any, that `decide` makes of the latest state. It is asked again whenever

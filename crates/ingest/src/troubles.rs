@@ -1,40 +1,81 @@
 //! Saying what keeps going wrong, without saying it too often.
 
 use std::fmt::Display;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A failure that passes sooner is not worth an event.
 const REPORT_AFTER: Duration = Duration::from_secs(1);
+/// A call that has had no answer for this long counts as failing.
+const SILENCE: Duration = Duration::from_secs(4);
 
-/// Why a journal last could not be written for some time.
+/// Whether a journal's writes are held up.
+#[derive(Default)]
+pub struct Trouble {
+    held_writes: usize,
+    cause: String,
+}
+
+impl Trouble {
+    /// Why, while they are.
+    pub fn cause(&self) -> Option<&str> {
+        (self.held_writes > 0).then_some(&self.cause)
+    }
+}
+
 #[derive(Clone, Default)]
-pub struct Troubles(watch::Sender<String>);
+pub struct Troubles(watch::Sender<Trouble>);
+
+/// Counts as held up until it is dropped.
+struct HeldWrite<'a>(&'a watch::Sender<Trouble>);
+
+impl Drop for HeldWrite<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|trouble| trouble.held_writes -= 1);
+    }
+}
 
 impl Troubles {
-    pub fn subscribe(&self) -> watch::Receiver<String> {
+    pub fn subscribe(&self) -> watch::Receiver<Trouble> {
         self.0.subscribe()
     }
 
-    /// Repeats a call for as long as its failure may pass, and says why it waits.
+    /// Repeats a call for as long as its failure may pass, and says why it waits. The call must wait for
+    /// nothing but the store.
     pub async fn persist<T, Call: Future<Output = Result<T>>>(
         &self,
         mut call: impl FnMut() -> Call,
     ) -> Result<T> {
-        let (mut complaints, mut report_at) = (Complaints::default(), Some(Instant::now() + REPORT_AFTER));
+        let (mut complaints, report_at, mut held) =
+            (Complaints::default(), Instant::now() + REPORT_AFTER, None);
+        let mut complain = |why: String| {
+            let cause = format!("nothing is acknowledged until the journal can be written: {why}");
+            complaints.make(&cause);
+            if Instant::now() >= report_at {
+                self.0.send_modify(|trouble| {
+                    (trouble.held_writes, trouble.cause) = (trouble.held_writes + 1, cause)
+                });
+                held.replace(HeldWrite(&self.0));
+            }
+        };
         loop {
-            match call().await {
+            let mut attempt = pin!(call());
+            let outcome = match timeout(SILENCE, &mut attempt).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
+                    complain("the store does not answer".into());
+                    attempt.await
+                }
+            };
+            match outcome {
                 Err(error) if error.downcast_ref().is_some_and(kahn_store::Error::is_transient) => {
-                    let trouble =
-                        format!("nothing is acknowledged until the journal can be written: {error:#}");
-                    complaints.make(&trouble);
-                    if report_at.take_if(|due| Instant::now() >= *due).is_some() {
-                        self.0.send_replace(trouble);
-                    }
-                    tokio::time::sleep(RETRY_AFTER).await;
+                    complain(format!("{error:#}"));
+                    sleep(RETRY_AFTER).await;
                 }
                 outcome => return outcome,
             }

@@ -1,17 +1,21 @@
-//! Turning a journal's troubles into events of its job.
+//! Telling a job of its journal's troubles: an event as each begins, and a note in the log while it lasts.
 
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use kahn_client::Client;
-use kahn_client::ledger::{Change, Event, EventKind, JobChange};
-use kahn_ingest::Journal;
+use kahn_client::ledger::{Change, Event, EventKind, JobChange, JournalTrouble};
+use kahn_ingest::{Journal, Trouble};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long an event may keep a command that has done its work.
+/// The leader drops a note that is not renewed, since its writer may have died.
+const RENEW_AFTER: Duration = Duration::from_secs(2);
+/// How long a report may keep a command that has done its work.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// Does `writing`, which writes `source` to the journal, and logs a `stall` whenever that is held up.
+/// Does `writing`, which writes `source` to the journal, and tells the job whenever that is held up.
 pub async fn with_stall_events<T>(
     client: &Client,
     (job, source): (&str, &str),
@@ -20,30 +24,58 @@ pub async fn with_stall_events<T>(
 ) -> T {
     let (mut writing, mut troubles) = (pin!(writing), journal.troubles());
     loop {
-        tokio::select! {
+        let cause = tokio::select! {
             outcome = &mut writing => return outcome,
-            Ok(()) = troubles.changed() => {}
-        }
-        let kind = EventKind::Stall {
-            chain: vec![source.into()],
-            cause: troubles.borrow_and_update().clone(),
-            waits: vec![],
-        };
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let change = Change::Job(job.into(), JobChange::Report(Event { time, kind }));
-        // The log may be on the disk that is full, and then takes the event once there is room.
-        let mut logging = pin!(async {
-            let mut client = client.clone();
-            while client.commit(|_| Ok(Some(change.clone()))).await.is_err() {
-                tokio::time::sleep(RETRY_AFTER).await;
+            Ok(trouble) = troubles.wait_for(|trouble| trouble.cause().is_some()) => {
+                trouble.cause().unwrap_or_default().to_owned()
             }
-        });
+        };
+        let mut reporting = pin!(report(client.clone(), (job, source), cause, &mut troubles));
         tokio::select! {
-            () = &mut logging => {}
+            () = &mut reporting => {}
             outcome = &mut writing => {
-                tokio::time::timeout(LINGER, logging).await.ok();
+                timeout(LINGER, reporting).await.ok();
                 return outcome;
             }
         }
+    }
+}
+
+/// Returns once the trouble is over, and the log says so.
+async fn report(
+    mut client: Client,
+    (job, source): (&str, &str),
+    cause: String,
+    troubles: &mut watch::Receiver<Trouble>,
+) {
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let note_in = |client: &Client| client.job(job).ok().and_then(|job| job.journal_trouble.clone());
+    let kind = EventKind::Stall { chain: vec![source.into()], cause, waits: vec![] };
+    let event = Event { time: now(), kind };
+    commit(&mut client, job, |_| Some(JobChange::Report(event.clone()))).await;
+
+    let cause_in = |troubles: &watch::Receiver<Trouble>| troubles.borrow().cause().map(str::to_owned);
+    while let Some(cause) = cause_in(troubles) {
+        let (last, note) = (note_in(&client), JournalTrouble { source: source.into(), cause, time: now() });
+        // A job has one note, which one of a hundred writers is enough to renew.
+        let is_due = |client: &Client| note_in(client).is_none_or(|note| Some(note) == last);
+        commit(&mut client, job, |client| {
+            is_due(client).then(|| JobChange::JournalTrouble(Some(note.clone())))
+        })
+        .await;
+        timeout(RENEW_AFTER, troubles.wait_for(|trouble| trouble.cause().is_none())).await.ok();
+    }
+    let is_own = |client: &Client| note_in(client).is_some_and(|note| note.source == source);
+    commit(&mut client, job, |client| is_own(client).then_some(JobChange::JournalTrouble(None))).await;
+}
+
+/// The log may be on the disk that is full, and then takes the change once there is room.
+async fn commit(client: &mut Client, job: &str, decide: impl Fn(&Client) -> Option<JobChange>) {
+    while client
+        .commit(|client| Ok(decide(client).map(|change| Change::Job(job.into(), change))))
+        .await
+        .is_err()
+    {
+        sleep(RETRY_AFTER).await;
     }
 }

@@ -1,7 +1,9 @@
 //! Carrying out a node's requests to the store, the log and the journal.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use kahn_core::io::{Reply, Request};
+use kahn_core::io::{QUIET_AFTER, Reply, Request};
 use kahn_core::ledger::LogTail;
 use kahn_ingest::Journal;
 use kahn_store::Store;
@@ -35,6 +37,10 @@ impl Storage {
                 log.compact(index, snapshot).await.map(|()| Reply::Done)?
             }
             Request::ReadJournal { folder, source, offset, least, most } => {
+                let (length, patience) = (offset + least, Duration::from_nanos(QUIET_AFTER));
+                if !self.journal.reaches_within(&folder, &source, length, patience).await? {
+                    return Ok(Reply::Quiet);
+                }
                 let (bytes, is_last) = self.journal.read(&folder, &source, offset, least, most).await?;
                 Reply::Fed(bytes, is_last)
             }

@@ -28,6 +28,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "moves to even the load",
         "stops that cut output short",
         "stalls reported",
+        "looks at a job that the store holds up",
         "log compactions",
     ] {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");

@@ -2,6 +2,7 @@
 
 use kahn_network::{Graph, ProcessId};
 
+use super::hindrances::StoreWaits;
 use crate::ledger::{FullReport, WaitReport};
 use crate::plan::Contact;
 use crate::shard::detector::{Activity, Chain, ChainEnd, Hop};
@@ -10,6 +11,7 @@ use crate::time::{SECOND, milliseconds};
 pub(super) struct Describer<'a> {
     pub graph: &'a Graph,
     pub workers: &'a [Contact],
+    pub store_waits: &'a StoreWaits,
 }
 
 impl Describer<'_> {
@@ -60,14 +62,12 @@ impl Describer<'_> {
             ChainEnd::Process(process, activity, time) => {
                 let (name, seconds) = (self.name(process), time as f64 / SECOND as f64);
                 match activity {
-                    Activity::Running => format!("`{name}` is running"),
-                    Activity::Quiet
-                        if matches!(self.graph.process(process).role, kahn_process::Role::Live { .. }) =>
+                    Activity::Quiet | Activity::Saving
+                        if let Some(cause) = self.store_waits.cause_for(process) =>
                     {
-                        format!(
-                            "the source `{name}` has been quiet for {seconds:.1} s: it isn't fed, or its journal doesn't answer"
-                        )
+                        format!("`{name}` is held up: {cause}")
                     }
+                    Activity::Running => format!("`{name}` is running"),
                     Activity::Quiet => format!("the source `{name}` has been quiet for {seconds:.1} s"),
                     Activity::Saving => format!("`{name}` has waited {seconds:.1} s for the store"),
                     Activity::HeldUpBy(other) => {

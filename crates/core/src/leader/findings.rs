@@ -121,7 +121,9 @@ impl Findings {
 impl Driver {
     pub fn take_finding(&mut self, context: &mut Context, finding: Finding) {
         let (Phase::Placed(placed), Some(loaded)) = (&mut self.phase, &self.loaded) else { return };
-        let (now, describe) = (context.io.now, Describer { graph: &loaded.graph, workers: &placed.workers });
+        let now = context.io.now;
+        let describe =
+            Describer { graph: &loaded.graph, workers: &placed.workers, store_waits: &placed.store_waits };
         let (findings, mut events) = (&mut placed.findings, vec![]);
         let mut predictions = vec![];
         match finding {
@@ -252,7 +254,8 @@ impl Driver {
         }
         let (is_short_handed, workers) =
             (placed.workers.len() < job.most_workers as usize, placed.workers.len());
-        let describe = Describer { graph: &loaded.graph, workers: &placed.workers };
+        let describe =
+            Describer { graph: &loaded.graph, workers: &placed.workers, store_waits: &placed.store_waits };
         let mut events = vec![];
         let is_lasting = |held: &Held| crowded.is_empty() && held.seen_at >= held.since + PARKED_REPORT;
         for held in findings.held.values().filter(|held| is_out || is_lasting(held)) {

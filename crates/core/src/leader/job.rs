@@ -10,6 +10,7 @@ use kahn_process::engine::Ending;
 
 use super::collect::{Collection, Sweep};
 use super::costs::Costs;
+use super::hindrances::Hindrance;
 use super::members::Members;
 use super::run::{Audit, Placed};
 use super::seating::Seating;
@@ -84,6 +85,7 @@ pub(super) struct Driver {
     pub pause: Option<Pause>,
     /// Why it cannot be placed, as last committed.
     pub hold: Option<String>,
+    pub hindrance: Hindrance,
     /// The true deadlocks already in the log, by their least process.
     pub deadlocks: BTreeSet<ProcessId>,
     /// It ran out of memory on this many workers, after losing some.
@@ -121,6 +123,7 @@ impl Driver {
             has_run: false,
             pause,
             hold: None,
+            hindrance: Hindrance::default(),
             deadlocks: BTreeSet::new(),
             too_few_workers: 0,
             audit: None,

@@ -10,6 +10,7 @@ mod costs;
 mod describe;
 mod findings;
 mod gauge;
+mod hindrances;
 mod job;
 mod launch;
 mod manifests;

@@ -10,14 +10,10 @@ use crate::control::News;
 use crate::io::Link;
 use crate::ledger::{EventKind, JobState, RunChange};
 use crate::shard::{Directive, Notice};
-use crate::time::{MILLISECOND, NEVER, SECOND, Time};
+use crate::time::{MILLISECOND, SECOND, Time};
 
 /// A broken link usually means a dead worker, which the leader learns of a moment later.
 const LINK_GRACE: Time = 150 * MILLISECOND;
-/// A worker that the store has failed for this long, while it serves others, is blamed.
-const STORE_GRACE: Time = 7 * SECOND;
-/// Among many, some worker's put is often slow, and a rollback would not speed it.
-const GRACE_PER_WORKER: Time = 50 * MILLISECOND;
 const REPLAY_REPORT_GAP: Time = 10 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
 
@@ -42,6 +38,7 @@ impl Driver {
             News::Output(..) | News::Part(_) if self.audit.is_some() => {}
             News::Output(output, ended) => {
                 placed.waves.note_output();
+                self.hindrance.note_output(now);
                 if let Some(age) = placed.age_to_log(now) {
                     self.commit(context, RunChange::Aged(age as f64 / 1e9));
                 }
@@ -97,27 +94,7 @@ impl Driver {
                 let cause = format!("process `{}` on {} doesn't return", name(process), worker.address);
                 self.record(context, EventKind::Stall { chain: vec![name(process)], cause, waits: vec![] });
             }
-            News::StoreTrouble(sinks, error) => {
-                let (since, last) = placed.store_trouble.get(&link).copied().unwrap_or((NEVER, 0));
-                let since = if now < last + STORE_GRACE { since.min(now) } else { now };
-                placed.store_trouble.insert(link, (since, now));
-                let is_alone =
-                    2 * placed.store_trouble.values().filter(|(_, last)| now < last + STORE_GRACE).count()
-                        <= placed.links.len();
-                let error = error.unwrap_or_else(|| "no answer".into());
-                let cause = format!("worker {} cannot reach the store: {error}", worker.address);
-                if since == now {
-                    let chain = sinks.into_iter().take(1).map(name).collect();
-                    let stall =
-                        placed.findings.stalls.admit(now, EventKind::Stall { chain, cause, waits: vec![] });
-                    stall.into_iter().for_each(|stall| self.record(context, stall));
-                } else if is_alone
-                    && now >= since + STORE_GRACE.max(placed.links.len() as Time * GRACE_PER_WORKER)
-                {
-                    (0..2).for_each(|_| context.members.blame(now, &[worker.id]));
-                    self.restart(context, cause);
-                }
-            }
+            News::StoreWait(wait) => self.take_store_wait(context, link, wait),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::Balance;
 use super::findings::Findings;
+use super::hindrances::StoreWaits;
 use super::job::{Context, Driver, Pause, Phase};
 use super::seating::Seating;
 use super::stopping::Surveys;
@@ -42,8 +43,7 @@ pub(super) struct Placed {
     pub usage: BTreeMap<Link, Usage>,
     /// Two workers that have lost each other, and when to act on it.
     pub broken_link: Option<([Contact; 2], Time)>,
-    /// When each worker's trouble with the store began, and was last reported.
-    pub store_trouble: BTreeMap<Link, (Time, Time)>,
+    pub store_waits: StoreWaits,
 }
 
 /// A last run, after a replay went wrong. It saves nothing, and tries to catch the process at fault.
@@ -71,7 +71,7 @@ impl Placed {
             places,
             usage: BTreeMap::new(),
             broken_link: None,
-            store_trouble: BTreeMap::new(),
+            store_waits: StoreWaits::default(),
         }
     }
 
@@ -112,6 +112,7 @@ impl Driver {
         placed.balance =
             Some(Balance::new(now, &loaded.graph, placed.links.len(), shards, now - placed.placed_at));
         self.commit(context, RunChange::Running { workers, origin });
+        self.hindrance.note_start(now);
         self.has_run = true;
         let Some(Pause { since, mut lost, cause, is_planned }) =
             self.pause.take().filter(|_| self.audit.is_none())
@@ -158,6 +159,7 @@ impl Driver {
         while let Some(directive) = placed.waves.due(context.io.now) {
             placed.direct(context.io, self.run, &directive);
         }
+        self.review_hindrance(context);
         self.advance_surveys(context);
         self.read_loads(context);
         self.attend_to_leavers(context);

@@ -45,6 +45,9 @@ pub struct Job {
     /// Set once a user has asked for its sources to end.
     #[serde(default)]
     pub stopping: Option<Stopping>,
+    /// Set while a feeder or a capture cannot write its journal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub journal_trouble: Option<JournalTrouble>,
     /// The runs that may have left output in the store that is not saved.
     #[serde(default)]
     pub strays: BTreeMap<RunId, Strays>,
@@ -113,6 +116,7 @@ impl Job {
             checkpoint: None,
             reached: BTreeMap::new(),
             stopping: None,
+            journal_trouble: None,
             recent: Chapter::default(),
             usage: None,
         }
@@ -137,14 +141,13 @@ impl Job {
                     (JobState::Cancelled, Some("it was cancelled".into()), Some(time));
             }
             JobChange::Report(event) => self.recent.events.push(event.clone()),
+            JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
                 self.stopping.get_or_insert(Stopping { asked_at: time, fed: fed.clone(), positions: None });
             }
             JobChange::Begin(run) if is_live => {
                 self.run = *run;
-                if self.state == JobState::Running {
-                    self.state = JobState::Paused;
-                }
+                self.pause();
             }
             JobChange::InRun(run, change) if is_live && *run == self.run => self.apply_in_run(change, time),
             // The chapter may be that of a job which has since been removed, and whose name this one has taken.
@@ -163,6 +166,12 @@ impl Job {
         }
     }
 
+    fn pause(&mut self) {
+        if self.state == JobState::Running {
+            self.state = JobState::Paused;
+        }
+    }
+
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
         match change {
             RunChange::Running { workers, origin } => {
@@ -173,7 +182,10 @@ impl Job {
             }
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
             RunChange::Swept(run) => drop(self.strays.remove(run)),
-            RunChange::Hold(cause) => self.cause = Some(cause.clone()),
+            RunChange::Hold(cause) => {
+                self.cause = Some(cause.clone());
+                self.pause();
+            }
             RunChange::Save(output) => {
                 let follows = |segment: &Segment| {
                     self.sinks.get(&segment.sink).is_some_and(|sink| sink.position == segment.from)

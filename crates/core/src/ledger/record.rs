@@ -46,6 +46,8 @@ pub enum JobChange {
     Cancel,
     /// Something happened outside its runs.
     Report(Event),
+    /// Its journal cannot be written, or with `None`, nobody says so any more.
+    JournalTrouble(Option<JournalTrouble>),
     /// A user asks for its sources to end, so that it finishes.
     AskToStop {
         /// As in [`Stopping`].
@@ -80,7 +82,7 @@ pub enum RunChange {
         /// When the job first started, in Unix seconds.
         origin: f64,
     },
-    /// It cannot start yet, for this reason.
+    /// It cannot start yet, or cannot go on, for this reason.
     Hold(String),
     /// The job is at least this many seconds old.
     Aged(f64),
@@ -157,6 +159,17 @@ impl Submission {
     }
 }
 
+/// Why a live source's input is not being journalled. Its writer repeats this while it lasts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JournalTrouble {
+    /// The source's name.
+    pub source: String,
+    /// Why.
+    pub cause: String,
+    /// When it was last said, by the writer's date.
+    pub time: f64,
+}
+
 /// A user's request that a job's sources end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stopping {
@@ -204,7 +217,7 @@ pub enum JobState {
     Waiting,
     /// It runs.
     Running,
-    /// It is between a failure and its recovery.
+    /// It is between a failure and its recovery, or the store holds it up.
     Paused,
     /// Every sink has ended.
     Finished,

@@ -214,7 +214,9 @@ pub struct Output {
 pub struct Hunger {
     /// The index of the end that they go to.
     pub end: u32,
-    /// The source's name.
+    /// The source.
+    pub process: ProcessId,
+    /// Its name.
     pub source: String,
     /// The offset of the first byte.
     pub offset: u64,

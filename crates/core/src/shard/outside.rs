@@ -139,6 +139,7 @@ impl Shard {
             let token_bytes = end.footprint.sizes.heaviest();
             self.outbox.reports.push(Report::Hungry(Hunger {
                 end: index as u32,
+                process: self.slots[end.reader.expect("a source reads its journal")].id,
                 source: journal.source.clone(),
                 offset: queue.pushed() * token_bytes,
                 token_bytes,

@@ -13,7 +13,7 @@ use kahn_process::engine::Batch;
 use self::restore::{Fetch, Restore};
 use self::upload::{Sent, Uploads};
 use crate::budget::{Account, Budget};
-use crate::control::{Control, News};
+use crate::control::{Control, News, StoreWait};
 use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
 use crate::ledger::RunId;
 use crate::plan::WorkerPlan;
@@ -24,8 +24,9 @@ use crate::time::{MILLISECOND, NEVER, SECOND, Time};
 const POLL: Time = 5 * MILLISECOND;
 /// How long a run waits for its memory.
 const RESERVING_PATIENCE: Time = 3 * SECOND;
-/// A request to the store that takes this long is reported, and again each time as long.
-const STORE_PATIENCE: Time = 4 * SECOND;
+/// A request to the store that takes this long is reported, again each time as long, and when it is over.
+/// That is sooner than a stall is, which would otherwise be put down to a quiet source.
+const STORE_PATIENCE: Time = 3 * SECOND;
 
 enum Purpose {
     Fetch(Fetch),
@@ -53,7 +54,8 @@ struct Run {
     usage: BTreeMap<u32, Usage>,
     overhead: Option<Account>,
     uploads: Uploads,
-    complained_at: Time,
+    /// Set while the leader believes that it waits for the store.
+    complained_at: Option<Time>,
 }
 
 pub(crate) struct Worker {
@@ -109,7 +111,7 @@ impl Worker {
                     usage: BTreeMap::new(),
                     overhead: None,
                     uploads: Uploads::new(&plan, self.budget.staging_limit()),
-                    complained_at: 0,
+                    complained_at: None,
                     phase: Phase::Reserving { since: io.now, reclaim_at: io.now, plan },
                 };
                 self.runs.insert(id, run);
@@ -157,18 +159,7 @@ impl Worker {
             }
             Report::Keep { wave, process, channel, first } => run.uploads.keep(wave, process, channel, first),
             Report::WaveDone { wave, fed } => run.uploads.finish_shard(wave, fed),
-            Report::Hungry(hunger) => {
-                let Hunger { offset, token_bytes, tokens, .. } = hunger;
-                let (folder, source) = (run.folder.clone(), hunger.source.clone());
-                let request = Request::ReadJournal {
-                    folder,
-                    source,
-                    offset,
-                    least: token_bytes,
-                    most: tokens * token_bytes,
-                };
-                self.requests.ask(io, request, (id, Purpose::Journal(thread, hunger)));
-            }
+            Report::Hungry(hunger) => run.read_journal(io, id, thread, hunger, &mut self.requests),
             Report::ShortOfMemory { squeeze } => self.reclaim(io, squeeze, Some((id, thread))),
             Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
             Report::Notice(notice) => self.news.push(Control::News(id, News::Notice(notice))),
@@ -199,6 +190,9 @@ impl Worker {
                 let mut batch = Batch::default();
                 bytes[..whole].chunks(size).for_each(|token| batch.push_bytes(token));
                 io.act(Action::Order(id, thread, Order::Fed(hunger.end, batch, is_last)));
+            }
+            (Purpose::Journal(thread, hunger), Reply::Quiet, _) => {
+                run.read_journal(io, id, thread, hunger, &mut self.requests)
             }
             _ => unreachable!("a reply fits its request"),
         }
@@ -263,14 +257,32 @@ impl Run {
             Phase::Restoring(Restore::new(std::mem::take(&mut plan.restore), budget.staging_limit()));
     }
 
+    fn read_journal(&self, io: &mut Io, id: RunId, thread: u32, hunger: Hunger, requests: &mut RunRequests) {
+        let Hunger { offset, token_bytes: least, tokens, .. } = hunger;
+        let (folder, source) = (self.folder.clone(), hunger.source.clone());
+        let request = Request::ReadJournal { folder, source, offset, least, most: tokens * least };
+        requests.ask(io, request, (id, Purpose::Journal(thread, hunger)));
+    }
+
     fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests) -> Option<News> {
-        // A journal may be quiet for any time, but reading it should not fail.
-        let (_, since, error) = requests.pending().find(|((run, purpose), _, error)| {
-            *run == id && (error.is_some() || !matches!(purpose, Purpose::Journal(..)))
-        })?;
-        (io.now >= since.max(self.complained_at) + STORE_PATIENCE).then(|| {
-            self.complained_at = io.now;
-            News::StoreTrouble(self.uploads.waiting_sinks(), error.map(str::to_owned))
-        })
+        let overdue = || requests.overdue(io.now, STORE_PATIENCE).filter(|((run, _), ..)| *run == id);
+        let Some((_, request, error)) = overdue().next() else {
+            return self.complained_at.take().map(|_| News::StoreWait(None));
+        };
+        if self.complained_at.is_some_and(|at| io.now < at + STORE_PATIENCE) {
+            return None;
+        }
+        self.complained_at = Some(io.now);
+        let source = |purpose: &Purpose| match purpose {
+            Purpose::Journal(_, hunger) => Some(hunger.process),
+            _ => None,
+        };
+        let mut processes = self.uploads.waiting_sinks();
+        processes.extend(overdue().filter_map(|((_, purpose), ..)| source(purpose)));
+        // Only one worker reads a source's journal, so it is alone with any object there that hangs.
+        let may_be_local =
+            overdue().any(|((_, purpose), _, error)| error.is_some() || source(purpose).is_none());
+        let (task, error) = (request.task(), error.map(str::to_owned));
+        Some(News::StoreWait(Some(StoreWait { processes, task, error, may_be_local })))
     }
 }

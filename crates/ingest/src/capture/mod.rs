@@ -100,7 +100,7 @@ impl Capture {
         for (&station, seat) in self.stations.keys().zip(seats) {
             lanes.entry(seat.lane).or_default().push(Stream::new(station, seat.source));
         }
-        let origin = journal.troubles.persist(|| self.agree_on_origin(journal, folder, inbox)).await?;
+        let origin = self.agree_on_origin(journal, folder, inbox).await?;
         let end = self.samples.map_or(u64::MAX, |samples| origin.saturating_add(samples.saturating_mul(2)));
         let record = |(lane, mut streams): (usize, Vec<Stream>)| async move {
             streams.sort_by_key(|stream| stream.source);
@@ -114,13 +114,14 @@ impl Capture {
 
     /// The position of offset 0. It is committed once for the job, so all of its antennas line up.
     async fn agree_on_origin(&self, journal: &Journal, folder: &str, inbox: &Inbox) -> Result<u64> {
-        let (catalog, rate) = (journal.catalog(folder).await?, bytes_per_second(self.sample_rate));
+        let catalog = journal.troubles.persist(|| journal.catalog(folder)).await?;
+        let rate = bytes_per_second(self.sample_rate);
         loop {
             let second = self.start.or(inbox.lock().clock.first.map(|first| first / rate));
             let proposal = second.map(|unix_second| Origin { unix_second, sample_rate: self.sample_rate });
             let propose =
                 |catalog: &Catalog| Ok(proposal.filter(|_| catalog.origin.is_none()).map(Entry::Origin));
-            catalog.change(propose).await?;
+            journal.troubles.persist(|| catalog.change(propose)).await?;
             if let Some(Origin { unix_second, sample_rate }) = catalog.view().state.origin {
                 ensure!(
                     sample_rate == self.sample_rate && self.start.is_none_or(|start| start == unix_second),

@@ -150,6 +150,11 @@ impl Contents {
         self.sources.get(&source).copied().unwrap_or_default()
     }
 
+    /// The source's progress, once it has this many bytes or has ended.
+    pub fn reaching(&self, source: usize, length: u64) -> Option<Progress> {
+        Some(self.progress(source)).filter(|progress| progress.ended || progress.durable >= length)
+    }
+
     /// The commit of whatever is new in a batch, after which the sources `ending` end.
     pub fn admit(&self, writer: u64, batch: &Batch, ending: &[usize]) -> Result<Option<Change>> {
         let mut parts: Vec<Part> = Vec::new();

@@ -26,10 +26,7 @@ impl Lane {
     /// See [`Journal::read`](crate::Journal::read).
     pub async fn read(&self, source: usize, offset: u64, least: u64, most: u64) -> Result<(Bytes, bool)> {
         let enough = offset.saturating_add(least.min(most));
-        let ready = |contents: &super::Contents| {
-            Some(contents.progress(source)).filter(|progress| progress.ended || progress.durable >= enough)
-        };
-        let progress = self.contents.wait_for(ready).await?;
+        let progress = self.contents.wait_for(|contents| contents.reaching(source, enough)).await?;
         ensure!(
             offset <= progress.durable,
             "the stream ended at offset {}, before {offset}",

@@ -1,12 +1,14 @@
 //! The `kahn` binary from outside, with real worker processes.
 
 mod endings;
+mod gate;
 mod live;
 mod memory;
 mod moving;
 mod nights;
 mod observation;
 mod offline;
+mod outages;
 mod recovery;
 mod scale;
 mod scene;

@@ -27,14 +27,23 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 pub struct Scene {
     program: PathBuf,
     directory: TempDir,
+    variables: BTreeMap<&'static str, String>,
 }
 
 impl Scene {
     /// A scene with `network.toml` in it.
     pub fn new(program: impl Into<PathBuf>, network: &str) -> Self {
-        let scene = Self { program: program.into(), directory: tempfile::tempdir().unwrap() };
+        let scene = Self {
+            program: program.into(),
+            directory: tempfile::tempdir().unwrap(),
+            variables: BTreeMap::new(),
+        };
         scene.write_network(network);
         scene
+    }
+
+    pub fn set_variable(&mut self, name: &'static str, value: String) {
+        self.variables.insert(name, value);
     }
 
     pub fn write_network(&self, network: &str) {
@@ -48,6 +57,7 @@ impl Scene {
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.args(words.split_whitespace()).current_dir(&self.directory).env_remove("KAHN_STORE");
+        command.envs(&self.variables);
         command
     }
 

@@ -2,19 +2,27 @@
 
 use std::env;
 
+use crate::scene::Scene;
 use crate::{RUN, UNEVEN, scene};
+
+/// A scene whose store is a new prefix in the bucket, and etcd's addresses.
+pub fn on_servers(network: &str) -> Option<(Scene, String)> {
+    let (Ok(etcd), Ok(bucket)) = (env::var("KAHN_TEST_ETCD"), env::var("KAHN_TEST_S3")) else {
+        eprintln!("skipped: KAHN_TEST_ETCD and KAHN_TEST_S3 are not set");
+        return None;
+    };
+    let mut scene = scene(network);
+    scene.set_variable("KAHN_STORE", format!("{bucket}/commands{}", scene.path("").file_name()?.display()));
+    Some((scene, etcd))
+}
 
 #[test]
 fn a_job_runs_on_etcd_and_s3() {
-    let (Ok(etcd), Ok(bucket)) = (env::var("KAHN_TEST_ETCD"), env::var("KAHN_TEST_S3")) else {
-        return eprintln!("skipped: KAHN_TEST_ETCD and KAHN_TEST_S3 are not set");
-    };
-    let scene = scene(UNEVEN);
-    let store = format!("--store {bucket}/commands{}", scene.path("").file_name().unwrap().display());
-    scene.expect(2, &format!("submit network.toml {store}")).complains_of(&["kahn init"]);
-    scene.expect(0, &format!("init --etcd {etcd} {store}"));
-    scene.expect(0, &format!("{RUN} {store}"));
+    let Some((scene, etcd)) = on_servers(UNEVEN) else { return };
+    scene.expect(2, "submit network.toml").complains_of(&["kahn init"]);
+    scene.expect(0, &format!("init --etcd {etcd}"));
+    scene.expect(0, RUN);
     scene.expect(0, "reference network.toml right");
-    assert!(scene.expect(0, &format!("cat uneven out {store}")).out == scene.files("right")["out.bin"]);
-    scene.expect(0, &format!("rm uneven {store}"));
+    assert!(scene.expect(0, "cat uneven out").out == scene.files("right")["out.bin"]);
+    scene.expect(0, "rm uneven");
 }

@@ -142,7 +142,7 @@ fn a_store_that_fails_is_named_and_loses_nothing() {
     fs::write(&away, "no directory").unwrap();
     let swap = || renameat_with(CWD, &objects, CWD, &away, RenameFlags::EXCHANGE).unwrap();
     swap();
-    let stall = scene.await_stall("uneven", "cannot reach the store");
+    let stall = scene.await_stall("uneven", "waits for the store to take");
     swap();
     assert_eq!(stall["chain"], json!(["out"]));
     run.expect(0);

@@ -3,11 +3,13 @@
 //! - `picture`: where every process and queue of a run really stands, and which cycles are deadlocked.
 //! - `causes`: nothing grows, and nothing is reported, without cause.
 //! - `promptness`: no deadlock lasts, and no sink waits in silence.
+//! - `outages`: a job that the store holds up says so.
 //! - `durable`: what the log and the store hold is right, and stays so.
 //! - `tokens`: which tokens a checkpoint must hold.
 
 mod causes;
 mod durable;
+mod outages;
 mod picture;
 mod promptness;
 mod tokens;
@@ -23,6 +25,7 @@ use kahn_core::shard::{ChannelMessage, Message, Shard, WaveMessage};
 use kahn_core::time::Time;
 use kahn_network::placement::Seat;
 
+use self::outages::Outage;
 use self::picture::Picture;
 use self::tokens::RightTokens;
 use crate::Tally;
@@ -51,6 +54,7 @@ pub struct Checker<'a> {
     reported: BTreeSet<Vec<String>>,
     /// By sink: when a stall of it was last logged.
     stalls: BTreeMap<String, Time>,
+    outage: Outage,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
@@ -77,6 +81,7 @@ impl<'a> Checker<'a> {
             needed,
             reported,
             stalls,
+            outage: Outage::default(),
             naps: 0..0,
             is_starved_of_memory: false,
             least_memory: scenario.machines.iter().map(|machine| machine.memory).min().unwrap_or(0),

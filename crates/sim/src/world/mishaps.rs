@@ -5,6 +5,7 @@ use kahn_core::ledger::JobChange;
 use kahn_core::time::{SECOND, Time};
 
 use super::{Event, World};
+use crate::check::Checker;
 use crate::faults::{Fault, Occasion, Trap};
 use crate::scenario::Scenario;
 use crate::spread;
@@ -20,6 +21,8 @@ pub(super) struct Mishaps {
     pub doomed: Option<usize>,
     pub slow_until: Time,
     pub flaky_until: Time,
+    /// Whether the last fault cut the store off, while all else was well.
+    pub is_store_alone: bool,
     /// When the last fault so far has healed, or will.
     pub calm_since: Time,
 }
@@ -34,6 +37,7 @@ impl Mishaps {
             doomed: None,
             slow_until: 0,
             flaky_until: 0,
+            is_store_alone: false,
             calm_since: 0,
         }
     }
@@ -85,6 +89,9 @@ impl World<'_> {
         let (until, count) = (self.now + length, self.machines.len());
         trace!(self.trace, self.now, "FAULT {fault:?} on machine {machine} for {:.3} s", length as f64 / 1e9);
         self.tally.add(fault.name(), 1);
+        self.mishaps.is_store_alone =
+            matches!(fault, Fault::StoreCutOff) && self.now >= self.mishaps.calm_since;
+        self.checkers.iter_mut().for_each(Checker::note_fault);
         let (mishaps, random) = (&mut self.mishaps, &mut self.random);
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());

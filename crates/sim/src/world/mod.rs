@@ -173,6 +173,7 @@ impl<'a> World<'a> {
                 let calm_since = self.mishaps.calm_since;
                 for checker in &mut self.checkers {
                     checker.audit(self.now, calm_since);
+                    checker.audit_outage(self.now, calm_since);
                     let is_overdue =
                         self.now >= calm_since + self.patience && !checker.job().state.is_final();
                     assert!(!is_overdue, "the job never stops: {}", checker.describe());

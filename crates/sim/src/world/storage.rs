@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::BitOr;
 
 use bytes::Bytes;
-use kahn_core::io::{Input, Reply, Request, Ticket};
+use kahn_core::io::{Input, QUIET_AFTER, Reply, Request, Ticket};
 use kahn_core::ledger::{self, Ledger, LogTail};
 use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -42,6 +42,12 @@ impl World<'_> {
             matches!(request, Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. });
         let machine = self.worker(worker).machine;
         let reachable_at = self.mishaps.storage_reachable_at(machine, is_for_log).max(self.now);
+        if let Request::Put { name, .. } | Request::ReadJournal { folder: name, .. } = &request
+            && self.mishaps.is_store_alone
+            && !name.contains("/chapters/")
+        {
+            self.checkers[job_in(name)].note_ignored(self.now, reachable_at);
+        }
         let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
         let delay =
             if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
@@ -72,7 +78,12 @@ impl World<'_> {
                 let (total, now) = (feed.bytes.len() as u64, self.now);
                 let is_enough = |&&(_, length): &&(Time, u64)| length >= total.min(offset + least);
                 let (due, _) = *feed.arrivals.iter().find(is_enough).expect("the whole feed arrives");
-                if now < due {
+                if now + QUIET_AFTER < due {
+                    let answer = ticket.map(|ticket| Box::new(Input::Answer(ticket, Ok(Reply::Quiet))));
+                    return answer
+                        .into_iter()
+                        .for_each(|input| self.schedule(now + QUIET_AFTER, Event::Give { worker, input }));
+                } else if now < due {
                     return self.schedule(due, Event::Perform { worker, ticket, request });
                 }
                 let (_, arrived) = *feed.arrivals.iter().rfind(|(time, _)| *time <= now).expect("some has");

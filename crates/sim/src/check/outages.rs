@@ -1,0 +1,60 @@
+//! A job that the store holds up says so, and no other does.
+
+use kahn_core::ledger::{JobState, RunId, SinkPosition};
+use kahn_core::time::{SECOND, Time};
+
+use super::Checker;
+
+/// Three seconds, a worker's next look at its requests, and time for the log.
+const TELLING_LIMIT: Time = 5 * SECOND;
+/// A run inherits the last one's cause for five seconds from its start.
+const CLEARING_LIMIT: Time = 6 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Outage {
+    /// A run has a request that the store ignores from this time until that.
+    ignored: Option<(RunId, Time, Time)>,
+    saved: (Vec<SinkPosition>, Time),
+    /// When the job was last seen not to be running on its workers.
+    halted_at: Time,
+}
+
+impl Checker<'_> {
+    /// A worker's request will get nowhere before `until`, and nothing else is wrong.
+    pub fn note_ignored(&mut self, now: Time, until: Time) {
+        let run = self.job().run;
+        if self.is_going() && self.outage.ignored.is_none_or(|(known, _, until)| known != run || until <= now)
+        {
+            self.outage.ignored = Some((run, now, until));
+        }
+    }
+
+    /// Another fault may keep the news from the log.
+    pub fn note_fault(&mut self) {
+        self.outage.ignored = None;
+    }
+
+    fn is_going(&self) -> bool {
+        !self.job().state.has_stopped() && self.runs.get(&self.job().run).is_some_and(|run| run.is_running())
+    }
+
+    pub fn audit_outage(&mut self, now: Time, calm_since: Time) {
+        let saved: Vec<_> = self.job().sinks.values().map(|sink| sink.position).collect();
+        if saved != self.outage.saved.0 {
+            self.outage.saved = (saved, now);
+        }
+        if !self.is_going() {
+            return self.outage.halted_at = now;
+        }
+        let is_paused = self.job().state == JobState::Paused && self.job().cause.is_some();
+        if let Some((run, since, until)) = self.outage.ignored
+            && run == self.job().run
+            && (since.max(self.outage.saved.1) + TELLING_LIMIT..until).contains(&now)
+        {
+            assert!(is_paused, "the store holds the job up in silence: {}", self.describe());
+            self.tally.add("looks at a job that the store holds up", 1);
+        }
+        let is_overdue = now >= calm_since.max(self.outage.halted_at) + CLEARING_LIMIT;
+        assert!(!is_paused || !is_overdue, "the job is paused for nothing: {}", self.describe());
+    }
+}
