@@ -113,6 +113,8 @@ impl Driver {
             cause: "a new leader took over".into(),
             is_planned: false,
         });
+        // What held it up may be why the lead has passed on, and is likely to last.
+        let has_cause = job.cause.is_some();
         let (folder, network) = (job.submission.folder.clone(), job.submission.network.clone());
         let mut driver = Self {
             name,
@@ -136,7 +138,9 @@ impl Driver {
         };
         driver.fetch(context, network, Fetching::Network);
         driver.begin(context);
-        driver.pause.iter().for_each(|pause| driver.commit(context, RunChange::Hold(pause.cause.clone())));
+        if let Some(pause) = driver.pause.as_ref().filter(|_| !has_cause) {
+            driver.commit(context, RunChange::Hold(pause.cause.clone()));
+        }
         driver
     }
 

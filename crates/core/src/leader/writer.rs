@@ -9,7 +9,7 @@ use crate::control::BEAT;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
 use crate::plan::Contact;
-use crate::time::{MICROSECOND, MILLISECOND, NEVER, Time};
+use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// The least time between appends, and between looks for what clients have appended.
 const APPEND_GAP: Time = 5 * MILLISECOND;
@@ -17,6 +17,8 @@ const READ_GAP: Time = 25 * MILLISECOND;
 /// In a large cluster, changes that nothing waits for are gathered for longer.
 const GAP_PER_WORKER: Time = 250 * MICROSECOND;
 const LONGEST_GAP: Time = 100 * MILLISECOND;
+/// Slow enough for another worker to take over, and quick enough for clients to see that one is up.
+const LAPSED_BEAT: Time = 7 * SECOND;
 /// A longer record would go to the object store, whose stalls would then look like the leader's death.
 const RECORD_BYTES: usize = 192 << 10;
 /// The log is compacted after this many records or bytes.
@@ -131,7 +133,7 @@ impl Writer {
             (true, _) if self.sequels.is_empty() && !self.is_behind => self.appended_at + APPEND_GAP.max(gap),
             (true, _) => self.appended_at + APPEND_GAP,
             (false, true) => self.appended_at + BEAT,
-            (false, false) => NEVER,
+            (false, false) => self.appended_at + LAPSED_BEAT,
         };
         let index = self.ledger.index + 1;
         if !self.must_read && io.now >= append_at {

@@ -19,8 +19,8 @@ input = { kind = "live" }
 out = { kind = "sink" }
 "#;
 const WORKER: &str = "worker --threads 1 --memory 128MiB";
-/// Longer than any report of a trouble is believed without another.
-const OUTAGE: Duration = Duration::from_secs(9);
+/// Longer than a report of trouble, or a leader's beat, is believed without another.
+const OUTAGE: Duration = Duration::from_secs(13);
 
 /// A job whose source is fed steadily.
 struct Night {
@@ -107,7 +107,16 @@ fn a_checkpoints_put_hangs() {
 }
 
 #[test]
-fn a_checkpoint_is_denied() {
+fn a_checkpoint_is_denied_to_one_leader() {
+    deny_checkpoint(0);
+}
+
+#[test]
+fn a_checkpoint_is_denied_to_each_leader_in_turn() {
+    deny_checkpoint(1);
+}
+
+fn deny_checkpoint(heirs: usize) {
     let Some(mut night) = Night::begin() else { return };
     let rule = ("GET", "/checkpoints/", Refuse(404, "NoSuchKey"));
     eventually("a checkpoint", || {
@@ -116,6 +125,7 @@ fn a_checkpoint_is_denied() {
     night.gate.set(Some(rule));
     drop(night.worker);
     night.worker = night.scene.start(WORKER);
+    let _heirs: Vec<_> = (0..heirs).map(|_| night.scene.start(WORKER)).collect();
     night.ride_out(rule, &["store", "checkpoint"]);
 }
 
