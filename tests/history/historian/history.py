@@ -1,8 +1,10 @@
 """A record, with the right answers and the questions that several promises ask of it."""
 
 import itertools
+import math
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +15,8 @@ from .recorder import STOPPED
 
 # A job may be given an object just before the probe of it gives up.
 PROBE_LAG_SECONDS = 1
+# A server that was not asked for this long may have taken a write.
+UNPROBED_SECONDS = 2
 
 
 class Sighting(NamedTuple):
@@ -86,6 +90,16 @@ class History:
         after = self.of("events", job)[0]["time"]
         return [entry for entry in self.of("read", job) if entry["sink"] == sink and entry["start"] >= after]
 
+    def workers_of(self, job: workload.Job, time: float) -> list[str]:
+        """Where the job ran then, by the last status before; or by the next, if it had moved in between."""
+        statuses = self.of("status", job.name)
+        for last in [entry for entry in statuses if entry["time"] < time][-1:]:
+            moves = [event["time"] for event in self.events[job.name] if event["event"] == "move"]
+            moved = max((moved for moved in moves if last["start"] < moved < time), default=math.inf)
+            seen = next((entry for entry in statuses if entry["start"] > moved), last)
+            return list(seen["status"]["workers"])
+        return []
+
     def at(self, time: float) -> str:
         return f"{time - self.origin:.1f} s"
 
@@ -118,10 +132,23 @@ class History:
             for start, end in self.gaps(job)
             if start + STALL_SECONDS < entry["time"] <= end + PROBE_LAG_SECONDS
         ]
+        return self.calms_between(self.faults + withheld)
+
+    def calms_between(self, faults: list[Entry]) -> Iterator[tuple[Span, str]]:
         since, kind = self.origin, "the start"
-        for fault in sorted(self.faults + withheld, key=span_of):
+        for fault in sorted(faults, key=span_of):
             if fault["start"] > since:
                 yield (since, fault["start"]), kind
             if fault["time"] > since:
                 since, kind = fault["time"], fault["kind"]
         yield (since, self.end), kind
+
+    def refused_until(self, calm: Span) -> float:
+        """The time up to which, from the calm's start, every MinIO server refused each of curl's puts."""
+        puts = [put for put in self.entries["put"] if overlap(span_of(put), calm) > 0]
+        taken = min((put["start"] for put in puts if put["status"] == HTTPStatus.OK), default=calm[1])
+        refusing = {put["endpoint"]: calm[0] for put in self.entries["put"]}
+        for put in puts:
+            if put["start"] < min(taken, refusing[put["endpoint"]] + UNPROBED_SECONDS):
+                refusing[put["endpoint"]] = put["time"]
+        return max(calm[0], min(taken, min(refusing.values(), default=calm[0])))

@@ -11,5 +11,7 @@ RESUME_SECONDS = 15
 TERMINATE_SECONDS = 26
 # MinIO expires a silent server's locks after a minute, and looks for them once a minute.
 WITHHELD_SECONDS = 120
+# A MinIO server that starts before the others looks for their drives every 15 s, and takes no write until then.
+REFUSED_SECONDS = 20
 # A job with no leader shows as paused after 10 s.
 EXPLAIN_SECONDS = 12

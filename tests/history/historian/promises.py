@@ -121,7 +121,11 @@ def pauses_end(history: History) -> Findings:
                 if (still := overlap(gap, calm)) > 0:
                     settled = gap[0] > calm[0] + limits.RESUME_SECONDS
                     what = f"seconds that {job.name} stood still from {history.at(max(gap[0], calm[0]))}"
-                    limit = limits.STALL_SECONDS if settled else limits.RESUME_SECONDS
+                    limit: float = limits.STALL_SECONDS if settled else limits.RESUME_SECONDS
+                    if still > limit:
+                        # Once MinIO takes a write again, the job has only the 5 s of a stall.
+                        refused = overlap(gap, (calm[0], history.refused_until(calm)))
+                        limit = max(limit, refused + limits.STALL_SECONDS)
                     yield at_most(still, limit, f"{what}, with no fault since {kind}")
 
 
@@ -135,8 +139,21 @@ def store_serves_again(history: History) -> Findings:
         yield at_most(entry["time"] - max(faults, default=-math.inf), limits.WITHHELD_SECONDS, what)
 
 
+def store_takes_writes_again(history: History) -> Findings:
+    """MinIO's too. It bounds the other thing that `pauses_end` excuses."""
+    for calm, kind in history.calms_between(history.faults):
+        until = history.refused_until(calm)
+        if until > calm[0] + limits.STALL_SECONDS:
+            faults = [
+                fault["time"] for fault in history.faults if fault["store"] and fault["time"] <= calm[0]
+            ]
+            what = f"seconds after a fault of the store that it took no write, since {kind} at {history.at(calm[0])}"
+            yield at_most(until - max(faults, default=-math.inf), limits.REFUSED_SECONDS, what)
+
+
 def pauses_are_explained(history: History) -> Findings:
     for job in history.jobs:
+        calms = [calm for calm, _ in history.calms(job)]
         statuses = history.of("status", job.name)
         for entry in statuses:
             if entry["status"]["state"] == "paused":
@@ -147,10 +164,13 @@ def pauses_are_explained(history: History) -> Findings:
                 causes += [
                     event.get("cause") for event in history.events[job.name] if start < event["time"] < end
                 ]
-                # A store that is down can't be told, or asked.
-                causes += [
-                    fault["store"] for fault in history.faults if overlap(span_of(fault), (start, end)) > 0
-                ]
+                # A store that is down can't be told, or asked. One that has been back for long can.
+                if all(overlap(calm, (start, end)) <= limits.EXPLAIN_SECONDS for calm in calms):
+                    causes += [
+                        fault["store"]
+                        for fault in history.faults
+                        if overlap(span_of(fault), (start, end)) > 0
+                    ]
                 what = (
                     f"{job.name} stood still from {history.at(start)} to {history.at(end)} and gave no cause"
                 )
@@ -179,10 +199,9 @@ def lost_workers_are_replaced(history: History) -> Findings:
 
 def untouched_jobs_go_on(history: History) -> Findings:
     for job in history.jobs:
-        statuses = history.of("status", job.name)
         for index, still in stillness_during_faults(history, job):
             fault = history.faults[index]
-            workers = [entry["status"]["workers"] for entry in statuses if entry["time"] < fault["start"]][-1]
+            workers = history.workers_of(job, fault["start"])
             members = [
                 entry["workers"] for entry in history.entries["members"] if entry["time"] < fault["start"]
             ]
@@ -227,6 +246,7 @@ PROMISES: list[Callable[[History], Findings]] = [
     memory_is_bounded,
     pauses_end,
     store_serves_again,
+    store_takes_writes_again,
     pauses_are_explained,
     lost_workers_are_replaced,
     untouched_jobs_go_on,

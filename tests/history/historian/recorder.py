@@ -221,10 +221,13 @@ class Recorder:
         for task in users + background:
             task.result()
 
+    def read_job(self, job: Job) -> None:
+        events = (self.ask("events", job.name, "--json") or b"").splitlines()
+        self.record.note("events", job=job.name, events=[json.loads(line) for line in events])
+        for sink in job.sinks:
+            self.read(job.name, sink)
+
     def read_everything(self) -> None:
         self.poll_jobs()
-        for job in self.jobs:
-            events = (self.ask("events", job.name, "--json") or b"").splitlines()
-            self.record.note("events", job=job.name, events=[json.loads(line) for line in events])
-            for sink in job.sinks:
-                self.read(job.name, sink)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(self.read_job, self.jobs))
