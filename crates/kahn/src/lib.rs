@@ -13,6 +13,7 @@
 mod commands;
 mod exit;
 mod journal_events;
+mod journal_status;
 mod local_workers;
 mod progress;
 mod terminal;

@@ -1,6 +1,5 @@
 //! Kinds that pass on one stream's tokens: some of them, all, or each many times.
 
-use kahn_process::SAVED;
 use kahn_process::prelude::*;
 
 use crate::params::PASSED_ON;
@@ -134,38 +133,6 @@ impl Kind for Repeat {
             *held = (times > 1).then(|| (token.clone(), times - 1));
             writes.write(Self::OUT, token);
         }
-        Ok(())
-    }
-}
-
-/// Saves its tokens' bytes, back to back.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
-pub struct Sink {}
-
-impl Sink {
-    /// The tokens to save.
-    pub const IN: In = In::new(0, "in");
-}
-
-impl Kind for Sink {
-    const NAME: &str = "sink";
-    type State = ();
-    type Input = Token;
-
-    fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        declare.input(Self::IN);
-        declare.sink(PASSED_ON);
-        Ok(())
-    }
-
-    #[inline]
-    fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
-        reads.read(Self::IN)
-    }
-
-    #[inline]
-    fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
-        writes.write(SAVED, token);
         Ok(())
     }
 }

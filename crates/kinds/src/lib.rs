@@ -10,16 +10,18 @@ mod arithmetic;
 mod choosing;
 mod joining;
 mod params;
+mod sink;
 mod sources;
 mod splitting;
 mod words;
 
 pub use arithmetic::{Add, Map, Zip};
-pub use choosing::{Filter, Repeat, Sink, Slice};
+pub use choosing::{Filter, Repeat, Slice};
 pub use joining::{Gather, Merge, Select};
 pub use kahn_network::ByteSize;
 use kahn_process::Registry;
 pub use params::Weights;
+pub use sink::Sink;
 pub use sources::{Count, Live, Random};
 pub use splitting::{Deal, Fork, Switch};
 

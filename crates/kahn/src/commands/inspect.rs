@@ -9,8 +9,8 @@ use kahn_watch::Lag;
 use serde::Serialize;
 
 use super::ask::usage_now;
-use super::spool::JournalStatus;
 use super::{JobArgument, StoreArgument};
+use crate::journal_status::JournalStatus;
 use crate::terminal::{Output, local_time, print, print_json, sink_table, state_name, table};
 
 #[derive(Args)]

@@ -5,12 +5,12 @@ mod describe;
 mod drain;
 mod inspect;
 mod live;
+mod local_cluster;
 mod observe;
 mod output;
 mod reference;
 mod run;
 mod setup;
-mod spool;
 mod stop;
 mod watch;
 
@@ -69,7 +69,7 @@ pub enum Command {
     /// Journal antennas' VDIF packets for their live sources
     Capture(live::Capture),
     /// Lend this machine's disk to the journal of live input
-    Spool(spool::Spool),
+    Spool(live::Spool),
     /// Imitate antennas that send VDIF over UDP
     AntennaSim(live::AntennaSim),
 

@@ -12,8 +12,8 @@ use kahn_radio::elements::{BLOCK_BYTES, Candidate};
 use kahn_radio::units::BLOCK_SECONDS;
 use kahn_radio::{Observation, RecordingFormat};
 
+use super::local_cluster::LocalCluster;
 use super::reference::export_meaning;
-use super::run::LocalCluster;
 use crate::exit::Exit;
 use crate::terminal::{note, print, print_json};
 

@@ -1,30 +1,18 @@
 //! `submit`, and `run`, which also starts the workers and sees the job to its end.
 
-use std::time::{Duration, Instant};
-
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::Client;
 use kahn_client::ledger::JobOptions;
-use kahn_network::{ByteSize, Graph, Network};
 use kahn_process::Registry;
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::setup::{WorkerSize, cores};
-use super::watch::Http;
+use super::local_cluster::LocalCluster;
 use super::{NetworkFile, StoreArgument};
-use crate::exit::{self, Exit};
-use crate::local_workers::LocalWorkers;
-use crate::progress::{Progress, Seen};
-use crate::terminal::{counted, note, print, sink_table, state_name};
-
-const USUAL_THREADS: u32 = 4;
-
-/// A job that the surviving workers cannot hold would wait for new ones, and `run` starts none.
-const LONGEST_HOLD: Duration = Duration::from_secs(5);
+use crate::exit::Exit;
+use crate::terminal::{print, state_name};
 
 #[derive(Args)]
-struct Switches {
+pub struct Switches {
     /// Never look for deadlocks, to measure what looking costs
     #[arg(long, hide = true)]
     no_detection: bool,
@@ -34,7 +22,7 @@ struct Switches {
 }
 
 impl Switches {
-    fn options(&self, workers: Option<u32>) -> JobOptions {
+    pub fn options(&self, workers: Option<u32>) -> JobOptions {
         JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing }
     }
 }
@@ -73,112 +61,5 @@ impl Run {
     pub async fn run(self, registry: &Registry) -> Result<Exit> {
         let (network, graph) = self.network.load(registry)?;
         Ok(self.cluster.run(&network, &graph, registry).await?.exit)
-    }
-}
-
-/// A cluster on this machine, which lasts for one job.
-#[derive(Args)]
-pub struct LocalCluster {
-    /// How many worker processes to start [default: one for every 4 cores, and at least 2]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
-    workers: Option<u32>,
-    #[command(flatten)]
-    size: WorkerSize,
-    #[command(flatten)]
-    store: StoreArgument,
-    #[command(flatten)]
-    http: Http,
-    #[command(flatten)]
-    switches: Switches,
-}
-
-pub struct Outcome {
-    pub exit: Exit,
-    pub client: Client,
-    /// Whether the job had started before.
-    pub was_resumed: bool,
-}
-
-impl LocalCluster {
-    /// The number of workers, and of threads in each.
-    fn shape(&self) -> (u32, u32) {
-        let workers = self.workers.unwrap_or((cores() / self.size.threads.unwrap_or(USUAL_THREADS)).max(2));
-        (workers, self.size.threads.unwrap_or((cores() / workers).max(1)))
-    }
-
-    /// How many cores the workers can keep busy.
-    pub fn cores(&self) -> u32 {
-        let (workers, threads) = self.shape();
-        (workers * threads).min(cores())
-    }
-
-    pub async fn run(&self, network: &Network, graph: &Graph, registry: &Registry) -> Result<Outcome> {
-        let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
-        let mut client = Client::open_or_create(&self.store.location).await?;
-        let _server = self.http.start(&self.store.location)?;
-        let job = client.submit(network, graph, registry, self.switches.options(Some(count))).await?;
-        let was_resumed = job.origin.is_some();
-        let (mut effort, mut seen) = ("already".to_string(), Seen::default());
-        if !job.state.has_stopped() {
-            let (processes, memory) = (graph.processes.len(), ByteSize(self.size.memory));
-            let verb = if was_resumed { "resuming" } else { "starting" };
-            note(format!(
-                "{verb} `{name}`: {processes} processes on {} of {} and {memory}",
-                counted(count.into(), "worker"),
-                counted(threads.into(), "thread")
-            ));
-            let mut interrupts = signal(SignalKind::interrupt())?;
-            let mut workers = LocalWorkers::start(count, threads, memory.0, &self.store.location)?;
-            seen = tokio::select! {
-                seen = watch(&mut client, name, &mut workers) => seen?,
-                _ = interrupts.recv() => {
-                    note("interrupted; the same command resumes the job");
-                    return Ok(Outcome { exit: Exit::Interrupted, client, was_resumed });
-                }
-            };
-            let growths = counted(seen.growths, "queue growth");
-            effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
-        }
-        let exit = exit::of_job(&client, name, &seen.reports).await?;
-        // The exit code tells of the job, whether or not anybody reads this.
-        print(summary(&client, name, &effort)?).ok();
-        Ok(Outcome { exit, client, was_resumed })
-    }
-}
-
-fn summary(client: &Client, name: &str, effort: &str) -> Result<String> {
-    let (status, store) = (client.status(name)?, client.store());
-    let heading = format!("{name}: {} {effort}", state_name(status.state));
-    Ok(match ByteSize(status.saved_bytes()) {
-        ByteSize(0) => format!("{heading}; nothing is saved in {store}"),
-        saved => format!(
-            "{heading}\n\n{}\n{saved} is saved in {store}\nto get it as files: kahn export {name} DIR --store {store}",
-            sink_table(&status)
-        ),
-    })
-}
-
-/// Follows a job until it stops.
-async fn watch(client: &mut Client, name: &str, workers: &mut LocalWorkers) -> Result<Seen> {
-    let (mut progress, mut has_lost_workers) = (Progress::new(client.job(name)?)?, false);
-    loop {
-        client.poll(name).await?;
-        progress.update(client, name).await?;
-        let job = client.job(name)?;
-        if job.state.has_stopped() {
-            return Ok(progress.seen);
-        }
-        let dead = workers.take_dead();
-        dead.iter()
-            .for_each(|(id, status)| progress.tell(format!("worker process {id} has died ({status})")));
-        ensure!(workers.count() > 0, "every worker has died; the same command resumes the job");
-        has_lost_workers |= !dead.is_empty();
-        if has_lost_workers && let Some(cause) = progress.held_for(job, LONGEST_HOLD) {
-            bail!("the job cannot go on: {cause}\nthe same command resumes it");
-        }
-        if !dead.is_empty() && job.most_workers == 0 {
-            // It has not started, and would wait for the dead.
-            client.resubmit(name, JobOptions { workers: Some(workers.count()), ..job.options }).await?;
-        }
     }
 }

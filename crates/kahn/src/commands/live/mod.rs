@@ -3,6 +3,7 @@
 mod antenna_sim;
 mod capture;
 mod feed;
+mod spool;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use kahn_recordings::SAMPLE_RATE;
 pub use self::antenna_sim::AntennaSim;
 pub use self::capture::Capture;
 pub use self::feed::Feed;
+pub use self::spool::Spool;
 
 /// The antennas that a capture takes, or that are imitated.
 #[derive(Args)]
@@ -45,7 +47,8 @@ fn check_source(job: &Job, source: &str) -> Result<()> {
     Err(bad_input(format!("the job has no live source `{source}`; {hint}")))
 }
 
-pub fn blame(error: anyhow::Error) -> anyhow::Error {
+/// What the journal refuses is the request's fault.
+fn blame(error: anyhow::Error) -> anyhow::Error {
     if error.is::<Refused>() { bad_input(error) } else { error }
 }
 
