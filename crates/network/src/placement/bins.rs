@@ -78,13 +78,15 @@ impl<'a> Bins<'a> {
 
     /// Marks a family's solid clusters, and takes out those that would spoil a slice.
     pub(super) fn take_bulky(&self, family: &mut Vec<Cluster>, share: f64, fewest: usize) -> Vec<Cluster> {
-        let hot = if family.len() < fewest { 0.0 } else { HOT_RATIO * work_of(family) / family.len() as f64 };
+        let hot = HOT_RATIO * work_of(family) / family.len() as f64;
+        // Unequal clusters can be fitted together whole, which spares the cuts at the ends of the slices.
+        let stay_whole = family.len() < fewest || family.iter().any(|cluster| cluster.work > hot);
         let is_bulky = |Cluster { line, work, .. }: &mut Cluster| {
             let is_solid = self.is_solid(line);
             if is_solid {
                 line[1..].iter_mut().for_each(|bead| bead.bond = Bond::Solid);
             }
-            (is_solid || *work > hot) && *work > BULKY_PART * share
+            (is_solid || stay_whole) && *work > BULKY_PART * share
         };
         family.extract_if(.., is_bulky).collect()
     }

@@ -41,9 +41,7 @@ pub(super) fn spread(tasks: &[Task], links: &[Link], speeds: &[f64]) -> Vec<usiz
 
     let mut families = BTreeMap::<&str, Vec<Cluster>>::new();
     for cluster in cluster(tasks, links, (2.0 * share).min(total / 4.0)) {
-        let members = cluster.line.iter().map(|bead| &tasks[bead.task]);
-        let heaviest = members.max_by_key(|task| (task.work - task.sockets).to_bits());
-        families.entry(heaviest.expect("a cluster has a member").kind).or_default().push(cluster);
+        families.entry(chief_kind(tasks, &cluster)).or_default().push(cluster);
     }
     let (sliced, lone): (Vec<_>, Vec<_>) =
         families.into_values().partition(|family| bins.should_slice(family, total));
@@ -55,6 +53,15 @@ pub(super) fn spread(tasks: &[Task], links: &[Link], speeds: &[f64]) -> Vec<usiz
     let best = whole.into_iter().chain([deal(bins, sliced, &lone, share, 0)]).min_by_key(Bins::busiest);
     let bins = best.expect("one was tried").bin_of.into_iter();
     bins.map(|bin| bin.expect("every task is pinned or in a cluster")).collect()
+}
+
+/// The kind that does most of a cluster's work. Which one task does most may be a matter of noise.
+fn chief_kind<'a>(tasks: &[Task<'a>], cluster: &Cluster) -> &'a str {
+    let mut kinds = BTreeMap::<&str, f64>::new();
+    for task in cluster.line.iter().map(|bead| &tasks[bead.task]) {
+        *kinds.entry(task.kind).or_default() += task.work - task.sockets;
+    }
+    kinds.into_iter().max_by_key(|(_, work)| work.to_bits()).expect("a cluster has a member").0
 }
 
 /// Places every cluster. Those in a family of fewer than `fewest` are not sliced.

@@ -164,10 +164,13 @@ fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
     let heats: Vec<f64> = graph.processes.iter().map(|process| heat(&process.name)).collect();
     graph.processes.iter_mut().zip(&heats).for_each(|(process, heat)| process.cost *= heat);
     graph.channels.iter_mut().for_each(|channel| channel.traffic *= heats[channel.writer as usize]);
+    // Noise in measured costs decides which one process of a chain is its heaviest.
+    graph.processes.iter_mut().filter(|process| process.name == "c2-zip").for_each(|zip| zip.cost *= 3.0);
     for (threads, hottest_cuts) in [(4, 0), (16, 2)] {
         let hosts = hosts(1, threads);
         let seats = place_small(&graph, &hosts);
-        assert_eq!(["c0-", "c2-"].map(|chain| cut_channels(&graph, &seats, chain)), [hottest_cuts, 0]);
+        assert_eq!(cut_channels(&graph, &seats, "c0-"), hottest_cuts);
+        assert!((2..30).all(|chain| cut_channels(&graph, &seats, &format!("c{chain}-")) == 0));
         assert!(imbalance(&graph, &seats, &hosts) < 1.1);
     }
 }
