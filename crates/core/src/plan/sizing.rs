@@ -12,6 +12,10 @@ use crate::budget::discretionary;
 /// Unstated capacities, if memory allows: a burst that stays in cache, and enough to cover a round trip.
 const LOCAL_CAPACITY: u64 = 32 << 10;
 const REMOTE_CAPACITY: u64 = 512 << 10;
+/// A busy channel gets room for so many seconds of its traffic, up to so many bytes. Within a thread that makes
+/// its bursts long, and between two it spares them running in step.
+const BUSY_LOCAL: (f64, u64) = (300e-6, 128 << 10);
+const BUSY_REMOTE: (f64, u64) = (30e-3, 16 << 20);
 /// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
 const WRITER_TOKENS: u64 = 1 << 18;
 const PORT_TOKENS: u64 = 2048;
@@ -52,14 +56,15 @@ impl Planner<'_> {
     pub(super) fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, room: u64) {
         let wish = |end: &EndPlan| {
             let heaviest = end.footprint.sizes.heaviest();
+            let busy =
+                |(seconds, most): (f64, u64)| most.min((self.channel(end.channel).traffic * seconds) as u64);
+            let remote = || REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE));
             match end.beyond {
                 Beyond::Store { .. } | Beyond::Journal { .. } => None,
-                Beyond::Reader(_) => Some((false, REMOTE_CAPACITY.max(2 * heaviest))),
+                Beyond::Reader(_) => Some((false, remote())),
                 _ if let Some(stated) = self.channel(end.channel).capacity => Some((true, stated)),
-                Beyond::Writer { .. } => {
-                    Some((false, REMOTE_CAPACITY.max(2 * heaviest).min(self.deepest(end))))
-                }
-                Beyond::Nothing => Some((false, LOCAL_CAPACITY)),
+                Beyond::Writer { .. } => Some((false, remote().min(self.deepest(end)))),
+                Beyond::Nothing => Some((false, LOCAL_CAPACITY.max(busy(BUSY_LOCAL)))),
             }
         };
         let mut left = discretionary(room);
