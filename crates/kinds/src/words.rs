@@ -19,15 +19,15 @@ pub(crate) fn mix(x: u64) -> u64 {
     x ^ x >> 31
 }
 
-/// Defines a function of a slice of words that uses the widest vectors of this CPU, unless they are few.
+/// Defines a function of so many words that uses the widest vectors of this CPU, unless they are few.
 macro_rules! vectorized {
-    (fn $name:ident($words:ident: $slice:ty $(, $arg:ident)?) $(-> $result:ty)? $body:block) => {
+    (fn $name:ident($words:ident: $type:ty $(, $arg:ident)?) $(-> $result:ty)?, $count:expr => $body:block) => {
         #[inline(always)]
-        fn $name($words: $slice $(, $arg: u64)?) $(-> $result)? {
+        fn $name($words: $type $(, $arg: u64)?) $(-> $result)? {
             #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-            fn many($words: $slice $(, $arg: u64)?) $(-> $result)? $body
+            fn many($words: $type $(, $arg: u64)?) $(-> $result)? $body
 
-            if $words.len() > FEW_WORDS {
+            if $count > FEW_WORDS {
                 return many($words $(, $arg)?);
             }
             $body
@@ -35,32 +35,29 @@ macro_rules! vectorized {
     };
 }
 
-vectorized!(fn fill_words(words: &mut [u64], value) {
+vectorized!(fn fresh_words(words: usize, value) -> Token<u64>, words => {
     let mut next = value;
-    for word in words {
-        *word = next;
+    Token::repeat_with(words, || {
+        let word = next;
         next = next.wrapping_add(GOLDEN);
-    }
+        word
+    })
 });
 
-vectorized!(fn add_to_words(words: &mut [[u8; 8]], amount) {
+vectorized!(fn add_to_words(words: &mut [[u8; 8]], amount), words.len() => {
     for word in words {
         *word = u64::from_le_bytes(*word).wrapping_add(amount).to_le_bytes();
     }
 });
 
-vectorized!(
-    fn sum_words(words: &[u64]) -> u64 {
-        words.iter().fold(0, |sum, word| sum.wrapping_add(*word))
-    }
-);
+vectorized!(fn sum_words(words: &[u64]) -> u64, words.len() => {
+    words.iter().fold(0, |sum, word| sum.wrapping_add(*word))
+});
 
 /// A fresh token: word `j` is `value + j * GOLDEN`.
 #[inline(always)]
 pub(crate) fn fresh(value: u64, bytes: u64) -> Token<u64> {
-    let mut token = Token::zeroed(bytes as usize / 8);
-    fill_words(token.make_mut(), value);
-    token
+    fresh_words(bytes as usize / 8, value)
 }
 
 /// Word 0.

@@ -79,11 +79,23 @@ pub struct Filling {
 #[allow(unsafe_code)]
 impl Filling {
     /// Room for exactly `len` bytes.
+    #[inline]
     pub fn new(len: usize) -> Self {
         Self { lines: Vec::with_capacity(len.div_ceil(LINE_BYTES)), filled: 0, len }
     }
 
+    /// Writes as many elements as there is room for.
+    #[inline(always)]
+    pub(crate) fn put_each<T: Pod>(&mut self, mut next: impl FnMut() -> T) {
+        let bytes = self.remaining_mut() / size_of::<T>() * size_of::<T>();
+        for place in self.unfilled()[..bytes].chunks_exact_mut(size_of::<T>()) {
+            place.write_copy_of_slice(bytemuck::bytes_of(&next()));
+        }
+        self.filled += bytes;
+    }
+
     /// The buffer, in which whatever was not written is zero.
+    #[inline]
     pub fn finish(mut self) -> Buffer {
         self.unfilled().fill(MaybeUninit::new(0));
         // SAFETY: these lines are within the capacity. Their first `filled` bytes were written, and the rest just now.
@@ -92,6 +104,7 @@ impl Filling {
     }
 
     /// From the first unwritten byte to the end of the last line.
+    #[inline]
     fn unfilled(&mut self) -> &mut [MaybeUninit<u8>] {
         let lines = &mut self.lines.spare_capacity_mut()[..self.len.div_ceil(LINE_BYTES)];
         // SAFETY: it is the same memory, and a line is nothing but bytes.

@@ -58,6 +58,19 @@ impl<T: Element> Token<T> {
         })
     }
 
+    /// A token of `len` elements, each the next result of `next`. A long one needs no clearing first.
+    #[inline(always)]
+    pub fn repeat_with(len: usize, mut next: impl FnMut() -> T) -> Self {
+        if len * size_of::<T>() <= INLINE_BYTES {
+            let mut token = Self::zeroed(len);
+            token.make_mut().fill_with(&mut next);
+            return token;
+        }
+        let mut filling = Filling::new(len * size_of::<T>());
+        filling.put_each(next);
+        Self::new(Bytes::Shared(filling.finish()))
+    }
+
     /// A copy of `elements`.
     #[inline(always)]
     pub fn from_slice(elements: &[T]) -> Self {
@@ -176,6 +189,15 @@ mod tests {
         let whole: Vec<u16> = (0..500).collect();
         for (len, piece) in [(0, 1), (32, 5), (33, 5), (500, 7), (128, 32)] {
             assert_eq!(*Token::from_pieces(whole[..len].chunks(piece)), whole[..len]);
+        }
+    }
+
+    #[test]
+    fn elements_are_made_in_order() {
+        for len in [0, 1, 32, 33, 500] {
+            let mut numbers = 1..;
+            let token = Token::<u16>::repeat_with(len.into(), || numbers.next().unwrap());
+            assert_eq!(*token, *Vec::from_iter(1..=len));
         }
     }
 
