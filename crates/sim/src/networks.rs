@@ -113,14 +113,32 @@ impl Builder<'_> {
             3 => ("slice", json!({ "skip": random.u32(..20), "take": random.u32(..40) })),
             4 => ("repeat", json!({ "times": random.u32(2..=3) })),
             5 => ("map", json!({ "mul": random.u32(..) | 1, "add": 5, "size": pick(random, sizes) })),
-            _ => ("add", json!({ "amount": random.u32(..) })),
+            _ => return self.line_of_adds(),
         };
         self.stage(kind, params, 1, 1);
     }
 
+    /// Neighbours that edit in place relay long tokens past their queues.
+    fn line_of_adds(&mut self) {
+        let mut stream = self.take();
+        let (length, groups) = (pick(self.random, &[1, 1, 3, 6]), self.groups);
+        if length > 1 {
+            stream = self.add("map", json!({ "size": 1024 }), [stream]);
+            // Groups would scatter the line over the workers.
+            self.groups = 0;
+        }
+        for _ in 0..length {
+            let amount = self.random.u32(..);
+            stream = self.add("add", json!({ "amount": amount }), [stream]);
+        }
+        self.groups = groups;
+        self.streams.push(stream);
+    }
+
     /// Like queues that all wait on one late stream.
     fn comb(&mut self) {
-        let (teeth, skip) = (self.random.usize(3..=6), spread(self.random, 2, 40));
+        // The widest are scheduled as scatterers.
+        let (teeth, skip) = (pick(self.random, &[3, 4, 5, 6, 3, 4, 5, 6, 32]), spread(self.random, 2, 40));
         let mut branches = self.fork(teeth + 1);
         branches[0] = self.add("slice", json!({ "skip": skip }), [branches[0].clone()]);
         let zip = self.add("zip", json!({}), branches);

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use kahn_core::ledger::JobOptions;
 use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use kahn_network::reference::{self, Meaning};
-use kahn_network::{Graph, Network};
+use kahn_network::{Graph, GraphProcess, Network};
 
 use crate::faults::Trap;
 use crate::kinds::{METER, Meter, Pace, REGISTRY};
@@ -120,8 +120,12 @@ impl Workload {
         let right = Right::of(&graph, &feeds, &BTreeMap::new(), MOST_FIRINGS)?;
         // Only quick firings come in bursts of whole pages.
         let longest_quick = pick(random, &[2, 120, 120]) * MICROSECOND;
-        let pace = |counted: &Pace| draw_pace(random, counted.fired, longest_quick);
-        let paces = METER.take().paces[job].iter().map(pace).collect();
+        let pace = |(counted, process): (&Pace, &GraphProcess)| {
+            // Only a line of very quick stages relays its tokens.
+            let longest_quick = if process.kind == "add" { 2 * MICROSECOND } else { longest_quick };
+            draw_pace(random, counted.fired, longest_quick)
+        };
+        let paces = METER.take().paces[job].iter().zip(&graph.processes).map(pace).collect();
         let options =
             JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
         Some(Self { network, graph, feeds, right, paces, options })

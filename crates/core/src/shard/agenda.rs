@@ -28,6 +28,12 @@ pub(super) struct Agenda {
 pub(super) struct Pace {
     /// About the longest that its recent firings took.
     pub firing_time: Time,
+    /// It edits in place, and is not a source, which may have to stop at a given token.
+    pub may_relay: bool,
+    /// See [`super::batching`].
+    pub scatters: bool,
+    /// The output for which it last waited.
+    pub last_full: Option<usize>,
     in_next: bool,
     in_later: bool,
     /// It became useless during a long firing.
@@ -36,7 +42,15 @@ pub(super) struct Pace {
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { firing_time: QUANTUM, in_next: false, in_later: false, stick_after_firing: false }
+        Self {
+            firing_time: QUANTUM,
+            may_relay: false,
+            scatters: false,
+            last_full: None,
+            in_next: false,
+            in_later: false,
+            stick_after_firing: false,
+        }
     }
 }
 
@@ -44,6 +58,9 @@ impl Shard {
     /// Makes a process the next to run.
     #[inline]
     pub(super) fn wake(&mut self, index: usize) {
+        if self.slots[index].pace.scatters {
+            return self.wake_later(index);
+        }
         self.make_ready(index);
         if !std::mem::replace(&mut self.slots[index].pace.in_next, true) {
             self.agenda.next.push(index);
@@ -85,9 +102,17 @@ impl Shard {
             }
         }
         (agenda.streak_began, agenda.streak_quanta) = (self.now, 0);
-        while let Some(index) = agenda.later.pop_front() {
-            self.slots[index].pace.in_later = false;
-            if self.slots[index].wait == Wait::Ready {
+        let mut passes = agenda.later.len();
+        while let Some(index) = self.agenda.later.pop_front() {
+            let slot = &self.slots[index];
+            if slot.pace.scatters && passes > 0 && self.should_defer(slot) {
+                passes -= 1;
+                self.agenda.later.push_back(index);
+                continue;
+            }
+            let slot = &mut self.slots[index];
+            slot.pace.in_later = false;
+            if slot.wait == Wait::Ready {
                 return Some(index);
             }
         }

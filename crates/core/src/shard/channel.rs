@@ -6,6 +6,7 @@
 use kahn_network::ChannelId;
 use kahn_process::engine::Queue;
 
+use super::batching::{LONGEST_DELAY, MOST_HELD_CREDITS};
 use super::cut::EndCut;
 use super::outside::{JournalEnd, SinkEnd};
 use super::share::Share;
@@ -52,6 +53,7 @@ pub(super) struct Inbound {
     window: u64,
     received_weight: u64,
     issued: Option<Credit>,
+    issued_at: Time,
 }
 
 /// The writer's end of a channel between shards.
@@ -69,7 +71,7 @@ impl End {
         let far = match plan.beyond.clone() {
             Beyond::Nothing => Far::Nothing,
             Beyond::Writer { end, window } => {
-                Far::Writer(Inbound { writer: end, window, received_weight: 0, issued: None })
+                Far::Writer(Inbound { writer: end, window, received_weight: 0, issued: None, issued_at: 0 })
             }
             Beyond::Reader(reader) => Far::Reader(Outbound {
                 reader,
@@ -98,6 +100,10 @@ impl End {
             cut: EndCut::default(),
             owes_credit: false,
         }
+    }
+
+    pub fn has_short_tokens(&self) -> bool {
+        self.footprint.sizes.largest < 1 << 10
     }
 
     pub fn is_channel(&self) -> bool {
@@ -149,6 +155,12 @@ impl Inbound {
         queue.pushed() < credit.token_limit || self.received_weight + weight <= credit.weight_limit
     }
 
+    fn is_lump(&self, credit: Credit) -> bool {
+        self.issued.is_none_or(|issued| {
+            2 * (credit.weight_limit - issued.weight_limit) >= self.window.min(credit.share).max(1)
+        })
+    }
+
     /// Credit goes out in lumps, unless the writer may be waiting for it.
     fn is_worth_sending(&self, credit: Credit, heaviest: u64) -> bool {
         let Some(issued) = self.issued else { return true };
@@ -156,7 +168,7 @@ impl Inbound {
         let may_be_waiting = issued.weight_limit < self.received_weight + heaviest;
         let admits_more = (gained > 0 && credit.weight_limit > self.received_weight)
             || credit.token_limit > issued.token_limit.max(credit.received);
-        if may_be_waiting { admits_more } else { gained > 0 && 2 * gained >= self.window.min(credit.share) }
+        if may_be_waiting { admits_more } else { self.is_lump(credit) }
     }
 }
 
@@ -194,6 +206,7 @@ impl Shard {
         match self.ends[end].writer {
             Some(writer) if self.slots[writer].wait == Wait::Write(end) && !self.is_overfull(end) => {
                 if !self.block_if_overfull(writer) {
+                    self.slots[writer].pace.last_full = Some(end);
                     self.wake_later(writer);
                 }
             }
@@ -209,21 +222,29 @@ impl Shard {
     }
 
     pub(super) fn send_credit(&mut self) {
+        let mut held = vec![];
         while let Some(index) = self.owed_credit.pop() {
+            let may_hold = held.len() < MOST_HELD_CREDITS && self.is_draining(index);
             let (end, queue) = (&mut self.ends[index], &self.queues[index]);
             end.owes_credit = false;
             match &mut end.far {
                 _ if end.closed || queue.ending().is_some() => {}
                 Far::Writer(inbound) => {
                     let credit = inbound.credit(queue, end.share.limit);
-                    if inbound.is_worth_sending(credit, end.footprint.sizes.heaviest()) {
-                        inbound.issued = Some(credit);
+                    if !inbound.is_worth_sending(credit, end.footprint.sizes.heaviest()) {
+                        continue;
+                    }
+                    if may_hold && !inbound.is_lump(credit) && self.now < inbound.issued_at + LONGEST_DELAY {
+                        held.push(index);
+                    } else {
+                        (inbound.issued, inbound.issued_at) = (Some(credit), self.now);
                         self.send_on_channel(index, ChannelMessage::Credit(credit));
                     }
                 }
                 _ => self.ask_journal(index),
             }
         }
+        held.into_iter().for_each(|index| self.owe_credit(index));
     }
 
     /// Sends what the reader has given credit for, and then the ending.

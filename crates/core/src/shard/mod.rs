@@ -4,6 +4,7 @@
 //! [`Shard::attend`] when the thread is busy with a long firing, and delivers the [`Outbox`] after each.
 
 mod agenda;
+mod batching;
 mod channel;
 mod closing;
 mod cut;
@@ -12,6 +13,7 @@ mod inspect;
 mod load;
 mod message;
 mod outside;
+mod relay;
 mod schedule;
 mod share;
 mod sources;
@@ -101,6 +103,8 @@ pub struct Shard {
     /// The job's age and this worker's clock at the start. `None` until then, and after a failure.
     started: Option<(Time, Time)>,
     agenda: agenda::Agenda,
+    /// Room for the slots of a [relay].
+    line: Vec<usize>,
     idleness: load::Idleness,
     alarms: BinaryHeap<Reverse<(Time, Alarm)>>,
     /// Ends whose credit may have changed.

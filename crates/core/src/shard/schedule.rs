@@ -12,6 +12,8 @@ use crate::time::{Clock, MICROSECOND, MILLISECOND, Time};
 
 /// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
 pub(super) const QUANTUM: Time = 100 * MICROSECOND;
+/// A burst that is scattered costs a message for each output, however few tokens it has.
+const SCATTERING_QUANTUM: Time = 10 * QUANTUM;
 const QUANTUM_FIRINGS: u64 = 4096;
 /// A source's burst is what travels down a chain together. Short tokens fill one page, and long ones the
 /// first-level cache.
@@ -69,7 +71,9 @@ impl Shard {
                 continue;
             }
             if self.slots[slot].pace.firing_time < QUANTUM {
-                self.run_burst(slot, clock);
+                if !self.relay(slot, clock, &entering) {
+                    self.run_burst(slot, clock);
+                }
             } else if let Some(firing) = self.begin_firing(slot) {
                 turn = Turn::Fire(firing);
                 break;
@@ -95,13 +99,14 @@ impl Shard {
         slot.ports.take_writes(&mut self.queues, &mut firing.ports, &firing.queues);
         drop(firing.queues);
 
-        self.note_firings(index, 1, began);
+        self.note_firings(index, 1, now - began);
         self.settle(index, None);
         if self.slots[index].pace.stick_after_firing {
             self.finish(vec![(index, Ending::Stuck)]);
         }
     }
 
+    #[inline]
     pub(super) fn block(&mut self, index: usize, wait: Wait) {
         let slot = &mut self.slots[index];
         (slot.wait, slot.since, slot.wait_number) = (wait, self.now, slot.wait_number.wrapping_add(1));
@@ -161,12 +166,11 @@ impl Shard {
         let (began, elapsed, allowed) = (self.now, self.age_for_pacing(index), self.firings_allowed(index));
         let slot = &mut self.slots[index];
         let most = if slot.cut.is_logging() || self.is_auditing { 1 } else { QUANTUM_FIRINGS.min(allowed) };
+        let time = if slot.pace.scatters { SCATTERING_QUANTUM } else { QUANTUM };
         let quantum = Quantum {
-            firings: (QUANTUM / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
+            firings: (time / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
             bytes: match (&slot.ports.inputs[..], &slot.ports.outputs[..]) {
-                ([], [output, ..]) if self.ends[output.queue].footprint.sizes.largest >= 1 << 10 => {
-                    LONG_SOURCE_BURST_BYTES
-                }
+                ([], [output, ..]) if !self.ends[output.queue].has_short_tokens() => LONG_SOURCE_BURST_BYTES,
                 ([], _) => SHORT_SOURCE_BURST_BYTES,
                 _ => STAGE_BURST_BYTES,
             },
@@ -177,7 +181,7 @@ impl Shard {
         self.now = clock.now();
         match burst {
             Ok(burst) => {
-                self.note_firings(index, burst.firings, began);
+                self.note_firings(index, burst.firings, self.now - began);
                 self.settle(index, burst.blocked);
             }
             Err(error) => self.fail(index, &error),
@@ -203,8 +207,9 @@ impl Shard {
         None
     }
 
-    fn note_firings(&mut self, index: usize, firings: u32, began: Time) {
-        let (slot, took) = (&mut self.slots[index], self.now - began);
+    #[inline]
+    pub(super) fn note_firings(&mut self, index: usize, firings: u32, took: Time) {
+        let slot = &mut self.slots[index];
         let tally = &mut self.tallies[slot.tally];
         tally.firings += u64::from(firings);
         tally.nanoseconds += took;
@@ -212,7 +217,7 @@ impl Shard {
         slot.load.nanoseconds += took;
         if let Some(each) = took.checked_div(firings.into()) {
             // Quick to rise, so that a process with occasional long firings stays out of the shard.
-            slot.pace.firing_time = each.max(slot.pace.firing_time / 4 * 3);
+            slot.pace.firing_time = each.max(slot.pace.firing_time * 3 / 4);
         }
     }
 
@@ -225,7 +230,7 @@ impl Shard {
     }
 
     /// Tells a process's neighbours what it read and wrote, and decides what it waits for next.
-    fn settle(&mut self, slot: usize, blocked: Option<Blocked>) {
+    pub(super) fn settle(&mut self, slot: usize, blocked: Option<Blocked>) {
         self.settle_inputs(slot);
         while let Some(port) = self.slots[slot].ports.pop_written() {
             let end = self.slots[slot].ports.outputs[port].queue;

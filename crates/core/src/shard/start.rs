@@ -51,6 +51,7 @@ impl Shard {
             now: 0,
             started: None,
             agenda: Default::default(),
+            line: vec![],
             idleness: Default::default(),
             alarms: Default::default(),
             owed_credit: vec![],
@@ -71,8 +72,14 @@ impl Shard {
         }
         for (index, process) in plan.processes.iter().enumerate() {
             shard.add_slot(process);
+            shard.slots[index].pace.scatters = shard.is_scatterer(&shard.slots[index]);
             match guarded(|| open(process, registry)) {
-                Ok(opened) => shard.slots[index].process = Some(opened),
+                Ok(opened) => {
+                    let reads_channel =
+                        process.inputs.iter().all(|&end| shard.ends[end as usize].is_channel());
+                    shard.slots[index].pace.may_relay = opened.edits_in_place() && reads_channel;
+                    shard.slots[index].process = Some(opened);
+                }
                 Err(error) => shard.fail_to_start(index, &error),
             }
         }

@@ -35,6 +35,11 @@ impl OutputPort {
     pub fn new(queue: usize, most_tokens: u32, largest: usize) -> Self {
         Self { queue, most_tokens, largest, last_firing: 0, tokens_in_firing: 0, listed: false }
     }
+
+    #[inline(always)]
+    fn check_length(&self, port: usize, len: usize) {
+        assert!(len <= self.largest, "wrote {len} bytes to output {port}, but declared {}", self.largest);
+    }
 }
 
 /// The ports of one process.
@@ -110,7 +115,7 @@ impl Ports {
     pub fn take_writes(&mut self, queues: &mut [Queue], detached: &mut Ports, written: &[Queue]) {
         for port in detached.written.drain(..) {
             queues[self.outputs[port].queue].append(written[port].runs());
-            list(&mut self.written, port, &mut self.outputs[port].listed);
+            self.list_written(port);
         }
     }
 
@@ -127,9 +132,25 @@ impl Ports {
 
     /// Notes firings that each passed a token from the only input to the only output.
     pub(crate) fn note_passed(&mut self, len: usize, firings: u64) {
-        self.firings += firings;
-        self.note_write(0, len);
+        self.note_edits(len, firings);
+        self.list_written(0);
         list(&mut self.consumed, 0, &mut self.inputs[0].listed);
+    }
+
+    /// Notes such firings without listing their ports, for an executor that has moved the tokens itself.
+    ///
+    /// # Panics
+    /// If the longest token is longer than was declared.
+    #[inline]
+    pub fn note_edits(&mut self, longest: usize, firings: u64) {
+        self.firings += firings;
+        self.outputs[0].check_length(0, longest);
+    }
+
+    /// Has [`Ports::pop_written`] return an output.
+    #[inline]
+    pub fn list_written(&mut self, port: usize) {
+        list(&mut self.written, port, &mut self.outputs[port].listed);
     }
 
     /// Abandons the read phase: the tokens that were read will be read again.
@@ -145,7 +166,7 @@ impl Ports {
         let output = &mut self.outputs[port];
         let earlier = if output.last_firing == self.firings { output.tokens_in_firing } else { 0 };
         assert!(earlier < output.most_tokens, "wrote more tokens to output {port} than declared");
-        assert!(len <= output.largest, "wrote {len} bytes to output {port}, but declared {}", output.largest);
+        output.check_length(port, len);
         (output.last_firing, output.tokens_in_firing) = (self.firings, earlier + 1);
         list(&mut self.written, port, &mut output.listed);
         output.queue

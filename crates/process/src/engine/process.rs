@@ -49,6 +49,12 @@ pub trait Process: Send {
     /// Fires repeatedly.
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst>;
 
+    /// [`Kind::EDITS_IN_PLACE`].
+    fn edits_in_place(&self) -> bool;
+
+    /// Calls [`Kind::edit`].
+    fn edit(&mut self, token: &mut [u8]);
+
     /// Does one read phase. If that isn't blocked, its tokens are consumed and [`Process::fire`] is next.
     fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked>;
 
@@ -149,6 +155,14 @@ impl<K: Kind> Process for Instance<K> {
             (firings, allowance) = (firings + 1, writes.allowance);
         }
         Ok(Burst { firings, blocked: None })
+    }
+
+    fn edits_in_place(&self) -> bool {
+        K::EDITS_IN_PLACE
+    }
+
+    fn edit(&mut self, token: &mut [u8]) {
+        self.kind.edit(&mut self.state, token);
     }
 
     fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked> {

@@ -36,6 +36,11 @@ impl CutProgress {
         *self = Self { is_pending, ..Self::new(self.state_bytes) };
     }
 
+    /// Whether the wave needs nothing more of it.
+    pub fn is_idle(&self) -> bool {
+        !self.is_pending && !self.is_logging()
+    }
+
     pub fn is_logging(&self) -> bool {
         !self.saving.is_empty()
     }

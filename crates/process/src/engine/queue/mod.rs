@@ -264,6 +264,15 @@ impl Queue {
         self.head = self.head.max(index);
     }
 
+    /// Counts long tokens that went from its writer straight to its reader, which now waits for the next.
+    #[inline]
+    pub fn note_bypassed(&mut self, tokens: u64, bytes: u64) {
+        self.head += tokens;
+        self.pushed += tokens;
+        self.consumed_weight += bytes.max(tokens * self.lightest);
+        self.want_next();
+    }
+
     #[inline(always)]
     pub(crate) fn taken(&self) -> u64 {
         self.taken
@@ -284,7 +293,9 @@ impl Queue {
         token
     }
 
-    pub(crate) fn want_next(&mut self) {
+    /// Says that the reader is blocked for one more token.
+    #[inline]
+    pub fn want_next(&mut self) {
         self.wanted = self.head + self.taken + 1;
     }
 

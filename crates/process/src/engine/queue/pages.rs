@@ -51,14 +51,30 @@ impl Queue {
         if to.pushed < to.head {
             return None;
         }
-        let Some(Segment::Whole(mut buffer)) = self.pop_segment() else { unreachable!() };
-        let (len, weight) = (buffer.len(), self.weigh(buffer.len()));
-        (self.head, self.weight, self.consumed_weight) =
-            (self.head + 1, self.weight - weight, self.consumed_weight + weight);
+        let mut buffer = self.pop_long()?;
+        let len = buffer.len();
         edit(buffer.make_mut());
         to.push_whole(buffer);
-        self.shrink_if_sparse();
         Some((len, 1))
+    }
+
+    /// Whether its first token is a long one, with a buffer of its own.
+    #[inline(always)]
+    pub fn has_long_first(&self) -> bool {
+        matches!(self.segments.front(), Some(Segment::Whole(_)))
+    }
+
+    /// Consumes the first token, if it is a long one.
+    #[inline(always)]
+    pub fn pop_long(&mut self) -> Option<Buffer> {
+        let Segment::Whole(buffer) = self.has_long_first().then(|| self.pop_segment())?? else {
+            unreachable!()
+        };
+        let weight = self.weigh(buffer.len());
+        (self.head, self.weight, self.consumed_weight) =
+            (self.head + 1, self.weight - weight, self.consumed_weight + weight);
+        self.shrink_if_sparse();
+        Some(buffer)
     }
 
     #[inline(always)]
