@@ -23,8 +23,16 @@ machine:
 | the leader leaves regular gaps | every job's output pays for a client that is seldom there |
 | the client asks the leader for a gap | clients would have to reach the workers to change anything |
 | append at the end, whatever is there | the change would no longer apply to the state that the client saw, and a retry could apply it twice |
-| **a writer that loses three times in a row leaves a request in etcd** | the next append takes it, and its writer pauses for two of the loser's tries. Both ride on the append's own transaction |
+| **a writer that loses three times in a row leaves a request** | the next append takes it, and its writer pauses for two of the loser's tries. In etcd both ride on the append's own transaction |
 
 Only the last was built (`crates/store/src/log/turns.rs`). It also serves the journal's logs, and no record depends on it. The pause
-is at most 0.8 s, so a client over 400 ms from etcd can still lose for as long as the leader is busy. A log in a directory has no
-such request, since all its writers are equally near.
+is at most 0.8 s, so a client over 400 ms from etcd can still lose for as long as the leader is busy.
+
+The first version (79d4284) left directories out, on the guess that writers which are equally near would take turns by chance. But
+the leader knows of its own append first. With every `fsync` delayed, and eight sinks on four workers, four runs each of `cancel` took:
+
+| `fsync` | without requests | with them |
+| --- | --- | --- |
+| 5 ms | 0.05 to 0.07 s | 0.06 s |
+| 15 ms | 0.1 to 1.6 s | 0.2 s |
+| 40 ms | 2.6 to 10 s | 0.5 s |

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{Tail, beyond_the_end, frame::Slot, missing, padded};
+use super::{Tail, beyond_the_end, frame::Slot, missing, padded, turns::Attempt};
 use crate::{
     Result,
     error::{At, optional},
@@ -39,7 +39,18 @@ impl DirectoryLog {
             .try_for_each(|path| files::make_private_directory(path))
     }
 
-    pub fn append(&self, index: u64, record: &[u8]) -> Result<bool> {
+    /// A request for a turn is only a hint, so it is not synced, and failing to leave or take one is no error.
+    pub fn append(&self, index: u64, record: &[u8], request: Option<String>) -> Result<Attempt> {
+        let turn = self.root.join("turn");
+        if self.claim(index, record)? {
+            let request = fs::read(&turn).ok().filter(|_| fs::remove_file(&turn).is_ok());
+            return Ok(Attempt::Won { request: request.map(Bytes::from) });
+        }
+        _ = request.map(|request| fs::write(&turn, request));
+        Ok(Attempt::Lost)
+    }
+
+    fn claim(&self, index: u64, record: &[u8]) -> Result<bool> {
         self.require(index - 1)?;
         let slot = Slot::Record(index);
         let created = !self.exists(index)? && self.publish(slot, record)?;

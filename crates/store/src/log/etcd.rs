@@ -7,12 +7,12 @@
 //! | `turn` | a request from a writer that keeps losing, until the next append takes it |
 //! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 
-use super::{Tail, beyond_the_end, frame::Slot, missing, padded, turns::Turns};
+use super::{Tail, beyond_the_end, frame::Slot, missing, padded, turns::Attempt};
 use crate::{
     Error, Result,
     etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction},
@@ -33,7 +33,6 @@ pub struct EtcdLog {
     /// The names of the large record, and of the large snapshot, that were stored last. A call that is repeated
     /// because etcd failed it must not put their keys again.
     stored: [Mutex<String>; 2],
-    turns: Mutex<Turns>,
 }
 
 struct Keys {
@@ -79,21 +78,13 @@ impl EtcdLog {
     }
 
     pub fn new(etcd: Arc<Client>, cluster: &str, large: Objects) -> Self {
-        Self { etcd, keys: Keys::new(cluster), large, stored: Default::default(), turns: Default::default() }
+        Self { etcd, keys: Keys::new(cluster), large, stored: Default::default() }
     }
 
-    fn turns(&self) -> MutexGuard<'_, Turns> {
-        self.turns.lock().expect("no holder panics")
-    }
-
-    pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
+    pub async fn append(&self, index: u64, record: Bytes, request: Option<String>) -> Result<Attempt> {
         let (keys, slot) = (&self.keys, Slot::Record(index));
         let (key, frame) = (keys.record(index), self.seal(slot, record).await?);
-        let paused_until = self.turns().paused_until.take();
-        if let Some(end) = paused_until {
-            tokio::time::sleep_until(end).await;
-        }
-        let request = self.turns().request().map(|request| Operation::put(&keys.turn, request));
+        let request = request.map(|request| Operation::put(&keys.turn, request));
         let transaction = Transaction {
             compare: vec![Compare::text(&keys.last, Relation::Equal, padded(index - 1))],
             success: vec![
@@ -106,16 +97,14 @@ impl EtcdLog {
         };
         let outcome = self.etcd.transact(transaction).await?;
         if outcome.succeeded {
-            self.turns().note_win(outcome.value(&keys.turn).as_deref());
-            return Ok(true);
+            return Ok(Attempt::Won { request: outcome.value(&keys.turn) });
         }
-        self.turns().note_loss();
         if self.counter(outcome.value(&keys.last))? < index {
             return Err(beyond_the_end(self.etcd.place(), index - 1));
         }
-        let Some(found) = outcome.value(&key) else { return Ok(false) };
+        let Some(found) = outcome.value(&key) else { return Ok(Attempt::Lost) };
         slot.open(self.etcd.place(), found.clone())?;
-        Ok(found == frame)
+        Ok(if found == frame { Attempt::Won { request: None } } else { Attempt::Lost })
     }
 
     pub async fn read(&self, from: u64) -> Result<Tail> {

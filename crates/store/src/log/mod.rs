@@ -13,11 +13,15 @@ pub(crate) use directory::DirectoryLog;
 pub(crate) use etcd::EtcdLog;
 pub(crate) use named::NamedLogs;
 
+use self::turns::Turns;
 use crate::{Error, Result, files::off_thread};
 
 /// Durable records, numbered from 1 without gaps, whose oldest can be folded into a snapshot.
 #[derive(Clone)]
-pub struct Log(Backend);
+pub struct Log {
+    backend: Backend,
+    turns: Turns,
+}
 
 #[derive(Clone)]
 enum Backend {
@@ -42,16 +46,18 @@ impl Log {
     /// the second case only the snapshot can tell whose record it was. After an error, try again to find out.
     pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
         numbered(index)?;
-        match &self.0 {
-            Backend::Directory(log) => blocking(log, move |log| log.append(index, &record)).await,
-            Backend::Etcd(log) => log.append(index, record).await,
-        }
+        let request = self.turns.wait().await;
+        let attempt = match &self.backend {
+            Backend::Directory(log) => blocking(log, move |log| log.append(index, &record, request)).await,
+            Backend::Etcd(log) => log.append(index, record, request).await,
+        };
+        Ok(self.turns.note(attempt?))
     }
 
     /// Reads every durable record from `from` on. It is cheap when there is none.
     pub async fn read(&self, from: u64) -> Result<Tail> {
         numbered(from)?;
-        match &self.0 {
+        match &self.backend {
             Backend::Directory(log) => blocking(log, move |log| log.read(from)).await,
             Backend::Etcd(log) => log.read(from).await,
         }
@@ -60,7 +66,7 @@ impl Log {
     /// Stores the state after record `index`, and trims the records up to it. Does nothing if they have
     /// been trimmed already.
     pub async fn compact(&self, index: u64, snapshot: Bytes) -> Result<()> {
-        match &self.0 {
+        match &self.backend {
             Backend::Directory(log) => blocking(log, move |log| log.compact(index, &snapshot)).await,
             Backend::Etcd(log) => log.compact(index, snapshot).await,
         }
@@ -69,13 +75,13 @@ impl Log {
 
 impl From<DirectoryLog> for Log {
     fn from(log: DirectoryLog) -> Self {
-        Self(Backend::Directory(Arc::new(log)))
+        Self { backend: Backend::Directory(Arc::new(log)), turns: Turns::default() }
     }
 }
 
 impl From<EtcdLog> for Log {
     fn from(log: EtcdLog) -> Self {
-        Self(Backend::Etcd(Arc::new(log)))
+        Self { backend: Backend::Etcd(Arc::new(log)), turns: Turns::default() }
     }
 }
 

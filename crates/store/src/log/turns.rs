@@ -1,11 +1,13 @@
-//! Letting a distant writer in.
+//! Letting a slow writer in.
 //!
-//! A writer must read the newest record and append before anybody else does. A busy leader appends every few
-//! milliseconds, so one whose round trip is longer would never win. A writer that keeps losing therefore leaves
-//! a request, and whoever appends next takes it and pauses. No record depends on this.
+//! A writer must read the newest record and append before anybody else does. A busy leader appends back to
+//! back, so one that is further away, or on the same slow disk, seldom or never wins. A writer that keeps losing
+//! therefore leaves a request, and whoever appends next takes it and pauses. No record depends on this.
 
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::Instant;
 
 /// Under the second after which a leader doubts its log.
@@ -13,31 +15,52 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// Losses that are further apart are not tries at one change.
 const LONGEST_TRY: Duration = Duration::from_secs(2);
 
+/// How an append went.
+pub enum Attempt {
+    Won { request: Option<Bytes> },
+    Lost,
+}
+
 /// One writer's recent luck.
+#[derive(Clone, Default)]
+pub struct Turns(Arc<Mutex<Luck>>);
+
 #[derive(Default)]
-pub struct Turns {
+struct Luck {
     /// When it lost its last two appends, if it has won none since.
     losses: [Option<Instant>; 2],
-    pub paused_until: Option<Instant>,
+    paused_until: Option<Instant>,
 }
 
 impl Turns {
-    /// What to leave if the next append loses too: the milliseconds that two more tries would take.
-    pub fn request(&self) -> Option<String> {
-        let [earlier, last] = [self.losses[0]?, self.losses[1]?];
+    fn luck(&self) -> MutexGuard<'_, Luck> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    /// Waits out another writer's turn. Returns the request to leave if the next append loses: the milliseconds
+    /// that two more tries would take.
+    pub async fn wait(&self) -> Option<String> {
+        let paused_until = self.luck().paused_until.take();
+        if let Some(end) = paused_until {
+            tokio::time::sleep_until(end).await;
+        }
+        let [Some(earlier), Some(last)] = self.luck().losses else { return None };
         (earlier.elapsed() < 2 * LONGEST_TRY).then(|| (2 * (last - earlier)).as_millis().to_string())
     }
 
-    pub fn note_loss(&mut self) {
-        self.losses = [self.losses[1], Some(Instant::now())];
-    }
-
-    /// Takes the request that the winning append found. After losses of its own, that is probably its own.
-    pub fn note_win(&mut self, request: Option<&[u8]>) {
-        let [earlier_loss, _] = std::mem::take(&mut self.losses);
-        let pause = request.and_then(|text| str::from_utf8(text).ok()?.parse().ok());
-        self.paused_until = pause
-            .filter(|_| earlier_loss.is_none())
-            .map(|milliseconds| Instant::now() + Duration::from_millis(milliseconds).min(LONGEST_PAUSE));
+    /// Returns whether the append won.
+    pub fn note(&self, attempt: Attempt) -> bool {
+        let (mut luck, now) = (self.luck(), Instant::now());
+        let Attempt::Won { request } = attempt else {
+            luck.losses = [luck.losses[1], Some(now)];
+            return false;
+        };
+        // After two losses, the request is probably its own.
+        let [earlier_loss, _] = std::mem::take(&mut luck.losses);
+        let pause = request.filter(|_| earlier_loss.is_none());
+        let pause =
+            pause.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).map(Duration::from_millis);
+        luck.paused_until = pause.map(|pause| now + pause.min(LONGEST_PAUSE));
+        true
     }
 }

@@ -11,6 +11,7 @@ on_every_back_end!(
     gaps_are_refused,
     named_logs_stand_apart_and_can_be_removed,
     one_racer_wins_each_index,
+    a_distant_writer_gets_in_beside_a_busy_one,
     trimming_shuts_a_paused_writer_out,
     racers_agree_while_the_log_is_trimmed,
     large_entries_are_stored_and_collected,
@@ -33,9 +34,7 @@ async fn filled(fixture: &Fixture, last: u64) -> Log {
     log
 }
 
-#[tokio::test]
-async fn a_distant_writer_gets_in_beside_a_busy_one() {
-    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+async fn a_distant_writer_gets_in_beside_a_busy_one(fixture: Fixture) {
     let (near, distant) = (fixture.store.log(), fixture.reopen().await.log());
     let keep_busy = async {
         for index in 1.. {
