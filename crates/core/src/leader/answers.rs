@@ -30,13 +30,9 @@ impl Leader {
             return Ok(None);
         };
         drop(contacts);
-        let mut refusal = None;
-        self.drive(
-            io,
-            |_| true,
-            |driver, context| refusal = refusal.take().or(driver.check_without(context, link).err()),
-        );
-        refusal.map_or(Ok(Some(contact)), Err)
+        let (drivers, context) = self.split(io);
+        drivers.values().try_for_each(|driver| driver.check_without(&context, link))?;
+        Ok(Some(contact))
     }
 
     fn overview(&self) -> Overview {

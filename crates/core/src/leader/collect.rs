@@ -54,23 +54,19 @@ impl Driver {
             return self.list_checkpoints(context, collection);
         }
         let request = Request::TrimJournal { folder: self.folder.clone(), needed };
-        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Trim(collection)));
+        self.ask(context, request, Fetching::Trim(collection));
     }
 
     pub fn list_checkpoints(&self, context: &mut Context, collection: Collection) {
         let request = Request::List { prefix: format!("{}/checkpoints", self.folder) };
-        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Collection(collection)));
+        self.ask(context, request, Fetching::Collection(collection));
     }
 
     pub fn go_on_collecting(&self, context: &mut Context, collection: Collection, reply: Reply) {
         let mut names = if let Reply::Names(names) = reply { names } else { vec![] };
         names.retain(|name| collection.includes(name));
         if !names.is_empty() {
-            context.requests.ask(
-                context.io,
-                Request::Delete { names },
-                (self.name.clone(), Fetching::Collection(collection)),
-            );
+            self.ask(context, Request::Delete { names }, Fetching::Collection(collection));
         }
     }
 
@@ -94,7 +90,7 @@ impl Driver {
         } else {
             return self.commit(context, RunChange::Swept(sweep.run));
         };
-        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Strays(sweep)));
+        self.ask(context, request, Fetching::Strays(sweep));
     }
 
     /// Ends a job whose sinks have all ended.
@@ -108,9 +104,5 @@ impl Driver {
         if context.io.now >= deadline || !self.is_fetching(context, |_| true) {
             self.conclude(context);
         }
-    }
-
-    pub fn is_fetching(&self, context: &Context, is_meant: impl Fn(&Fetching) -> bool) -> bool {
-        context.requests.pending().any(|((name, fetching), ..)| *name == self.name && is_meant(fetching))
     }
 }

@@ -4,13 +4,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context as _, Result, bail};
-use kahn_network::{Graph, Network, ProcessId, Stages};
+use kahn_network::ProcessId;
 use kahn_process::Registry;
 use kahn_process::engine::Ending;
 
 use super::collect::{Collection, Sweep};
-use super::costs::Costs;
 use super::hindrances::Hindrance;
+use super::loading::Loaded;
 use super::members::Members;
 use super::run::{Audit, Placed};
 use super::seating::Seating;
@@ -19,8 +19,8 @@ use crate::checkpoint::PieceEntry;
 use crate::control::Control;
 use crate::io::{Io, Link, Reply, Request, Requests};
 use crate::ledger::{Checkpoint, Event, EventKind, Extent, Job, JobChange, JobState, RunChange, RunId};
-use crate::plan::{Contact, Planner};
-use crate::shard::{Directive, StageId, Usage};
+use crate::plan::Contact;
+use crate::shard::{Directive, Usage};
 use crate::time::Time;
 
 /// The rest of the leader, as a job sees it.
@@ -40,14 +40,6 @@ pub(super) enum Fetching {
     Trim(Collection),
     Collection(Collection),
     Strays(Sweep),
-}
-
-/// The job's network.
-pub(super) struct Loaded {
-    pub graph: Graph,
-    pub classes: Vec<u32>,
-    pub stages: Vec<StageId>,
-    pub costs: Costs,
 }
 
 pub(super) enum Phase {
@@ -158,8 +150,12 @@ impl Driver {
         })
     }
 
+    pub fn placed(&self) -> Option<&Placed> {
+        if let Phase::Placed(placed) = &self.phase { Some(placed) } else { None }
+    }
+
     pub fn is_placed(&self) -> bool {
-        matches!(self.phase, Phase::Placed(_))
+        self.placed().is_some()
     }
 
     pub fn is_held(&self) -> bool {
@@ -167,24 +163,18 @@ impl Driver {
     }
 
     pub fn usage(&self) -> Usage {
-        let Phase::Placed(placed) = &self.phase else { return self.last_usage.clone() };
-        let mut total = Usage::default();
-        placed.usage.values().for_each(|usage| total.add(usage));
-        total
+        self.placed().map_or_else(|| self.last_usage.clone(), |placed| placed.usage.values().sum())
     }
 
     pub fn usage_on(&self, link: Link) -> Option<&Usage> {
-        if let Phase::Placed(placed) = &self.phase { placed.usage.get(&link) } else { None }
+        self.placed()?.usage.get(&link)
     }
 
-    pub fn note_usage(&mut self, context: &mut Context, link: Link, usage: &Usage) {
+    pub fn note_usage(&mut self, context: &mut Context, link: Link, usage: Usage) {
         if let Phase::Placed(placed) = &mut self.phase {
-            placed.usage.insert(link, usage.clone());
-            context.members.note_queued(
-                link,
-                &self.name,
-                usage.kinds.values().map(|kind| kind.queued_bytes).sum(),
-            );
+            let queued = usage.kinds.values().map(|kind| kind.queued_bytes).sum();
+            context.members.note_queued(link, &self.name, queued);
+            placed.usage.insert(link, usage);
         }
     }
 
@@ -196,9 +186,21 @@ impl Driver {
         self.commit(context, RunChange::Event(Event { time: context.io.unix, kind }));
     }
 
-    fn fetch(&self, context: &mut Context, extent: Extent, purpose: fn(Extent) -> Fetching) {
+    pub fn record_stall(&self, context: &mut Context, chain: Vec<String>, cause: String) {
+        self.record(context, EventKind::Stall { chain, cause, waits: vec![] });
+    }
+
+    pub fn ask(&self, context: &mut Context, request: Request, purpose: Fetching) {
+        context.requests.ask(context.io, request, (self.name.clone(), purpose));
+    }
+
+    pub fn is_fetching(&self, context: &Context, is_meant: impl Fn(&Fetching) -> bool) -> bool {
+        context.requests.pending().any(|((name, fetching), ..)| *name == self.name && is_meant(fetching))
+    }
+
+    pub fn fetch(&self, context: &mut Context, extent: Extent, purpose: fn(Extent) -> Fetching) {
         let request = Request::Get { name: extent.object.clone(), range: extent.range.clone() };
-        context.requests.ask(context.io, request, (self.name.clone(), purpose(extent)));
+        self.ask(context, request, purpose(extent));
     }
 
     /// Once the new run is in the log the old one can commit nothing, so what it starts from is settled.
@@ -242,37 +244,23 @@ impl Driver {
     }
 
     pub fn lose_worker(&mut self, context: &mut Context, link: Link, contact: Contact, how: &str) {
-        if matches!(&self.phase, Phase::Placed(placed) if placed.links.contains_key(&link)) {
+        if self.placed().is_some_and(|placed| placed.links.contains_key(&link)) {
             self.restart(context, format!("worker {} {how}", contact.address));
             self.pause.iter_mut().for_each(|pause| pause.lost.push(contact.address.to_string()));
         }
     }
 
-    pub fn take_sequel(&mut self, context: &mut Context, sequel: &Sequel) {
+    pub fn take_sequel(&mut self, context: &mut Context, sequel: Sequel) {
         match (sequel, &mut self.phase) {
-            (Sequel::Begun, Phase::Beginning) => {
-                let job = self.job(context);
-                // A job whose sinks have all ended needs no checkpoint, and may have lost it already.
-                let checkpoint =
-                    job.checkpoint.as_ref().filter(|_| job.sinks.values().any(|sink| sink.ending.is_none()));
-                let (manifests, pieces) = match checkpoint {
-                    Some(last) if (last.run, last.wave) == self.known_pieces.0 => {
-                        (vec![], self.known_pieces.1.clone())
-                    }
-                    Some(last) => (last.manifests.clone(), vec![]),
-                    None => (vec![], vec![]),
-                };
-                self.phase = Phase::Gathering { manifests: manifests.len(), pieces, tried_at: None };
-                manifests.into_iter().for_each(|manifest| self.fetch(context, manifest, Fetching::Manifest));
-            }
+            (Sequel::Begun, Phase::Beginning) => self.gather_checkpoint(context),
             (Sequel::Stick(processes), Phase::Placed(placed)) => {
                 // Only now is the report known to count: the log ignores one from a run that was cancelled.
                 self.deadlocks.extend(processes.iter().min());
-                placed.direct(context.io, self.run, &Directive::Stick(processes.clone()));
+                placed.direct(context.io, self.run, &Directive::Stick(processes));
             }
             (Sequel::Checkpointed(wave, objects), Phase::Placed(placed)) => {
-                placed.waves.note_commit(context.io.now, *wave);
-                self.collect(context, Collection::Before(self.run, *wave, objects.clone()));
+                placed.waves.note_commit(context.io.now, wave);
+                self.collect(context, Collection::Before(self.run, wave, objects));
                 self.sweep(context);
                 self.merge_manifests(context);
                 self.consider_moving(context);
@@ -284,7 +272,7 @@ impl Driver {
     pub fn take_reply(&mut self, context: &mut Context, fetching: Fetching, reply: Reply) {
         let result = match fetching {
             Fetching::Network(extent) => {
-                self.load(context, &extent, reply).context("its network cannot be loaded")
+                self.load(context, verified(&extent, reply)).context("its network cannot be loaded")
             }
             Fetching::Manifest(extent) => {
                 let manifest = verified(&extent, reply);
@@ -298,25 +286,6 @@ impl Driver {
         if let Err(error) = result {
             self.stop(context, JobState::Failed, Some(format!("{error:#}")));
         }
-    }
-
-    fn load(&mut self, context: &Context, extent: &Extent, reply: Reply) -> Result<()> {
-        let has_kind = |(kind, version): (&String, &u32)| {
-            context.registry.get(kind).is_some_and(|kind| kind.version == *version)
-        };
-        // A leader that lacks a kind, or the memory, holds the job until another leads.
-        if self.job(context).submission.kinds.iter().all(has_kind) && self.can_be_led_here(context) {
-            let graph =
-                Network::from_json(str::from_utf8(&verified(extent, reply)?)?)?.resolve(context.registry)?;
-            let processes =
-                graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
-            let stages =
-                Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
-            self.loaded =
-                Some(Loaded { costs: Costs::new(&graph), classes: Planner::classes(&graph), stages, graph });
-            tracing::debug!("the network of {} is loaded", self.name);
-        }
-        Ok(())
     }
 
     /// Stops a job whose sinks have all ended or are stuck.

@@ -2,15 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytesize::ByteSize;
-
-use super::job::{Context, Driver, Fetching, Phase};
+use super::job::{Context, Driver, Phase};
 use super::members::is_crowd;
 use super::run::Placed;
 use super::seating::{MANY_WORKERS, leaders_memory};
 use crate::control::Control;
 use crate::io::Link;
-use crate::ledger::{EventKind, JobState, RunChange};
+use crate::ledger::{JobState, RunChange};
 use crate::plan::{Contact, Layout, Planner, Unfit};
 use crate::time::{MILLISECOND, SECOND, Time};
 
@@ -19,12 +17,10 @@ pub(super) const SETTLE: Time = 500 * MILLISECOND;
 /// Many workers find a new leader less promptly.
 const SETTLE_PER_WORKER: Time = 5 * MILLISECOND;
 const RETRY: Time = SECOND;
-/// The most memory that loading a network takes, for each byte of its JSON.
-const LOADING_BYTES: u64 = 24;
 pub(super) const CROWDED_OUT: &str = "other jobs hold the memory that its queues need";
 
 impl Driver {
-    fn has_enough_workers(&self, context: &Context) -> bool {
+    pub fn has_enough_workers(&self, context: &Context) -> bool {
         let job = self.job(context);
         let up: BTreeSet<Contact> = context
             .members
@@ -61,15 +57,7 @@ impl Driver {
         if tried_at.is_some_and(|tried_at| now < tried_at + RETRY && context.members.changed_at <= tried_at) {
             return;
         }
-        let Some(loaded) = &self.loaded else {
-            let is_loading = |(name, fetching): &(String, Fetching)| {
-                *name == self.name && matches!(fetching, Fetching::Network(_))
-            };
-            if !context.requests.pending().any(|(purpose, ..)| is_loading(purpose)) {
-                self.explain_unloaded(context);
-            }
-            return;
-        };
+        let Some(loaded) = &self.loaded else { return self.explain_unloaded(context) };
         if !self.has_enough_workers(context) {
             return;
         }
@@ -145,42 +133,13 @@ impl Driver {
         }
     }
 
-    fn loading_bytes(&self, context: &Context) -> u64 {
-        let json = &self.job(context).submission.network.range;
-        (json.end - json.start) * LOADING_BYTES
-    }
-
-    pub fn can_be_led_here(&self, context: &Context) -> bool {
-        let mut own = context.members.iter().filter(|(link, _)| **link == Link::Own);
-        own.all(|(_, member)| member.profile.memory >= self.loading_bytes(context))
-    }
-
-    fn explain_unloaded(&mut self, context: &mut Context) {
-        let needed = self.loading_bytes(context);
-        let lack = format!("the leading worker needs {} for a network this large", ByteSize(needed));
-        if self.can_be_led_here(context) {
-            self.hold(
-                context,
-                "the leading worker's build lacks some of the job's kinds, or has other versions".into(),
-            );
-        } else if context.members.iter().any(|(_, member)| member.profile.memory >= needed) {
-            self.hold(context, format!("{lack}. Stop the smaller workers, so that a large one leads"));
-        } else if self.has_enough_workers(context) {
-            self.stop(
-                context,
-                JobState::OutOfMemory,
-                Some(format!("{lack}. Run it again with a larger --memory")),
-            );
-        }
-    }
-
     pub fn hold(&mut self, context: &mut Context, cause: String) {
         if let Phase::Gathering { tried_at, .. } = &mut self.phase {
             *tried_at = Some(context.io.now);
         }
         if self.hold.as_ref() != Some(&cause) {
             self.commit(context, RunChange::Hold(cause.clone()));
-            self.record(context, EventKind::Stall { chain: vec![], cause: cause.clone(), waits: vec![] });
+            self.record_stall(context, vec![], cause.clone());
             self.hold = Some(cause);
         }
     }

@@ -13,6 +13,23 @@ use crate::ledger::{Checkpoint, Extent, RunChange};
 const FEWEST_MERGED: usize = 16;
 
 impl Driver {
+    /// The run is in the log, so the checkpoint that it starts from is settled.
+    pub fn gather_checkpoint(&mut self, context: &mut Context) {
+        let job = self.job(context);
+        // A job whose sinks have all ended needs no checkpoint, and may have lost it already.
+        let checkpoint =
+            job.checkpoint.as_ref().filter(|_| job.sinks.values().any(|sink| sink.ending.is_none()));
+        let (manifests, pieces) = match checkpoint {
+            Some(last) if (last.run, last.wave) == self.known_pieces.0 => {
+                (vec![], self.known_pieces.1.clone())
+            }
+            Some(last) => (last.manifests.clone(), vec![]),
+            None => (vec![], vec![]),
+        };
+        self.phase = Phase::Gathering { manifests: manifests.len(), pieces, tried_at: None };
+        manifests.into_iter().for_each(|manifest| self.fetch(context, manifest, Fetching::Manifest));
+    }
+
     /// A checkpoint of this run has just been committed.
     pub fn merge_manifests(&self, context: &mut Context) {
         let (Phase::Placed(placed), Some(last)) = (&self.phase, &self.job(context).checkpoint) else {
@@ -32,7 +49,7 @@ impl Driver {
             ..*last
         };
         let request = Request::Put { name, chunks: vec![bytes] };
-        context.requests.ask(context.io, request, (self.name.clone(), Fetching::Merger(merged)));
+        self.ask(context, request, Fetching::Merger(merged));
     }
 
     pub fn commit_merger(&self, context: &mut Context, merged: Checkpoint) {

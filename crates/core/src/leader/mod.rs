@@ -8,15 +8,19 @@ mod balance;
 mod collect;
 mod costs;
 mod describe;
+mod exhaustion;
 mod findings;
 mod gauge;
 mod hindrances;
 mod job;
 mod launch;
+mod loading;
 mod manifests;
 mod members;
 mod moves;
 mod news;
+mod predictions;
+mod pruning;
 mod run;
 mod seating;
 mod speeds;
@@ -35,7 +39,7 @@ use self::members::Members;
 use self::writer::Writer;
 use crate::control::Control;
 use crate::io::{Action, Io, Link, Reply, Requests, Ticket};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, RunId};
 use crate::plan::Contact;
 use crate::time::{MILLISECOND, SECOND, Time};
 
@@ -90,16 +94,27 @@ impl Leader {
         self.members.forgive(pause);
     }
 
-    /// Calls `act` on the drivers that `is_meant` picks.
-    fn drive(
-        &mut self,
-        io: &mut Io,
-        is_meant: impl Fn(&Driver) -> bool,
-        mut act: impl FnMut(&mut Driver, &mut Context),
-    ) {
+    fn split<'a>(&'a mut self, io: &'a mut Io) -> (&'a mut BTreeMap<String, Driver>, Context<'a>) {
         let Self { registry, members, writer, drivers, requests } = self;
-        let mut context = Context { io, registry, members, writer, requests };
-        for driver in drivers.values_mut().filter(|driver| is_meant(driver)) {
+        (drivers, Context { io, registry, members, writer, requests })
+    }
+
+    fn drive_all(&mut self, io: &mut Io, mut act: impl FnMut(&mut Driver, &mut Context)) {
+        let (drivers, mut context) = self.split(io);
+        drivers.values_mut().for_each(|driver| act(driver, &mut context));
+    }
+
+    fn drive_job(&mut self, io: &mut Io, name: &str, act: impl FnOnce(&mut Driver, &mut Context)) {
+        let (drivers, mut context) = self.split(io);
+        if let Some(driver) = drivers.get_mut(name) {
+            act(driver, &mut context);
+        }
+    }
+
+    /// Does nothing if the run is over.
+    fn drive_run(&mut self, io: &mut Io, run: RunId, act: impl FnOnce(&mut Driver, &mut Context)) {
+        let (drivers, mut context) = self.split(io);
+        if let Some(driver) = drivers.values_mut().find(|driver| driver.run == run) {
             act(driver, &mut context);
         }
     }
@@ -119,22 +134,11 @@ impl Leader {
             Control::Status { room, resident, usages } if is_member => {
                 self.members.note_memory(link, room, resident);
                 for (run, usage) in usages {
-                    self.drive(
-                        io,
-                        |driver| driver.run == run,
-                        |driver, context| driver.note_usage(context, link, &usage),
-                    );
+                    self.drive_run(io, run, |driver, context| driver.note_usage(context, link, usage));
                 }
             }
             Control::News(run, news) if is_member => {
-                let mut news = Some(news);
-                self.drive(
-                    io,
-                    |driver| driver.run == run,
-                    |driver, context| {
-                        news.take().into_iter().for_each(|news| driver.take_news(context, link, news));
-                    },
-                );
+                self.drive_run(io, run, |driver, context| driver.take_news(context, link, news));
             }
             _ => io.act(Action::HangUp(link)),
         }
@@ -148,7 +152,7 @@ impl Leader {
         if let Some(contact) = self.members.remove(link) {
             tracing::info!("worker {} {how}", contact.address);
             io.act(Action::HangUp(link));
-            self.drive(io, |_| true, |driver, context| driver.lose_worker(context, link, contact, how));
+            self.drive_all(io, |driver, context| driver.lose_worker(context, link, contact, how));
         }
     }
 
@@ -157,30 +161,15 @@ impl Leader {
             let committed = self.writer.take_answer(io, ticket, result);
             self.match_drivers_to_jobs(io);
             for (run, sequel) in committed {
-                self.drive(
-                    io,
-                    |driver| driver.run == run,
-                    |driver, context| driver.take_sequel(context, &sequel),
-                );
+                self.drive_run(io, run, |driver, context| driver.take_sequel(context, sequel));
             }
         } else if let Some(((name, fetching), reply)) = self.requests.answer(io, ticket, result) {
-            let mut answer = Some((fetching, reply));
-            self.drive(
-                io,
-                |driver| driver.name == name,
-                |driver, context| {
-                    answer
-                        .take()
-                        .into_iter()
-                        .for_each(|(fetching, reply)| driver.take_reply(context, fetching, reply));
-                },
-            );
+            self.drive_job(io, &name, |driver, context| driver.take_reply(context, fetching, reply));
         }
     }
 
     fn match_drivers_to_jobs(&mut self, io: &mut Io) {
-        let Self { registry, members, writer, drivers, requests } = self;
-        let mut context = Context { io, registry, members, writer, requests };
+        let (drivers, mut context) = self.split(io);
         drivers.retain(|_, driver| {
             let is_current = driver.is_current(&context);
             if !is_current {
@@ -205,13 +194,10 @@ impl Leader {
             .pending()
             .filter(|((_, fetching), since, _)| is_needed(fetching) && io.now >= since + STORE_PATIENCE);
         let unread: BTreeSet<String> = late.map(|((job, _), ..)| job.clone()).collect();
-        self.drive(
-            io,
-            |driver| unread.contains(&driver.name),
-            |driver, context| {
-                driver.hold(context, "the store doesn't answer for its network or checkpoint".into());
-            },
-        );
+        for name in &unread {
+            let cause = "the store doesn't answer for its network or checkpoint".into();
+            self.drive_job(io, name, |driver, context| driver.hold(context, cause));
+        }
         // A new leader rolls every job back, and may fare no better with the store.
         let log_patience = LOG_PATIENCE.max(self.members.count() as Time * LOG_PATIENCE_PER_WORKER);
         let is_able = self.writer.waiting_since().is_none_or(|since| io.now < since + log_patience)
@@ -219,7 +205,7 @@ impl Leader {
         for link in self.members.beat(io, is_able) {
             self.lose(io, link, "was silent for 3 s");
         }
-        self.drive(io, |_| true, Driver::advance);
+        self.drive_all(io, Driver::advance);
         // A leader that can run nothing lets its beat lapse, so that workers cut off from it can try.
         let is_idle =
             self.drivers.values().any(Driver::is_held) && !self.drivers.values().any(Driver::is_placed);

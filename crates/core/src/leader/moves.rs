@@ -38,7 +38,7 @@ impl Driver {
 
     /// A worker that waits for this run to let it go. The leader comes first: its going ends every run.
     fn leaver(&self, context: &Context) -> Option<(Link, String)> {
-        let Phase::Placed(placed) = &self.phase else { return None };
+        let placed = self.placed()?;
         let leavers = context.members.iter().filter(|(_, member)| member.is_leaving);
         let needed = leavers.filter(|(link, _)| **link == Link::Own || placed.links.contains_key(link));
         needed.last().map(|(&link, member)| (link, member.profile.contact.address.to_string()))
@@ -71,7 +71,7 @@ impl Driver {
 
     /// Whether the leader's going would lose little of this job's work.
     pub fn is_handed_over(&self) -> bool {
-        if let Phase::Placed(placed) = &self.phase { placed.is_handed_over } else { true }
+        self.placed().is_none_or(|placed| placed.is_handed_over)
     }
 
     /// Says why, if the job could not go on without this worker.

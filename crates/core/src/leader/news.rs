@@ -8,7 +8,7 @@ use super::run::Audit;
 use super::writer::Sequel;
 use crate::control::News;
 use crate::io::Link;
-use crate::ledger::{EventKind, JobState, RunChange};
+use crate::ledger::{JobState, RunChange};
 use crate::shard::{Directive, Notice};
 use crate::time::{MILLISECOND, SECOND, Time};
 
@@ -80,10 +80,13 @@ impl Driver {
                 let cause = format!(
                     "the job is replaying from its checkpoint: sink `{sink}` is {bytes} short of what it has saved"
                 );
-                self.record(context, EventKind::Stall { chain: vec![sink], cause, waits: vec![] });
+                self.record_stall(context, vec![sink], cause);
             }
             News::Notice(Notice::Replaying(..)) => {}
-            News::Notice(Notice::Over(processes)) => placed.findings.note_over(now, &processes),
+            News::Notice(Notice::Over(processes)) => {
+                placed.pruning.note_over(now, &processes);
+                placed.exhaustion.note_over(now, &processes);
+            }
             News::Notice(Notice::Finding(finding)) => self.take_finding(context, finding),
             News::Notice(Notice::Surveyed(survey)) => self.take_survey(context, survey),
             News::Notice(Notice::Load(load)) => self.take_load(context, load),
@@ -92,7 +95,7 @@ impl Driver {
             }
             News::Hung(process) => {
                 let cause = format!("process `{}` on {} doesn't return", name(process), worker.address);
-                self.record(context, EventKind::Stall { chain: vec![name(process)], cause, waits: vec![] });
+                self.record_stall(context, vec![name(process)], cause);
             }
             News::StoreWait(wait) => self.take_store_wait(context, link, wait),
         }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::balance::Balance;
+use super::exhaustion::Exhaustion;
 use super::findings::Findings;
 use super::hindrances::StoreWaits;
 use super::job::{Context, Driver, Pause, Phase};
+use super::pruning::Pruning;
 use super::seating::Seating;
 use super::stopping::Surveys;
 use super::waves::Waves;
@@ -35,6 +37,8 @@ pub(super) struct Placed {
     pub waves: Waves,
     pub surveys: Surveys,
     pub findings: Findings,
+    pub pruning: Pruning,
+    pub exhaustion: Exhaustion,
     /// `None` until it goes.
     pub balance: Option<Balance>,
     /// The leader is leaving, and this run has had its last checkpoint.
@@ -64,7 +68,9 @@ impl Placed {
             balance: None,
             is_handed_over: false,
             placed_at: now,
-            findings: Findings::new(places.len()),
+            findings: Findings::default(),
+            pruning: Pruning::new(places.len()),
+            exhaustion: Exhaustion::default(),
             unready: links.keys().copied().collect(),
             workers,
             links,
@@ -154,7 +160,7 @@ impl Driver {
             placed.overdue_at = NEVER;
             let late = placed.workers[placed.links[link]].address;
             let cause = format!("worker {late} is still opening or restoring its processes");
-            return self.record(context, EventKind::Stall { chain: vec![], cause, waits: vec![] });
+            return self.record_stall(context, vec![], cause);
         }
         while let Some(directive) = placed.waves.due(context.io.now) {
             placed.direct(context.io, self.run, &directive);
@@ -163,6 +169,8 @@ impl Driver {
         self.advance_surveys(context);
         self.read_loads(context);
         self.attend_to_leavers(context);
-        self.review_findings(context);
+        self.record_folded_stalls(context);
+        self.prune(context);
+        self.judge_exhaustion(context);
     }
 }

@@ -116,6 +116,14 @@ impl Usage {
     }
 }
 
+impl<'a> std::iter::Sum<&'a Usage> for Usage {
+    fn sum<I: Iterator<Item = &'a Usage>>(parts: I) -> Self {
+        let mut total = Self::default();
+        parts.for_each(|part| total.add(part));
+        total
+    }
+}
+
 impl KindUsage {
     fn add(&mut self, other: &Self) {
         self.firings += other.firings;

@@ -93,12 +93,7 @@ impl Worker {
     }
 
     pub fn status(&self) -> Control {
-        let total = |(&id, run): (&RunId, &Run)| {
-            let mut total = Usage::default();
-            run.usage.values().for_each(|usage| total.add(usage));
-            (id, total)
-        };
-        let usages = self.runs.iter().map(total).collect();
+        let usages = self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect();
         Control::Status { room: self.budget.room(), resident: self.budget.resident(), usages }
     }
 
