@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the baseline a worker took 161 ms over a block on an idle Zen 4, of which the correlator took 72. Every other stage
+At the baseline (8dafb5f) a worker took 161 ms over a block on an idle Zen 4, of which the correlator took 72. Every other stage
 took two to six times as long as its kernel does alone, and one run of two was a fifth slower for no known reason.
 
 Unless it says otherwise, a figure is milliseconds of CPU for each worker and block, by `perf`, at full size over 120

@@ -27,7 +27,7 @@ one run, and most changes went in together, so their effects are not separated.
 | 25 workers, 75 antennas, real time | 84e3953, balancing on | three moves, and 16 s behind after a minute |
 | 100, 300 antennas, real time | the same | two moves, and about half of real time |
 | 100, full size, unpaced | the same | 0.15 of real time; the workers used 10 cores and their machines 37 |
-| 400, full size, real time, 60 s | with gathering; 40 one-core MinIO | 8 s behind at the end; the baseline's digest, 851c37f80fdd2a95 |
+| 400, full size, real time, 60 s | with gathering; 40 one-core MinIO | 8 s behind at the end; the digest of the baseline (8dafb5f), 851c37f80fdd2a95 |
 | 400, for ten minutes | the same | no lag at 40 s. Then four recoveries in 65 s, and 0.3 of real time; given up |
 | 400, for ten minutes | with slower second puts too; 40 two-core MinIO; no balancing | held: median lag 0.02 s, 140 GB saved |
 | 25 and 100 again | the same | held, with the digests that they had before |
