@@ -17,6 +17,8 @@ def isolate() -> None:
     """
     if os.getpid() != 1:
         os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv])
+    # Else the kernel sends SIGHUP to every server if the caller's shell exits while one is paused.
+    os.setpgid(0, 0)
     # Settings for proxies, or for a real store, must not reach the programs.
     for name in set(os.environ) - {"PATH", "KAHN_LOG"}:
         del os.environ[name]
