@@ -7,6 +7,7 @@ Each chain or lane ends in a `zip` that reduces all its tokens to one word, whic
 from __future__ import annotations
 
 import argparse
+import os
 import struct
 import sys
 import time
@@ -17,6 +18,8 @@ from cluster import Cluster, Json, cluster, cpu_model
 
 MASK, G = 2**64 - 1, 0x9E3779B97F4A7C15
 STAGES = 10
+# A new worker first wins an election and times its kinds, which is no part of starting a job.
+WARM_UP_SECONDS = 0.5
 
 
 def mix(x: int) -> int:
@@ -66,6 +69,7 @@ def corner_turn(workers: int, tokens: int, size: int) -> Json:
 
 def run(workers: Cluster, network: Json, expected: int) -> tuple[float, float]:
     """Returns the seconds from submitting to running, and from then to the end."""
+    time.sleep(WARM_UP_SECONDS)
     submitted = time.time()
     workers.submit(network)
     if workers.wait("job") != 0:
@@ -84,6 +88,7 @@ def main() -> None:
     parser.add_argument("--size", type=int, default=4096, help="bytes in a token")
     parser.add_argument("--tokens", type=int, default=20_000, help="tokens in each chain or lane")
     parser.add_argument("--threads", type=int, default=16, help="threads for chains, or workers for a turn")
+    parser.add_argument("--pin", action="store_true", help="hold each worker of a turn to one core")
     options = parser.parse_args()
     tokens, size = options.tokens, options.size
     print(cpu_model())
@@ -93,10 +98,14 @@ def main() -> None:
             start, seconds = run(workers, chains(options.chains, tokens, size), expected)
             cpu = sum(workers.cpu_seconds())
         hops = options.chains * STAGES * tokens / seconds
-        print(f"started in {start:.2f} s, ran {seconds:.1f} s with {cpu:.1f} s of CPU")
+        print(f"started in {start:.3f} s, ran {seconds:.1f} s with {cpu:.1f} s of CPU")
         print(f"{hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
     else:
-        with cluster(options.threads) as workers:
+        cores = sorted(os.sched_getaffinity(0))
+        with cluster(0) as workers:
+            for index in range(options.threads):
+                # Spread out, since neighbours may be two threads of one physical core.
+                workers.start_worker(cores[index * len(cores) // options.threads] if options.pin else None)
             _, seconds = run(workers, corner_turn(options.threads, tokens, size), digest(range(tokens), size))
             cpu = sum(workers.cpu_seconds())
         sent = options.threads * (options.threads - 1) * tokens * size / 1e9

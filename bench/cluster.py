@@ -45,10 +45,11 @@ class Cluster:
         self.store = folder / "store"
         self.workers: list[subprocess.Popen[bytes]] = []
 
-    def start_worker(self) -> None:
+    def start_worker(self, core: int | None = None) -> None:
+        pin = [] if core is None else ["taskset", "-c", str(core)]
         size = ["--threads", str(self.threads), "--memory", self.memory]
         self.workers.append(
-            subprocess.Popen([KAHN, "worker", "--store", str(self.store), *size, *self.flags])
+            subprocess.Popen([*pin, KAHN, "worker", "--store", str(self.store), *size, *self.flags])
         )
 
     def kill_worker(self, index: int) -> None:
