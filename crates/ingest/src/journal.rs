@@ -53,7 +53,7 @@ impl Journal {
     }
 
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
-    /// of them, and whether they reach the stream's end.
+    /// of them, and whether they reach the stream's end. An offset less than `least` past that end counts as the end.
     ///
     /// An offset gives the same bytes to every reader, or an error, which is never final: a server or
     /// a spool may come back with them. The call may be cancelled and repeated.

@@ -27,6 +27,12 @@ impl Lane {
     pub async fn read(&self, source: usize, offset: u64, least: u64, most: u64) -> Result<(Bytes, bool)> {
         let enough = offset.saturating_add(least.min(most));
         let progress = self.contents.wait_for(|contents| contents.reaching(source, enough)).await?;
+        // A reader that counts in tokens of `least` bytes stands past the end, once it has had a short last one.
+        let offset = if offset < progress.durable.saturating_add(least) {
+            offset.min(progress.durable)
+        } else {
+            offset
+        };
         ensure!(
             offset <= progress.durable,
             "the stream ended at offset {}, before {offset}",

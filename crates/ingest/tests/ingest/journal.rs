@@ -24,6 +24,8 @@ async fn a_reader_waits_for_its_least_or_the_end() {
     assert_eq!(reader.read(JOB, "a", 1, 4, 9).await.unwrap(), ("bc".into(), true));
     assert_eq!(reader.read(JOB, "a", 0, 1, 2).await.unwrap(), ("ab".into(), false));
     assert_eq!(reader.read(JOB, "a", 3, 1, 2).await.unwrap(), ("".into(), true));
+    assert_eq!(reader.read(JOB, "a", 4, 2, 2).await.unwrap(), ("".into(), true));
+    assert!(reader.read(JOB, "a", 5, 2, 2).await.is_err());
 }
 
 #[tokio::test]

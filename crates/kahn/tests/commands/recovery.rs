@@ -2,8 +2,10 @@
 
 use rustix::process::Signal;
 
-use crate::scene::{eventually, parent_if_alive, signal};
+use crate::scene::{Running, eventually, parent_if_alive, signal};
 use crate::{RUN, paced_scene, scene};
+
+const WORKER: &str = "worker --threads 1 --memory 128MiB";
 
 #[test]
 fn run_carries_on_without_a_killed_worker() {
@@ -107,7 +109,6 @@ fn run_fails_if_the_survivors_cannot_hold_the_job() {
 
 #[test]
 fn a_question_waits_a_moment_for_a_dead_leaders_successor() {
-    const WORKER: &str = "worker --threads 1 --memory 128MiB";
     let scene = paced_scene();
     scene.expect(0, "submit network.toml --workers 1");
     let leader = scene.start(WORKER);
@@ -117,4 +118,45 @@ fn a_question_waits_a_moment_for_a_dead_leaders_successor() {
     std::thread::sleep(std::time::Duration::from_millis(300));
     let _successor = scene.start(WORKER);
     assert_eq!(asking.expect(0).text().matches("leader").count(), 1);
+}
+
+/// `early` cannot end until `late` is fed, since its two tokens overfill its queue.
+const SHORT_TAIL: &str = r#"
+name = "tail"
+capacity = "8B"
+channels = [{ from = "late", to = "join.0" }, { from = "early", to = "join.1" }, { from = "join", to = "out" }]
+
+[processes]
+early = { kind = "live", size = 8 }
+late = { kind = "live", size = 8 }
+join = { kind = "zip" }
+out = { kind = "sink" }
+"#;
+
+#[test]
+fn a_live_source_is_restored_between_its_short_last_token_and_its_end() {
+    let scene = scene(SHORT_TAIL);
+    let feed = |source: &str, bytes: &[u8]| {
+        std::fs::write(scene.path(source), bytes).unwrap();
+        let input = std::fs::File::open(scene.path(source)).unwrap();
+        Running::start(scene.command(&format!("feed tail {source}")).stdin(input)).expect(0);
+    };
+    scene.expect(0, "submit network.toml --workers 1");
+    feed("early", &[1; 11]);
+    let worker = scene.start(WORKER);
+    eventually("the third checkpoint, which follows the second's commit", || {
+        let mut entries = walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().flatten();
+        entries.find(|entry| {
+            let wave =
+                entry.file_name().to_str().and_then(|name| name.split('-').nth(1)?.parse::<u64>().ok());
+            entry.path().iter().any(|part| part == "checkpoints") && wave >= Some(3)
+        })
+    });
+    drop(worker);
+
+    feed("late", &[2; 24]);
+    let _worker = scene.start(WORKER);
+    eventually("the job to finish", || (scene.status("tail")["state"] == "finished").then_some(()));
+    scene.expect(0, "reference network.toml right --feed early=early --feed late=late");
+    scene.assert_right("tail");
 }
