@@ -59,7 +59,7 @@ pub(super) struct Inbound {
 /// The writer's end of a channel between shards.
 pub(super) struct Outbound {
     pub reader: Place,
-    pub credit: Credit,
+    credit: Credit,
     sent_weight: u64,
     /// The first credit has come, which says where the reader is.
     is_open: bool,
@@ -108,6 +108,16 @@ impl End {
 
     pub fn is_channel(&self) -> bool {
         !matches!(self.far, Far::Store(_) | Far::Journal(_))
+    }
+
+    /// The process that answers for it: its reader, unless that is elsewhere.
+    pub fn owner(&self) -> usize {
+        self.reader.or(self.writer).expect("a queue has a process")
+    }
+
+    /// The reader's share of the capacity, if that is in another shard.
+    pub fn far_share(&self) -> u64 {
+        if let Far::Reader(outbound) = &self.far { outbound.credit.share } else { 0 }
     }
 
     /// The channel's other end, if that is in another shard.

@@ -70,8 +70,8 @@ impl Shard {
         }
         let mut written = vec![];
         for (end, queue) in self.ends.iter().zip(&self.queues).filter(|(end, _)| end.is_channel()) {
-            end.reader.or(end.writer).into_iter().for_each(|slot| processes[slot].1.queued += queue.weight());
-            written.extend(end.writer.map(|_| (end.channel, queue.consumed_weight() + queue.weight())));
+            processes[end.owner()].1.queued += queue.weight();
+            written.extend(end.writer.map(|_| (end.channel, queue.written_weight())));
         }
         let is_late = (0..self.slots.len()).filter_map(|slot| self.is_late(slot)).max();
         let busy = elapsed.saturating_sub(self.idleness.until(self.now));

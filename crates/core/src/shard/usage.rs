@@ -216,9 +216,8 @@ impl Shard {
             let mut own = KindUsage { queued_bytes: queue.weight(), ..KindUsage::default() };
             let token_bytes = end.footprint.sizes.heaviest();
             if let Some(writer) = end.writer {
-                let far_share = if let Far::Reader(outbound) = &end.far { outbound.credit.share } else { 0 };
-                own.written_bytes = queue.consumed_weight() + queue.weight();
-                own.capacity_bytes = (end.share.limit + far_share).max(token_bytes);
+                own.written_bytes = queue.written_weight();
+                own.capacity_bytes = (end.share.limit + end.far_share()).max(token_bytes);
                 kinds[self.slots[writer].tally].add(&own);
             }
             let stage = stages.entry(end.stages.0).or_default();

@@ -80,12 +80,8 @@ impl Shard {
         self.release_held(end);
     }
 
-    fn owner(&self, end: usize) -> usize {
-        self.ends[end].reader.or(self.ends[end].writer).expect("a queue has a process")
-    }
-
     pub(super) fn begin_saving(&mut self, index: usize) {
-        let (process, wave) = (self.slots[self.owner(index)].id, self.wave.number);
+        let (process, wave) = (self.slots[self.ends[index].owner()].id, self.wave.number);
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
         let mut next = queue.head();
         // What the last checkpoint saved of this backlog need not be written again.
@@ -119,16 +115,12 @@ impl Shard {
             let most = PIECE_WEIGHT.min(self.account.budget().staging_limit() / 32);
             let (first, batch) = (*next, queue.copy(*next, end.cut.until.unwrap_or(u64::MAX), 1, most));
             *next += batch.len();
-            let lightest = end.footprint.sizes.lightest();
-            let weight = batch
-                .runs()
-                .map(|run| run.shape())
-                .map(|(len, count)| lightest.max(len as u64) * count as u64)
-                .sum();
+            let weight =
+                batch.runs().map(|run| run.shape()).map(|(len, count)| queue.weigh(len) * count as u64).sum();
             let span = TokenSpan { channel: end.channel, indexes: first..*next, weight };
             let (bytes, piece) =
                 (end.footprint.staged(weight), Piece::Tokens { channel: end.channel, first, batch });
-            self.report_piece(self.owner(index), Some(span), piece, bytes);
+            self.report_piece(self.ends[index].owner(), Some(span), piece, bytes);
         }
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
         let Some(until) = end.cut.until else { return };
@@ -140,10 +132,9 @@ impl Shard {
             end.cut.duty = Duty::None;
             if let Some(reader) = end.reader {
                 let saving = &mut self.slots[reader].cut.saving;
-                saving
-                    .iter()
-                    .rposition(|&saving| saving == index)
-                    .map(|position| saving.swap_remove(position));
+                if let Some(position) = saving.iter().rposition(|&end| end == index) {
+                    saving.swap_remove(position);
+                }
             }
             self.finish_duty();
         } else if end.writer.is_none()

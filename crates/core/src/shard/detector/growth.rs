@@ -6,7 +6,6 @@ use super::watch::PERIOD;
 use crate::budget::Claim;
 use crate::ledger::GrowthReason;
 use crate::plan::Place;
-use crate::shard::channel::Far;
 use crate::shard::{Prediction, Shard, Wait};
 use crate::time::{MILLISECOND, SECOND, Time};
 
@@ -146,7 +145,7 @@ impl Shard {
         let Some((prediction, _)) = current.find(|(prediction, _)| prediction.class == end.class) else {
             return false;
         };
-        let far_share = if let Far::Reader(outbound) = &end.far { outbound.credit.share } else { 0 };
+        let far_share = end.far_share();
         let (least, wish) = (self.queues[index].weight(), prediction.capacity.saturating_sub(far_share));
         if end.writer.is_none() || !self.is_overfull(index) || wish < least {
             return false;

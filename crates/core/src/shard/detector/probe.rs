@@ -43,8 +43,7 @@ impl Shard {
             full.unmoved = self.started.map_or(0, |_| self.now - self.ends[index].moved_at);
         }
         self.note_demand(index, &errand);
-        let end = &self.ends[index];
-        self.walk(end.reader.or(end.writer).expect("a queue has a process"), errand);
+        self.walk(self.ends[index].owner(), errand);
     }
 
     pub(super) fn holds(&self, index: usize, evidence: Evidence) -> bool {
@@ -212,7 +211,7 @@ impl Shard {
                 evidence: self.evidence(index, end),
                 excess: excess(queue, &self.ends[end]),
                 seen_at: self.now,
-                written: queue.consumed_weight() + queue.weight(),
+                written: queue.written_weight(),
                 consumed: queue.consumed_weight(),
                 unmoved: if self.ends[end].reader.is_some() { self.now - self.ends[end].moved_at } else { 0 },
             })
@@ -241,7 +240,7 @@ fn excess(queue: &Queue, end: &End) -> u64 {
     while excess < over
         && let Some((len, count)) = runs.next().map(|run| run.shape())
     {
-        let each = end.footprint.sizes.lightest().max(len as u64);
+        let each = queue.weigh(len);
         excess += each * (over - excess).div_ceil(each).min(count as u64);
     }
     excess

@@ -130,6 +130,11 @@ impl Queue {
         self.consumed_weight
     }
 
+    /// The weight of the tokens that have entered it since it was made.
+    pub fn written_weight(&self) -> u64 {
+        self.consumed_weight + self.weight
+    }
+
     /// The weight of the first token held.
     pub fn first_weight(&self) -> Option<u64> {
         self.runs().next().map(|run| self.weigh(run.shape().0))
@@ -318,8 +323,9 @@ impl Queue {
         self.rewind();
     }
 
+    /// What a token of this length weighs in it.
     #[inline(always)]
-    fn weigh(&self, len: usize) -> u64 {
+    pub fn weigh(&self, len: usize) -> u64 {
         self.lightest.max(len as u64)
     }
 }
