@@ -22,7 +22,7 @@ pub(crate) use self::strays::{output_folder, output_object};
 use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.
-pub const LEDGER_VERSION: u32 = 2;
+pub const LEDGER_VERSION: u32 = 3;
 
 /// Drawn at random at each start of a worker or a client.
 pub type WorkerId = u64;

@@ -8,6 +8,7 @@ mod upload;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
 
 use self::restore::{Fetch, Restore};
@@ -17,7 +18,7 @@ use crate::control::{Control, News, StoreWait};
 use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
 use crate::ledger::RunId;
 use crate::plan::WorkerPlan;
-use crate::shard::{Directive, Hunger, Order, Report, ShardSeed, Usage};
+use crate::shard::{Directive, Hunger, Notice, Order, Report, ShardSeed, Usage};
 use crate::time::{MILLISECOND, NEVER, SECOND, Time};
 
 /// Memory comes back from other threads without a word, so a run that waits for it looks this often.
@@ -32,6 +33,12 @@ enum Purpose {
     Fetch(Fetch),
     Upload(Sent),
     Journal(u32, Hunger),
+}
+
+impl Purpose {
+    fn source(&self) -> Option<ProcessId> {
+        if let Self::Journal(_, hunger) = self { Some(hunger.process) } else { None }
+    }
 }
 
 type RunRequests = Requests<(RunId, Purpose)>;
@@ -157,7 +164,15 @@ impl Worker {
             Report::Hungry(hunger) => run.read_journal(io, id, thread, hunger, &mut self.requests),
             Report::ShortOfMemory { squeeze } => self.reclaim(io, squeeze, Some((id, thread))),
             Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
-            Report::Notice(notice) => self.news.push(Control::News(id, News::Notice(notice))),
+            Report::Notice(notice) => {
+                // A checkpoint frees the journal of a source that is over, so its last read may fail for ever.
+                if let Notice::Over(over) = &notice {
+                    self.requests.cancel(io, |(run, purpose)| {
+                        *run == id && purpose.source().is_some_and(|source| over.contains(&source))
+                    });
+                }
+                self.news.push(Control::News(id, News::Notice(notice)));
+            }
         }
     }
 
@@ -268,15 +283,11 @@ impl Run {
             return None;
         }
         self.complained_at = Some(io.now);
-        let source = |purpose: &Purpose| match purpose {
-            Purpose::Journal(_, hunger) => Some(hunger.process),
-            _ => None,
-        };
         let mut processes = self.uploads.waiting_sinks();
-        processes.extend(overdue().filter_map(|((_, purpose), ..)| source(purpose)));
+        processes.extend(overdue().filter_map(|((_, purpose), ..)| purpose.source()));
         // Only one worker reads a source's journal, so it is alone with any object there that hangs.
         let may_be_local =
-            overdue().any(|((_, purpose), _, error)| error.is_some() || source(purpose).is_none());
+            overdue().any(|((_, purpose), _, error)| error.is_some() || purpose.source().is_none());
         let (task, error) = (request.task(), error.map(str::to_owned));
         Some(News::StoreWait(Some(StoreWait { processes, task, error, may_be_local })))
     }

@@ -98,6 +98,7 @@ impl<'a> Checker<'a> {
     }
 
     pub fn go(&mut self, now: Time, run: RunId, shard: &Shard) {
+        self.outage.started_at = now;
         self.picture(run).go(now, shard);
     }
 

@@ -15,8 +15,8 @@ pub(super) struct Outage {
     /// A run has a request that the store ignores from this time until that.
     ignored: Option<(RunId, Time, Time)>,
     saved: (Vec<SinkPosition>, Time),
-    /// When the job was last seen not to be running on its workers.
-    halted_at: Time,
+    /// When a shard was last told to go.
+    pub started_at: Time,
 }
 
 impl Checker<'_> {
@@ -44,7 +44,7 @@ impl Checker<'_> {
             self.outage.saved = (saved, now);
         }
         if !self.is_going() {
-            return self.outage.halted_at = now;
+            return;
         }
         let is_paused = self.job().state == JobState::Paused && self.job().cause.is_some();
         if let Some((run, since, until)) = self.outage.ignored
@@ -54,7 +54,7 @@ impl Checker<'_> {
             assert!(is_paused, "the store holds the job up in silence: {}", self.describe());
             self.tally.add("looks at a job that the store holds up", 1);
         }
-        let is_overdue = now >= calm_since.max(self.outage.halted_at) + CLEARING_LIMIT;
+        let is_overdue = now >= calm_since.max(self.outage.started_at) + CLEARING_LIMIT;
         assert!(!is_paused || !is_overdue, "the job is paused for nothing: {}", self.describe());
     }
 }
