@@ -4,14 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_core::ledger::{Change, Job, JobChange, JobOptions, Submission};
 use kahn_network::{ChannelSpec, Graph, Network, ProcessSpec};
 use kahn_process::Registry;
 
 use crate::{Client, bad_input};
-
-const CONCURRENT_DELETES: usize = 32;
 
 impl Client {
     /// Records a job; `graph` is `network`, resolved against `registry`. If the name is in use for the same
@@ -108,10 +105,7 @@ impl Client {
     }
 
     async fn delete_folder(&self, folder: &str) -> Result<()> {
-        self.patience.retry(|| self.store.remove_directory(folder)).await?;
-        let objects = self.patience.retry(|| self.store.list(folder)).await?;
-        let delete = |object: String| async move { self.patience.retry(|| self.store.delete(&object)).await };
-        Ok(stream::iter(objects).map(delete).buffer_unordered(CONCURRENT_DELETES).try_collect().await?)
+        Ok(self.patience.retry(|| self.store.remove_folder(folder)).await?)
     }
 }
 

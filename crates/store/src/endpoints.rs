@@ -1,12 +1,12 @@
 //! Spreading calls over equivalent servers, and failing over between them.
 
 use std::{
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, sleep_until};
+use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Error, Result};
 
@@ -23,6 +23,9 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(60);
 /// So that a dead gateway is still passed over well before a call gives up.
 const LONGEST_SLOWNESS: Duration = Duration::from_secs(6);
+
+/// A server that doesn't return a greeting this soon is asked last.
+const GREETING_PATIENCE: Duration = Duration::from_millis(300);
 
 /// Bounds the load that second opinions add to gateways that are all merely slow.
 const MOST_GATEWAYS_AT_ONCE: usize = 3;
@@ -41,24 +44,33 @@ pub enum Role {
 pub struct Patience {
     /// After this, the next server is asked too. The first is not cancelled, as it may only be busy.
     pub ask_another: Duration,
-    /// In its place, for a server that has never answered. Every new command would otherwise wait for a dead one.
-    pub first_contact: Option<Duration>,
     pub give_up: Duration,
 }
+
+/// A cheap call with no effect, whose answer doesn't matter, to the server with this index.
+pub type Greeting = Arc<dyn Fn(usize) -> BoxFuture<'static, ()> + Send + Sync>;
 
 pub struct Endpoints<Server> {
     servers: Vec<Server>,
     role: Role,
+    greeting: Option<Greeting>,
     standing: Mutex<Standing>,
 }
 
 struct Standing {
     next: usize,
     suspect_until: Vec<Instant>,
+    /// Whether it answered when it was last asked.
     has_answered: Vec<bool>,
     backoff: Duration,
     /// The longest that a recent answer took, and until when that counts.
     slowest: (Duration, Instant),
+}
+
+impl Standing {
+    fn suspect(&mut self, server: usize) {
+        (self.suspect_until[server], self.has_answered[server]) = (Instant::now() + SUSPICION, false);
+    }
 }
 
 impl<Server> Endpoints<Server> {
@@ -70,7 +82,12 @@ impl<Server> Endpoints<Server> {
             backoff: SHORTEST_BACKOFF,
             slowest: (Duration::ZERO, Instant::now()),
         };
-        Self { servers, role, standing: Mutex::new(standing) }
+        Self { servers, role, greeting: None, standing: Mutex::new(standing) }
+    }
+
+    /// A server that may be dead then costs a call a moment, and never the seconds that its own answer may take.
+    pub fn greeted_by(self, greeting: Option<Greeting>) -> Self {
+        Self { greeting, ..self }
     }
 
     /// Returns the first definite answer. `attempt` must be safe to run on several servers at once.
@@ -81,7 +98,7 @@ impl<Server> Endpoints<Server> {
         attempt: impl Fn(&'a Server) -> Attempt,
     ) -> Result<T> {
         let deadline = Instant::now() + patience.give_up;
-        let (order, ask_another) = (self.order(), patience.ask_another.max(2 * self.slowest()));
+        let (order, ask_another) = (self.greeted_order().await, patience.ask_another.max(2 * self.slowest()));
         let server = |position: usize| order[position % order.len()];
         let attempts = order.len() + usize::from(self.role == Role::Gateway);
         let (mut asked, mut overdue) = (0, false);
@@ -97,32 +114,49 @@ impl<Server> Endpoints<Server> {
                 running.push(async move { (position, asked_at, answer.await) });
                 (asked, overdue) = (asked + 1, false);
             }
-            let is_stranger = asked < order.len() && !self.standing().has_answered[server(asked - 1)];
-            let wait = patience.first_contact.filter(|_| is_stranger).unwrap_or(ask_another);
-            tokio::select! { biased;
-                            Some((position, asked_at, answer)) = running.next() => match answer {
-                                Err(error) if error.is_transient() => {
-                                    if running.is_empty() && asked >= attempts {
-                                        self.back_off().await;
-                                        return Err(error);
-                                    }
-                                    tracing::debug!(%error, "trying another server");
-                                }
-                                answer => {
-                                    self.record(&order[..position % order.len()], server(position));
-                                    self.standing().has_answered[server(position)] = true;
-            self.standing().backoff = SHORTEST_BACKOFF;
-                                    self.note_time_taken(asked_at.elapsed(), patience);
-                                    return answer;
-                                }
-                            },
-                            () = sleep_until(deadline) => {
-                                self.record(&order[..asked.min(order.len())], server(asked));
-                                return Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)));
-                            }
-                            () = sleep(wait) => overdue = true,
-                        }
+            let (position, asked_at, answer) = tokio::select! { biased;
+                Some(answered) = running.next() => answered,
+                () = sleep_until(deadline) => break,
+                () = sleep(ask_another) => {
+                    overdue = true;
+                    continue;
+                }
+            };
+            match answer {
+                Err(error) if error.is_transient() => {
+                    if running.is_empty() && asked >= attempts {
+                        self.back_off().await;
+                        return Err(error);
+                    }
+                    tracing::debug!(%error, "trying another server");
+                }
+                answer => {
+                    self.record(&order[..position % order.len()], server(position));
+                    self.note_answer(server(position), asked_at.elapsed(), patience);
+                    return answer;
+                }
+            }
         }
+        self.record(&order[..asked.min(order.len())], server(asked));
+        Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)))
+    }
+
+    /// An order whose first server is known to be alive, unless the others are no better.
+    async fn greeted_order(&self) -> Vec<usize> {
+        let mut order = self.order();
+        let Some(greet) = &self.greeting else { return order };
+        for _ in 1..order.len() {
+            let first = order[0];
+            let needs_greeting = |standing: &Standing| {
+                !standing.has_answered[first] && standing.suspect_until[order[1]] <= Instant::now()
+            };
+            if !needs_greeting(&self.standing()) || timeout(GREETING_PATIENCE, greet(first)).await.is_ok() {
+                break;
+            }
+            self.standing().suspect(first);
+            order.rotate_left(1);
+        }
+        order
     }
 
     fn slowest(&self) -> Duration {
@@ -130,8 +164,10 @@ impl<Server> Endpoints<Server> {
         if Instant::now() < until { taken } else { Duration::ZERO }
     }
 
-    /// Only an answer that came near to being asked for twice counts, since a listing is slow by nature.
-    fn note_time_taken(&self, taken: Duration, patience: Patience) {
+    fn note_answer(&self, server: usize, taken: Duration, patience: Patience) {
+        self.standing().has_answered[server] = true;
+        self.standing().backoff = SHORTEST_BACKOFF;
+        // Only an answer that came near to being asked for twice counts as slow, since a listing is so by nature.
         let taken = taken.min(LONGEST_SLOWNESS);
         if self.role == Role::Gateway && 2 * taken > patience.ask_another && taken >= self.slowest() {
             self.standing().slowest = (taken, Instant::now() + SLOWNESS_MEMORY);
@@ -165,12 +201,9 @@ impl<Server> Endpoints<Server> {
     }
 
     fn record(&self, passed_over: &[usize], best: usize) {
-        let now = Instant::now();
         let mut standing = self.standing();
-        for &server in passed_over {
-            standing.suspect_until[server] = now + SUSPICION;
-        }
-        standing.suspect_until[best] = now;
+        passed_over.iter().for_each(|&server| standing.suspect(server));
+        standing.suspect_until[best] = Instant::now();
         if self.role == Role::ConsensusMember {
             standing.next = best;
         }

@@ -1,4 +1,4 @@
-//! Durable operations on local files. They block, so call them through [`off_thread`].
+//! Durable operations on local files. They block.
 
 use std::{
     fmt::Display,
@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 /// Runs blocking work on tokio's pool, and gives up on it if the file system hangs.
-pub async fn off_thread<T: Send + 'static>(
+pub(crate) async fn off_thread<T: Send + 'static>(
     place: impl Display,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -32,16 +32,18 @@ pub async fn off_thread<T: Send + 'static>(
     }
 }
 
+/// Makes the names in a directory durable.
 pub fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).at(path)
 }
 
 /// Frees the pages that cache a synced file. It is only advice, so a failure is ignored.
-pub fn forget_cached(path: &Path) {
+pub(crate) fn forget_cached(path: &Path) {
     _ = File::open(path).map(|file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed));
 }
 
-/// Makes a directory and its missing ancestors, durably and for their owner alone.
+/// Makes a directory and its missing ancestors, durably and for their owner alone. The parent is synced even if the
+/// directory exists, since whoever made it may not have got that far.
 pub fn make_private_directory(path: &Path) -> Result<()> {
     let Some(parent) = path.parent() else { return Ok(()) };
     if !parent.exists() {
@@ -54,7 +56,7 @@ pub fn make_private_directory(path: &Path) -> Result<()> {
 
 /// Closes an empty directory to other users. One that has other uses, or another owner, stays as it is:
 /// what the store puts in it is private anyway.
-pub fn claim_if_empty(path: &Path) -> Result<()> {
+pub(crate) fn claim_if_empty(path: &Path) -> Result<()> {
     let shared = fs::metadata(path).at(path)?.permissions().mode() & STICKY != 0;
     if !shared && fs::read_dir(path).at(path)?.next().is_none() {
         let _ = fs::set_permissions(path, Permissions::from_mode(OWNER_ONLY));
@@ -66,6 +68,7 @@ pub fn claim_if_empty(path: &Path) -> Result<()> {
 pub struct Staged(NamedTempFile);
 
 impl Staged {
+    /// Writes the parts, back to back, under a temporary name in `directory`.
     pub fn write(directory: &Path, parts: &[&[u8]]) -> Result<Self> {
         let mut file = NamedTempFile::new_in(directory).at(directory)?;
         parts.iter().try_for_each(|part| file.write_all(part)).at(directory)?;
@@ -82,15 +85,18 @@ impl Staged {
         }
     }
 
-    /// Takes the name from whatever has it. The caller syncs the directory.
-    pub fn replace(self, path: &Path) -> Result<()> {
-        self.0.persist(path).map(drop).map_err(|failure| failure.error).at(path)
+    /// Takes the name from whatever has it, and returns whether it was free. The caller syncs the directory.
+    pub fn replace(self, path: &Path) -> Result<bool> {
+        match self.0.persist_noclobber(path) {
+            Ok(_) => Ok(true),
+            Err(taken) => taken.file.persist(path).map(|_| false).map_err(|failure| failure.error).at(path),
+        }
     }
 }
 
 /// Removes the staging files, and the empty directories, that nobody has touched for a long time.
 /// Whatever fails is left for the next sweep.
-pub fn sweep(root: &Path, is_staging: impl Fn(&str) -> bool) {
+pub(crate) fn sweep(root: &Path, is_staging: impl Fn(&str) -> bool) {
     for entry in WalkDir::new(root).min_depth(1).contents_first(true).into_iter().flatten() {
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         let directory = entry.file_type().is_dir();

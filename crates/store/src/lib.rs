@@ -25,7 +25,7 @@ mod descriptor;
 mod endpoints;
 mod error;
 mod etcd;
-mod files;
+pub mod files;
 mod http;
 mod location;
 mod log;

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use ::http::{HeaderMap, HeaderName, HeaderValue};
+use futures_util::FutureExt;
 use object_store::{
     ClientOptions, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     client::{HttpClient, HttpConnector},
 };
 
-use crate::{Error, Result, error::Kind, http, settings::Settings};
+use crate::{Error, Result, endpoints::Greeting, error::Kind, http, settings::Settings};
 
 /// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
 const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
@@ -21,7 +23,15 @@ pub fn endpoints(settings: &Settings) -> Result<Vec<String>> {
     Ok(listed.transpose()?.unwrap_or_default())
 }
 
-pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc<dyn ObjectStore>>> {
+/// One of each for every endpoint.
+pub struct Clients {
+    pub plain: Vec<Arc<dyn ObjectStore>>,
+    /// MinIO takes their deletes for all that is in the folder of that name. Other servers ignore the difference.
+    pub removing_folders: Vec<Arc<dyn ObjectStore>>,
+    pub greeting: Option<Greeting>,
+}
+
+pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Clients> {
     let has_keys =
         settings.get("AWS_ACCESS_KEY_ID").is_some() && settings.get("AWS_SECRET_ACCESS_KEY").is_some();
     if !has_keys && settings.get(ROLE_CREDENTIALS) != Some("true") {
@@ -44,7 +54,8 @@ pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc
     }
     // The client's own retry would put the same key twice.
     let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-    let builder = builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(Shared(client));
+    let builder =
+        builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(Shared(client.clone()));
 
     let mut builders: Vec<_> =
         endpoints.iter().map(|url| builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url)).collect();
@@ -55,7 +66,17 @@ pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Vec<Arc
         Ok(client) => Ok(Arc::new(client) as Arc<dyn ObjectStore>),
         Err(error) => Err(Error::refused(place, error)),
     };
-    builders.into_iter().map(build).collect()
+    let forced = (HeaderName::from_static("x-minio-force-delete"), HeaderValue::from_static("true"));
+    let forced = ClientOptions::new().with_default_headers(HeaderMap::from_iter([forced]));
+    let removing_folders =
+        builders.iter().map(|builder| build(builder.clone().with_client_options(forced.clone())));
+    // It is unsigned and names no object, so a server refuses it without waiting for its peers.
+    let greet = move |server: usize| client.head(&endpoints[server]).send().map(drop).boxed();
+    Ok(Clients {
+        greeting: Some(Arc::new(greet)),
+        removing_folders: removing_folders.collect::<Result<_>>()?,
+        plain: builders.into_iter().map(build).collect::<Result<_>>()?,
+    })
 }
 
 #[derive(Debug)]

@@ -1,6 +1,9 @@
 //! Finding, setting up and opening a store.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use object_store::PutMode;
@@ -31,6 +34,12 @@ pub struct Site {
     settings: Settings,
 }
 
+#[derive(Clone)]
+enum Root {
+    Directory(PathBuf),
+    S3(Objects),
+}
+
 enum Save {
     IfAbsent,
     Replace,
@@ -42,24 +51,28 @@ impl Site {
     }
 
     pub async fn open(&self) -> Result<Store> {
-        let descriptor = match (self.load().await?, &self.location) {
+        let root = self.root().await?;
+        let descriptor = match (self.load(&root).await?, &self.location) {
             (Some(descriptor), _) => descriptor,
             (None, Location::Directory(_)) => {
-                self.save(Descriptor::generate(Vec::new()), Save::IfAbsent).await?
+                self.save(&root, Descriptor::generate(Vec::new()), Save::IfAbsent).await?
             }
             (None, Location::S3 { .. }) => return Err(self.absent()),
         };
-        self.assemble(descriptor).await
+        self.assemble(root, descriptor).await
     }
 
     pub async fn open_existing(&self) -> Result<Store> {
-        self.assemble(self.load().await?.ok_or_else(|| self.absent())?).await
+        let root = self.root().await?;
+        let descriptor = self.load(&root).await?.ok_or_else(|| self.absent())?;
+        self.assemble(root, descriptor).await
     }
 
     pub async fn init(&self, options: InitOptions) -> Result<Store> {
         let etcd = http::parse_endpoints("etcd", &options.etcd)?;
         let refuse = |cause| Err(Error::refused(&self.location, cause));
-        let mut descriptor = match self.load().await? {
+        let root = self.root().await?;
+        let mut descriptor = match self.load(&root).await? {
             Some(existing) => existing,
             None if etcd.is_empty() && matches!(self.location, Location::S3 { .. }) => {
                 return refuse("an S3 store needs etcd for its log: pass --etcd URL,URL,URL");
@@ -70,7 +83,7 @@ impl Site {
                 if !etcd.is_empty() {
                     EtcdLog::create(&self.etcd(&fresh).await?, &fresh.cluster).await?;
                 }
-                self.save(fresh, Save::IfAbsent).await?
+                self.save(&root, fresh, Save::IfAbsent).await?
             }
         };
         if descriptor.etcd.is_empty() && !etcd.is_empty() {
@@ -82,11 +95,11 @@ impl Site {
         if moved {
             descriptor.etcd = etcd;
         }
-        let store = self.assemble(descriptor.clone()).await?;
+        let store = self.assemble(root.clone(), descriptor.clone()).await?;
         store.log().read(u64::MAX).await?;
         self.warn_of_plain_http(&descriptor)?;
         if moved {
-            self.save(descriptor, Save::Replace).await?;
+            self.save(&root, descriptor, Save::Replace).await?;
         }
         Ok(store)
     }
@@ -122,43 +135,51 @@ impl Site {
         off_thread(&self.location, move || etcd::Client::new(endpoints, &settings)).await
     }
 
-    async fn load(&self) -> Result<Option<Descriptor>> {
+    /// Opened once, so that what the first call learns of its servers is kept. A directory may not exist yet.
+    async fn root(&self) -> Result<Root> {
+        Ok(match &self.location {
+            Location::Directory(root) => Root::Directory(root.clone()),
+            Location::S3 { .. } => Root::S3(self.objects().await?),
+        })
+    }
+
+    async fn load(&self, root: &Root) -> Result<Option<Descriptor>> {
         let place = format!("{}/{}", self.location, descriptor::NAME);
-        let bytes = match self.location.clone() {
-            Location::Directory(root) => off_thread(&place, move || read_descriptor(&root)).await,
-            Location::S3 { .. } => self.objects().await?.get_or_prove_absent(descriptor::NAME).await,
+        let bytes = match root.clone() {
+            Root::Directory(path) => off_thread(&place, move || read_descriptor(&path)).await,
+            Root::S3(objects) => objects.get_or_prove_absent(descriptor::NAME).await,
         };
         optional(bytes)?.map(|bytes| Descriptor::decode(&place, &bytes)).transpose()
     }
 
     /// Returns the descriptor that is in force afterwards.
-    async fn save(&self, descriptor: Descriptor, mode: Save) -> Result<Descriptor> {
-        match self.location.clone() {
-            Location::Directory(root) => {
-                off_thread(&self.location, move || write_descriptor(&root, &descriptor, mode)).await?;
+    async fn save(&self, root: &Root, descriptor: Descriptor, mode: Save) -> Result<Descriptor> {
+        match root.clone() {
+            Root::Directory(path) => {
+                off_thread(&self.location, move || write_descriptor(&path, &descriptor, mode)).await?;
             }
-            Location::S3 { .. } => {
+            Root::S3(objects) => {
                 let mode = match mode {
                     Save::IfAbsent => PutMode::Create,
                     Save::Replace => PutMode::Overwrite,
                 };
-                self.objects()
-                    .await?
-                    .put_in_place(descriptor::NAME, descriptor.encode().into(), mode)
-                    .await?;
+                objects.put_in_place(descriptor::NAME, descriptor.encode().into(), mode).await?;
             }
         }
-        self.load().await?.ok_or_else(|| self.absent())
+        self.load(root).await?.ok_or_else(|| self.absent())
     }
 
-    async fn assemble(&self, descriptor: Descriptor) -> Result<Store> {
-        let root = self.objects().await?;
+    async fn assemble(&self, root: Root, descriptor: Descriptor) -> Result<Store> {
+        let objects = match root {
+            Root::Directory(_) => self.objects().await?,
+            Root::S3(objects) => objects,
+        };
         let (log, named_logs) = match &self.location {
             _ if !descriptor.etcd.is_empty() => {
                 let etcd = Arc::new(self.etcd(&descriptor).await?);
-                let log = EtcdLog::new(etcd.clone(), &descriptor.cluster, root.within(LOG));
+                let log = EtcdLog::new(etcd.clone(), &descriptor.cluster, objects.within(LOG));
                 let prefix = format!("{}/{NAMED_LOGS}", descriptor.cluster);
-                (log.into(), NamedLogs::Etcd { etcd, prefix, large: root.within(NAMED_LOGS) })
+                (log.into(), NamedLogs::Etcd { etcd, prefix, large: objects.within(NAMED_LOGS) })
             }
             Location::Directory(directory) => (
                 DirectoryLog::new(&directory.join(LOG)).into(),
@@ -168,7 +189,7 @@ impl Site {
                 return Err(Error::corrupt(&self.location, "the descriptor names no etcd server"));
             }
         };
-        let objects = root.within(OBJECTS);
+        let objects = objects.within(OBJECTS);
         Ok(Store(Arc::new(Parts { location: self.location.clone(), descriptor, objects, log, named_logs })))
     }
 }
@@ -193,6 +214,6 @@ fn write_descriptor(root: &Path, descriptor: &Descriptor, mode: Save) -> Result<
     let (staged, path) = (Staged::write(root, &[&descriptor.encode()])?, root.join(descriptor::NAME));
     match mode {
         Save::IfAbsent => staged.create(&path).map(drop),
-        Save::Replace => staged.replace(&path),
+        Save::Replace => staged.replace(&path).map(drop),
     }
 }

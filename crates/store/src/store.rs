@@ -88,10 +88,9 @@ impl Store {
         self.0.objects.delete(name).await
     }
 
-    /// In a directory store, removes a folder whole, with its directories and what crashed writers left in
-    /// them. Other stores have only objects, and for them this does nothing.
-    pub async fn remove_directory(&self, folder: &str) -> Result<()> {
-        self.0.objects.remove_directory(folder).await
+    /// Deletes all of the objects in a folder, at any depth, with what crashed writers left there.
+    pub async fn remove_folder(&self, folder: &str) -> Result<()> {
+        self.0.objects.remove_folder(folder).await
     }
 
     /// The full names of the objects in a folder at any depth, sorted. `jobs/x` doesn't cover `jobs/xy`.

@@ -7,18 +7,18 @@
 //! | `staging/` | objects that are being written |
 
 use std::collections::VecDeque;
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use kahn_store::files::{Staged, make_private_directory, sync_directory};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode, utf8_percent_encode};
-use tempfile::NamedTempFile;
 
 use super::protocol::Room;
 use crate::Refused;
@@ -47,7 +47,7 @@ pub struct Disk {
 impl Disk {
     pub fn open(path: &Path, cluster: &str, size: u64) -> Result<Self> {
         let (folders, staging, label) = (path.join("folders"), path.join("staging"), path.join("spool"));
-        make_directory(path)?;
+        make_private_directory(path)?;
         let root = File::open(path)?;
         root.try_lock().map_err(|error| Refused(format!("another process may be serving it: {error}")))?;
         let prefix = format!("{FORMAT} of cluster {cluster} with id ");
@@ -64,7 +64,7 @@ impl Disk {
         let id =
             id.ok_or_else(|| Refused("it is the spool of another cluster, or of a newer kahn".into()))?;
         absent_is_none(fs::remove_dir_all(&staging))?;
-        [&folders, &staging].into_iter().try_for_each(|directory| make_directory(directory))?;
+        [&folders, &staging].into_iter().try_for_each(|directory| make_private_directory(directory))?;
         let disk = Self { id, folders, staging, size, usage: Mutex::default(), root };
         for folder in disk.folders()? {
             for object in disk.objects(&folder)? {
@@ -105,7 +105,7 @@ impl Disk {
         let checksum = crc32fast::hash(bytes).to_le_bytes();
         let length = (bytes.len() + checksum.len()) as u64;
         ensure!(length <= self.room()?.free_bytes, "it is full");
-        make_directory(&self.directory(folder))?;
+        make_private_directory(&self.directory(folder))?;
         if publish(&self.staging, &self.path(folder, object), &[bytes, &checksum])? {
             let mut usage = self.usage();
             usage.bytes += length;
@@ -192,27 +192,9 @@ fn absent_is_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn sync_parent(path: &Path) -> Result<()> {
-    Ok(File::open(path.parent().context("a spool cannot be the root")?)?.sync_all()?)
-}
-
-/// The parent is synced even if the directory exists, since whoever made it may not have got that far.
-fn make_directory(path: &Path) -> Result<()> {
-    if let Some(parent) = path.parent().filter(|parent| !parent.exists()) {
-        make_directory(parent)?;
-    }
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    sync_parent(path)
-}
-
 /// Durably makes a file that only its owner can read, whole or not at all. Returns false if it replaced one.
 fn publish(staging: &Path, path: &Path, parts: &[&[u8]]) -> Result<bool> {
-    let mut file = NamedTempFile::new_in(staging)?;
-    parts.iter().try_for_each(|part| file.write_all(part))?;
-    file.as_file().sync_all()?;
-    let is_new = match file.persist_noclobber(path) {
-        Ok(_) => true,
-        Err(taken) => taken.file.persist(path).map(|_| false)?,
-    };
-    sync_parent(path).map(|()| is_new)
+    let is_new = Staged::write(staging, parts)?.replace(path)?;
+    sync_directory(path.parent().context("a spool's file has a directory")?)?;
+    Ok(is_new)
 }

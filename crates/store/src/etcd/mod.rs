@@ -21,11 +21,8 @@ use crate::{
     settings::Settings,
 };
 
-const PATIENCE: Patience = Patience {
-    first_contact: None,
-    ask_another: Duration::from_millis(500),
-    give_up: Duration::from_secs(5),
-};
+const PATIENCE: Patience =
+    Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };
 /// A flag for compression, and the length.
 const PREFIX_BYTES: usize = 5;
 

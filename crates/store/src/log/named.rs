@@ -41,10 +41,7 @@ impl NamedLogs {
             }
             Self::Etcd { etcd, prefix, large } => {
                 EtcdLog::remove_all(etcd, &format!("{prefix}/{folder}")).await?;
-                for name in large.list(folder).await? {
-                    large.delete(&name).await?;
-                }
-                Ok(())
+                large.remove_folder(folder).await
             }
         }
     }

@@ -29,12 +29,7 @@ impl Objects {
                 other => other.map(drop),
             }
         };
-        self.call(
-            &place,
-            Patience { first_contact: None, ask_another: patience(0).give_up, ..patience(0) },
-            attempt,
-        )
-        .await
+        self.call(&place, Patience { ask_another: patience(0).give_up, ..patience(0) }, attempt).await
     }
 
     /// A server that is restarting denies objects that exist. So a denial counts only from one that has just

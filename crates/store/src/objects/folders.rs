@@ -1,12 +1,12 @@
 //! Listing and removing whole folders.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use futures_util::TryStreamExt;
-use object_store::{ObjectStore, path::Path};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use percent_encoding::percent_decode_str;
 
-use super::Objects;
+use super::{Objects, errors::convert};
 use crate::{
     Result,
     endpoints::Patience,
@@ -16,7 +16,9 @@ use crate::{
 
 /// A listing takes as long as the store is large.
 const LISTING: Patience =
-    Patience { first_contact: None, ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
+    Patience { ask_another: Duration::from_secs(10), give_up: Duration::from_secs(300) };
+
+const DELETES_AT_ONCE: usize = 32;
 
 impl Objects {
     pub(super) fn local_path(&self, path: &Path) -> Option<PathBuf> {
@@ -24,11 +26,35 @@ impl Objects {
         Some(below.fold(self.directory.clone()?, |directory, part| directory.join(part.as_ref())))
     }
 
-    pub async fn remove_directory(&self, folder: &str) -> Result<()> {
+    pub async fn remove_folder(&self, folder: &str) -> Result<()> {
         let (path, place) = self.locate(folder)?;
-        let Some(directory) = self.local_path(&path) else { return Ok(()) };
-        let remove = move || optional(std::fs::remove_dir_all(&directory).at(&directory));
-        files::off_thread(place, remove).await.map(drop)
+        if let Some(directory) = self.local_path(&path) {
+            let remove = move || optional(std::fs::remove_dir_all(&directory).at(&directory));
+            return files::off_thread(place, remove).await.map(drop);
+        }
+        // A server may not know this call, refuse it, or do only part of it.
+        let at_once = |server: &Arc<dyn ObjectStore>| {
+            let (server, path, place) = (server.clone(), &path, &place);
+            async move { server.delete(path).await.map_err(|error| convert(place, error)) }
+        };
+        if let Err(error) = self.folder_removers.call(&place, LISTING, at_once).await {
+            tracing::debug!(%error, "deleting a folder's objects one by one");
+        }
+        let delete = |key: Path| {
+            let place = &place;
+            async move { self.delete_key(&key, place).await }
+        };
+        stream::iter(self.keys(&path, &place).await?)
+            .map(delete)
+            .buffer_unordered(DELETES_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    /// Spare keys included.
+    async fn keys(&self, folder: &Path, place: &str) -> Result<Vec<Path>> {
+        let listing = |server: &dyn ObjectStore| server.list(Some(folder)).map_ok(|object| object.location);
+        self.call(place, LISTING, |server| listing(server).try_collect()).await
     }
 
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
@@ -51,10 +77,7 @@ impl Objects {
                 .decode_utf8_lossy()
                 .into_owned()
         };
-        let listing =
-            |server: &dyn ObjectStore| server.list(Some(&path)).map_ok(|object| name(object.location));
-        let mut names: Vec<String> =
-            self.call(&place, LISTING, |server| listing(server).try_collect()).await?;
+        let mut names: Vec<String> = self.keys(&path, &place).await?.into_iter().map(name).collect();
         names.sort_unstable();
         names.dedup();
         Ok(names)

@@ -37,16 +37,19 @@ const SILENCE: Duration = Duration::from_secs(5);
 /// fails below 1 MB/s.
 fn patience(bytes: u64) -> Patience {
     Patience {
-        first_contact: (bytes <= 1 << 20).then_some(Duration::from_millis(300)),
         ask_another: Duration::from_secs(2) + Duration::from_micros(bytes / 20),
         give_up: Duration::from_secs(30) + Duration::from_micros(bytes),
     }
 }
 
+type Servers = Endpoints<Arc<dyn ObjectStore>>;
+
 /// The objects under one prefix.
 #[derive(Clone)]
 pub struct Objects {
-    servers: Arc<Endpoints<Arc<dyn ObjectStore>>>,
+    servers: Arc<Servers>,
+    /// The same, for deletes that take a whole folder.
+    folder_removers: Arc<Servers>,
     prefix: Path,
     place: String,
     directory: Option<PathBuf>,
@@ -58,23 +61,27 @@ impl Objects {
     /// Blocks. A directory must exist.
     pub fn open(location: &Location, settings: &Settings) -> Result<Self> {
         let place = location.to_string();
-        let (servers, prefix, directory) = match location {
+        let (s3::Clients { plain, removing_folders, greeting }, prefix, directory) = match location {
             Location::Directory(root) => {
                 let files = LocalFileSystem::new_with_prefix(root).map_err(|error| convert(&place, error))?;
-                (vec![Arc::new(files.with_fsync(true)) as _], Path::default(), Some(root.clone()))
+                let plain = vec![Arc::new(files.with_fsync(true)) as _];
+                let clients = s3::Clients { removing_folders: plain.clone(), plain, greeting: None };
+                (clients, Path::default(), Some(root.clone()))
             }
             Location::S3 { bucket, prefix } => {
                 let prefix = Path::parse(prefix).map_err(|error| Error::refused(&place, error))?;
                 (s3::clients(&place, bucket, settings)?, prefix, None)
             }
         };
-        let servers = Arc::new(Endpoints::new(servers, Role::Gateway));
-        Ok(Self { servers, prefix, place, directory, unsettled: Arc::default() })
+        let [servers, folder_removers] = [plain, removing_folders]
+            .map(|servers| Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting.clone())));
+        Ok(Self { servers, folder_removers, prefix, place, directory, unsettled: Arc::default() })
     }
 
     pub fn within(&self, folder: &str) -> Self {
         Self {
             servers: self.servers.clone(),
+            folder_removers: self.folder_removers.clone(),
             prefix: self.prefix.clone().join(folder),
             place: self.place(folder),
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),

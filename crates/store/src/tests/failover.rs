@@ -1,5 +1,6 @@
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use tokio::time::{Instant, sleep};
 
 use super::{Fixture, noise, relay::Behaviour};
@@ -70,11 +71,7 @@ async fn one_good_server_of_each_kind_is_enough() {
 
 /// Servers are their delays in seconds. Returns the one that answered, and how long the call took.
 async fn ask(servers: &Endpoints<u64>) -> (Option<u64>, u64) {
-    let patience = Patience {
-        first_contact: None,
-        ask_another: Duration::from_secs(2),
-        give_up: Duration::from_secs(20),
-    };
+    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
     let started = Instant::now();
     let answer = servers.call("test", patience, async |&delay| {
         sleep(Duration::from_secs(delay)).await;
@@ -104,11 +101,7 @@ async fn slow_servers_may_finish_and_silent_ones_are_given_up() {
 #[tokio::test(start_paused = true)]
 async fn a_store_that_has_just_been_slow_is_asked_only_once() {
     let servers = Endpoints::new(vec![(); 4], Role::Gateway);
-    let patience = Patience {
-        first_contact: None,
-        ask_another: Duration::from_secs(2),
-        give_up: Duration::from_secs(20),
-    };
+    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
     let attempts = async || {
         let count = std::cell::Cell::new(0);
         let attempt = async |_| {
@@ -127,11 +120,7 @@ async fn a_store_that_has_just_been_slow_is_asked_only_once() {
 #[tokio::test(start_paused = true)]
 async fn a_call_outlasts_an_election_that_swallows_requests() {
     let members = Endpoints::new(vec![(); 3], Role::ConsensusMember);
-    let patience = Patience {
-        first_contact: None,
-        ask_another: Duration::from_millis(500),
-        give_up: Duration::from_secs(5),
-    };
+    let patience = Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };
     let started = Instant::now();
     let swallow_early = async |_| {
         if started.elapsed() < Duration::from_millis(1800) {
@@ -145,11 +134,7 @@ async fn a_call_outlasts_an_election_that_swallows_requests() {
 #[tokio::test]
 async fn calls_are_spread_and_a_definite_answer_is_final() {
     let (servers, asked) = (Endpoints::new(vec![0, 1, 2], Role::Gateway), RefCell::new(Vec::new()));
-    let patience = Patience {
-        first_contact: None,
-        ask_another: Duration::from_secs(60),
-        give_up: Duration::from_secs(60),
-    };
+    let patience = Patience { ask_another: Duration::from_secs(60), give_up: Duration::from_secs(60) };
     for _ in 0..3 {
         let refuse = async |&server: &i32| {
             asked.borrow_mut().push(server);
@@ -208,18 +193,17 @@ async fn an_append_that_etcd_fails_stores_its_large_record_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_server_that_has_never_answered_is_soon_passed_over() {
-    let servers = Endpoints::new(vec![0, 1000], Role::Gateway);
-    let first_contact = Some(Duration::from_millis(300));
-    let patience =
-        Patience { first_contact, ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
-    let started = Instant::now();
-    for _ in 0..4 {
-        let answer = async |&delay: &u64| {
-            sleep(Duration::from_secs(delay)).await;
-            Ok(())
-        };
-        servers.call("test", patience, answer).await.unwrap();
+async fn a_server_that_may_be_dead_costs_a_moment_and_is_given_no_work() {
+    let greet = |server: usize| sleep(Duration::from_secs(1000 * server as u64)).boxed();
+    let servers = Endpoints::new(vec![0, 1000], Role::Gateway).greeted_by(Some(Arc::new(greet)));
+    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
+    for _suspicion in 0..3 {
+        let started = Instant::now();
+        for _ in 0..4 {
+            let answer = async |&delay: &u64| Ok(delay);
+            assert_eq!(servers.call("test", patience, answer).await.unwrap(), 0);
+        }
+        assert_eq!(started.elapsed().as_millis(), 300);
+        sleep(Duration::from_secs(60)).await;
     }
-    assert_eq!(started.elapsed().as_millis(), 300);
 }

@@ -220,7 +220,9 @@ async fn damaged_or_missing_large_entries_are_errors(fixture: Fixture) {
     // In a directory the file is the only sign that there was a snapshot.
     if !fixture.etcd_relays.is_empty() {
         files.delete(&name).await.unwrap();
-        assert!(log.read(1).await.unwrap_err().is_corrupt());
+        let (error, doubted) = super::error_after_doubting(async || log.read(1).await).await;
+        assert!(error.is_corrupt());
+        assert_eq!(doubted.as_secs() >= 120, !fixture.s3_relays.is_empty());
     }
 }
 

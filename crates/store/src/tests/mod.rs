@@ -8,11 +8,14 @@ mod opening;
 mod relay;
 mod replies;
 
+use std::{fmt::Debug, pin::pin, time::Duration};
+
 use bytes::Bytes;
 use relay::Relay;
 use tempfile::TempDir;
+use tokio::time::{self, Instant};
 
-use crate::{InitOptions, Store, etcd, objects::Objects, settings::Settings, site::Site};
+use crate::{Error, InitOptions, Result, Store, etcd, objects::Objects, settings::Settings, site::Site};
 
 /// Runs each named `async fn(Fixture)` as three tests.
 macro_rules! on_every_back_end {
@@ -106,6 +109,25 @@ fn service(variable: &str) -> Option<String> {
 
 fn urls(relays: &[Relay]) -> Vec<String> {
     relays.iter().map(|relay| relay.url.clone()).collect()
+}
+
+/// The final error of a call that doubts a denial, and the time that it took by a clock which leaps.
+async fn error_after_doubting<T: Debug>(call: impl AsyncFn() -> Result<T>) -> (Error, Duration) {
+    loop {
+        let (start, mut attempt) = (Instant::now(), pin!(call()));
+        let error = loop {
+            if let Ok(outcome) = time::timeout(Duration::from_secs(2), &mut attempt).await {
+                break outcome.unwrap_err();
+            }
+            time::pause();
+            time::advance(Duration::from_secs(40)).await;
+            time::resume();
+        };
+        // A leap during a request times that out.
+        if !error.is_transient() {
+            return (error, start.elapsed());
+        }
+    }
 }
 
 fn noise(length: usize) -> Bytes {

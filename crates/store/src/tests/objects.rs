@@ -6,6 +6,7 @@ on_every_back_end!(
     objects_come_back_whole_and_in_part,
     names_stay_text,
     listings_cover_whole_folders,
+    a_folder_is_removed_whole_and_alone,
     a_repeated_put_leans_on_nothing_that_an_earlier_one_left
 );
 
@@ -62,6 +63,19 @@ async fn listings_cover_whole_folders(fixture: Fixture) {
         assert_eq!(store.list(prefix).await.unwrap(), ["jobs/x/1", "jobs/x/deep/2"]);
     }
     assert!(store.list("nothing/here").await.unwrap().is_empty());
+}
+
+async fn a_folder_is_removed_whole_and_alone(fixture: Fixture) {
+    let store = &fixture.store;
+    for name in ["jobs/x/1", "jobs/x/1", "jobs/x/deep/2", "jobs/xy/3"] {
+        store.put(name, vec!["bytes".into()]).await.unwrap();
+    }
+    store.delete("jobs/x").await.ok();
+    assert_eq!(store.list("jobs").await.unwrap().len(), 3);
+    for _retry in 0..2 {
+        store.remove_folder("jobs/x").await.unwrap();
+    }
+    assert_eq!(store.list("jobs").await.unwrap(), ["jobs/xy/3"]);
 }
 
 #[tokio::test]

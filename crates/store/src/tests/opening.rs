@@ -121,7 +121,7 @@ async fn mistakes_with_s3_are_named() {
 /// Only builds the clients, which sends nothing.
 #[test]
 fn s3_without_keys_is_refused_rather_than_asking_the_cloud() {
-    let error = crate::s3::clients("s3://bucket", "bucket", &Default::default()).unwrap_err();
+    let error = crate::s3::clients("s3://bucket", "bucket", &Default::default()).err().unwrap();
     assert!(error.to_string().contains("AWS_ACCESS_KEY_ID"));
 }
 
