@@ -38,7 +38,7 @@ impl Driver {
             News::Output(..) | News::Part(_) if self.audit.is_some() => {}
             News::Output(output, ended) => {
                 placed.waves.note_output();
-                self.hindrance.note_output(now);
+                output.iter().for_each(|_| self.hindrance.note_output(now));
                 if let Some(age) = placed.age_to_log(now) {
                     self.commit(context, RunChange::Aged(age as f64 / 1e9));
                 }
