@@ -122,3 +122,57 @@ client can avoid those but by keeping everything twice, which would double the l
 
 A healing MinIO also said "no such key" of an intact object for about 40 s, and `cat` believed it after 20. A denial of an object that the
 log names now has to last two minutes. The price is that a real loss on S3 takes as long to report.
+
+MinIO's source has no way round the locks for a client: every read takes one, and the two minutes are constants. Its admin
+interface can force a lock open, but that needs an administrator's keys on every worker, and was not tried.
+
+## After all MinIO servers restart
+
+Every job once stood still for 17 s after the whole store was restarted. I suspected kahn's back-off, or its staying with one server.
+So four servers in network namespaces were killed and restarted, with no kahn, and `curl` put to each four times a second.
+
+A server starts as soon as it sees two of the four drives, but needs three to write. It looks for the rest once within a second,
+and then every 15 s, which no setting changes. Its links to its peers are retried every 1 to 2 s, so the first look often misses.
+In most restarts some servers refuse writes for 15 to 17 s while others take them.
+
+| servers start | restarts | in which all four refused, for 15.7 to 16.9 s |
+| --- | --- | --- |
+| together | 300 | 9 |
+| 2 s apart | 150 | 0 |
+| 2 s apart, in another order | 100 | 1 |
+
+Which of two servers dials the other depends on a hash of their addresses, so no order is safe everywhere, and the deployment page
+prescribes none. In 25 restarts of etcd and MinIO under a live job, new input was saved 0.7 to 2.7 s after the first put that any
+server took from `curl`. That includes two in which only one server took any.
+
+## Greeting a server
+
+dc077d9 passed over a server that had never answered after 0.3 s, but only for calls of up to 1 MiB, since a large put may rightly
+take longer. A new feeder's first put is often large. And a command forgot what it had learnt between reading the descriptor and
+opening the store. Now any call first greets a server that has not answered lately, with an unsigned `HEAD /`, and goes to another
+after 0.3 s. No bytes are sent twice, and the plain key is not used up.
+
+| seconds, with one of four MinIO machines gone: median (worst), of 11 to 15 | f7e6282 | with greetings |
+| --- | --- | --- |
+| a new `feed` of 2 MiB | 2.11 (2.27) | 0.48 (0.75) |
+| the same, with an etcd member gone too | 0.57 (2.15) | 0.53 (0.97) |
+| a new `feed` of 8 KiB | 0.25 (0.91) | 0.34 (0.61) |
+| `cat` | 0.41 (0.73) | 0.41 (0.76) |
+
+Those ran side by side in namespaces, on a busy machine, when the greeting was still a `HEAD` of the descriptor. That was wrong for the
+moment of the loss: MinIO's survivors then answer no read for 3 to 4.6 s, even from `curl`, so live servers were passed over too.
+A `status` that began just then took 6 to 7 s with either build.
+
+## Removing a job
+
+`kahn rm` sent a delete for each object, and a listing for its spare keys. On four servers with `dirsync` the deletes are the cost:
+
+| 3,000 small objects, on a busy machine | seconds |
+| --- | --- |
+| a delete each, 32 at once, by `curl` | 19.6 |
+| a listing each | 2.9 |
+| S3's bulk delete, 250 to a request | 15.7 |
+| `kahn rm` at f7e6282 | 21.2 |
+| **`kahn rm` with one delete of the folder**, which MinIO takes with `x-minio-force-delete` | 0.1 |
+
+Other servers ignore that header, and find no such key. Whatever a listing then still shows is deleted key by key.
