@@ -63,6 +63,7 @@ turned balancing off, and no later change to it was tried on these machines.
   opens, so dialling could go on for longer than half the patience.
 - **1,000 workers** were 940, since the store and the rest took the other machines.
 - **`kahn rm` is slow on MinIO:** 64 s for a job that had run for two minutes. The 140 GB were deleted from the disks instead.
+  It now [deletes the folder at once](store-and-log.md#removing-a-job), which was not tried at this size.
 
 ## Live input
 
