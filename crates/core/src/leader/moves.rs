@@ -7,6 +7,9 @@ use super::launch::SETTLE;
 use super::seating::Seating;
 use crate::io::Link;
 use crate::plan::reservations;
+use crate::time::Time;
+
+const MOST_REPLAYS_AWAITED: usize = 10;
 
 impl Driver {
     /// A checkpoint has just been committed, so a restart loses least now.
@@ -15,14 +18,16 @@ impl Driver {
         if let (Some(urged_at), Some(balance)) = (placed.waves.urged_at.take(), &mut placed.balance) {
             balance.wave_time = context.io.now - urged_at;
         }
-        // All that has run since the checkpoint began is replayed, so the older it is the longer a change must
-        // have lasted to be worth that.
+        // All that has run since the checkpoint began is replayed, so newcomers wait until they could have
+        // done as much.
         let replay = context.io.now - placed.waves.began;
-        let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE + 10 * replay;
-        let could_use_more = placed.links.len() == placed.workers.len();
+        let (workers, could_use_more) = (placed.workers.len(), placed.links.len() == placed.workers.len());
+        let newcomers = self.choose_workers(context).len().saturating_sub(workers);
+        let replays = workers.div_ceil(newcomers.max(1)).min(MOST_REPLAYS_AWAITED) as Time;
+        let is_settled = context.io.now >= context.members.changed_at + 4 * SETTLE + replays * replay;
         if self.leaver(context).is_some() {
             self.let_go(context);
-        } else if is_settled && could_use_more && self.would_use_newcomers(context) {
+        } else if newcomers > 0 && is_settled && could_use_more && self.would_use_newcomers(context) {
             self.move_processes(context, "more workers have joined".into(), None);
         } else {
             self.consider_balancing(context, replay);

@@ -121,9 +121,8 @@ impl Driver {
         let chosen = self.choose_workers(context);
         let workers: Vec<_> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let is_new = |seat: &Seat| seat.worker as usize >= placed.workers.len();
-        workers.len() > placed.workers.len()
-            && seats_after(&placed.seating(), &loaded.graph, &workers, &self.hosts(&chosen))
-                .is_none_or(|seats| seats.iter().any(is_new))
+        seats_after(&placed.seating(), &loaded.graph, &workers, &self.hosts(&chosen))
+            .is_none_or(|seats| seats.iter().any(is_new))
     }
 }
 

@@ -170,7 +170,8 @@ impl Checker<'_> {
         for (id, sink) in &self.job().sinks {
             assert!(cuts[id].written.bytes <= sink.position.bytes, "a checkpoint is ahead of {}", sink.name);
         }
-        self.tally.add("checkpoints", 1);
+        let is_merged = checkpoint.manifests[0].object.ends_with("-all");
+        self.tally.add(if is_merged { "checkpoints merged" } else { "checkpoints" }, 1);
         self.tally.add("checkpoints that keep earlier tokens", keeps_tokens.into());
         self.tally.add("checkpoints with tokens", (!spans.is_empty()).into());
     }
