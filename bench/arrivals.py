@@ -14,7 +14,7 @@ class Arrivals:
 
     def __init__(self, workers: Cluster, job: str, sink: str, record_bytes: int) -> None:
         self.times: list[float] = []
-        command = [KAHN, "cat", job, sink, "--follow", "--store", str(workers.store)]
+        command = [KAHN, "cat", job, sink, "--follow", "--store", workers.store]
         self.thread = threading.Thread(target=self.follow, args=(command, record_bytes), daemon=True)
         self.thread.start()
 

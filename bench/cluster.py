@@ -38,18 +38,18 @@ def cpu_model() -> str:
 
 
 class Cluster:
-    """Workers on one directory store. Make one with `cluster`."""
+    """Workers on one store, by default a directory. Make one with `cluster`."""
 
     def __init__(self, folder: Path, threads: int, memory: str, flags: Sequence[str] = ()) -> None:
         self.folder, self.threads, self.memory, self.flags = folder, threads, memory, flags
-        self.store = folder / "store"
+        self.store = str(folder / "store")
         self.workers: list[subprocess.Popen[bytes]] = []
 
     def start_worker(self, core: int | None = None) -> None:
         pin = [] if core is None else ["taskset", "-c", str(core)]
         size = ["--threads", str(self.threads), "--memory", self.memory]
         self.workers.append(
-            subprocess.Popen([*pin, KAHN, "worker", "--store", str(self.store), *size, *self.flags])
+            subprocess.Popen([*pin, KAHN, "worker", "--store", self.store, *size, *self.flags])
         )
 
     def kill_worker(self, index: int) -> None:
@@ -68,7 +68,7 @@ class Cluster:
 
     def wait(self, job: str) -> int:
         """Returns the exit code of `kahn wait`."""
-        command = [KAHN, "wait", job, "--store", str(self.store)]
+        command = [KAHN, "wait", job, "--store", self.store]
         return subprocess.run(command, capture_output=True, check=False).returncode
 
     def status(self, job: str) -> Json:

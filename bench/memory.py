@@ -81,7 +81,7 @@ class Bench:
     def workers(self, mib: int, threads: int = 1, count: int = 1) -> Iterator[Cluster]:
         with cluster(0, threads, f"{mib}MiB") as made:
             if self.uses_s3:
-                made.store = f"{os.environ['KAHN_TEST_S3']}/{made.folder.name}"  # type: ignore[assignment]
+                made.store = f"{os.environ['KAHN_TEST_S3']}/{made.folder.name}"
                 made.call("init", "--etcd", os.environ["KAHN_TEST_ETCD"])
             for _ in range(count):
                 made.start_worker()

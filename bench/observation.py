@@ -157,7 +157,7 @@ def report_growths(growths: list[Json]) -> None:
 
 def check_pulses(workers: Cluster, truth: Json) -> None:
     """Each injected pulse must be confirmed, and nothing else. Their verdicts are what makes the dump queues grow."""
-    command = [KAHN, "cat", JOB, "candidates", "--store", str(workers.store)]
+    command = [KAHN, "cat", JOB, "candidates", "--store", workers.store]
     records = struct.iter_unpack(
         "<d16xH4xH", subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
     )

@@ -38,7 +38,7 @@ class Reader(threading.Thread):
 
     def __init__(self, workers: Cluster, sink: str) -> None:
         super().__init__(daemon=True)
-        command = [KAHN, "cat", "job", sink, "--follow", "--store", str(workers.store)]
+        command = [KAHN, "cat", "job", sink, "--follow", "--store", workers.store]
         self.cat = subprocess.Popen(command, stdout=subprocess.PIPE)
         self.seen: list[float] = []
         self.is_right = True

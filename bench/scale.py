@@ -119,8 +119,8 @@ def follow(workers: Cluster, options: argparse.Namespace) -> tuple[Json, float]:
 
 
 def report_store(workers: Cluster, seconds: float) -> None:
-    outputs = sum(path.is_file() for path in workers.store.glob("**/output/**/*"))
-    records = max(int(record.name) for record in workers.store.glob("**/records/*"))
+    outputs = sum(path.is_file() for path in Path(workers.store).glob("**/output/**/*"))
+    records = max(int(record.name) for record in Path(workers.store).glob("**/records/*"))
     print(f"a second: {outputs / seconds:.0f} puts of output, {records / seconds:.0f} log records")
 
 
