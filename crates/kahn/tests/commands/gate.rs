@@ -1,10 +1,13 @@
 //! A relay to the tests' S3 server, which mistreats some requests.
 
+use std::env;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
+
+use crate::scene::Scene;
 
 #[derive(Clone, Copy)]
 pub enum Treatment {
@@ -13,18 +16,20 @@ pub enum Treatment {
     Hang,
 }
 
-/// A method, a part of the path, and what happens to requests that have both.
+/// A method, a part of the path or the headers, and what happens to requests that have both.
 pub type Rule = (&'static str, &'static str, Treatment);
 
 #[derive(Clone, Default)]
 pub struct Gate(Arc<Mutex<Option<Rule>>>);
 
 impl Gate {
-    /// Also returns its URL.
-    pub fn to(url: &str) -> (Self, String) {
+    /// Sends the scene's commands through a new gate.
+    pub fn before(scene: &mut Scene) -> Self {
+        let url = env::var("AWS_ENDPOINT_URL").unwrap();
         let (gate, target) = (Self::default(), url.trim_start_matches("http://").to_owned());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let opened = (gate.clone(), format!("http://{}", listener.local_addr().unwrap()));
+        scene.set_variable("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+        let opened = gate.clone();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let (gate, server) = (gate.clone(), TcpStream::connect(&target).unwrap());
@@ -44,9 +49,9 @@ impl Gate {
     }
 
     fn treatment(&self, request: &[u8]) -> Option<Treatment> {
-        let (method, path, treatment) = (*self.0.lock().unwrap())?;
-        let line = String::from_utf8_lossy(request.split(|&byte| byte == b'\n').next()?);
-        (line.starts_with(method) && line.contains(path)).then_some(treatment)
+        let (method, part, treatment) = (*self.0.lock().unwrap())?;
+        let request = String::from_utf8_lossy(request);
+        (request.starts_with(method) && request.split("\r\n\r\n").next()?.contains(part)).then_some(treatment)
     }
 
     /// A client waits for each reply, so a request starts a read.

@@ -1,6 +1,5 @@
 //! A job that S3 holds up while etcd is well: it is paused and says why, for just as long as that lasts.
 
-use std::env;
 use std::io::Write;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
@@ -34,8 +33,7 @@ struct Night {
 impl Night {
     fn begin() -> Option<Self> {
         let (mut scene, etcd) = on_servers(NETWORK)?;
-        let (gate, url) = Gate::to(&env::var("AWS_ENDPOINT_URL").unwrap());
-        scene.set_variable("AWS_ENDPOINT_URL", url);
+        let gate = Gate::before(&mut scene);
         scene.expect(0, &format!("init --etcd {etcd}"));
         scene.expect(0, "submit network.toml");
         let (worker, (input, mut pipe), (going, ended)) =

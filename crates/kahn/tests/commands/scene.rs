@@ -46,6 +46,10 @@ impl Scene {
         self.variables.insert(name, value);
     }
 
+    pub fn variable(&self, name: &str) -> &str {
+        &self.variables[name]
+    }
+
     pub fn write_network(&self, network: &str) {
         fs::write(self.path("network.toml"), network).unwrap();
     }
