@@ -32,6 +32,7 @@ mod log;
 mod objects;
 mod s3;
 mod settings;
+mod shared_disk;
 mod site;
 mod store;
 #[cfg(test)]
@@ -39,4 +40,5 @@ mod tests;
 
 pub use error::{Error, Result};
 pub use log::{Log, Tail};
+pub use shared_disk::is_log_cached;
 pub use store::{InitOptions, Store};

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
-use kahn_client::opening_error;
+use kahn_client::{bad_input, opening_error};
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
-use kahn_store::{InitOptions, Store};
+use kahn_store::{InitOptions, Store, is_log_cached};
 
 use super::StoreArgument;
 use super::watch::Http;
@@ -77,6 +77,11 @@ pub struct Worker {
 impl Worker {
     pub fn run(self, registry: Registry) -> Result<()> {
         self.parent.map_or(Ok(()), die_with)?;
+        if !self.listen.ip().is_loopback() && is_log_cached(&self.store.location) {
+            let cause = "the store's log is on NFS or SMB, whose caches can lose its records if several machines \
+                         use it: make a new store with `kahn init --etcd URLS`, or leave out --listen";
+            return Err(bad_input(cause));
+        }
         let _server = self.http.start(&self.store.location)?;
         let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(cores));
         let config = WorkerConfig { store, listen: self.listen, threads, memory: self.size.memory };
