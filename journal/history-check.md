@@ -219,3 +219,24 @@ every worker at once; and SIGTERM beside paused peers.
 
 With denials doubted for two minutes (7ddb38e), seed 64 was run once more: 50 faults, and nothing broke. A seed doesn't fix the timing, so that
 does not show that the same denial was met.
+
+## Results whose records were lost
+
+These were made the day before the last check. Their records are gone, so they can't be judged again, and the figures come from notes.
+
+| build | where | result |
+| --- | --- | --- |
+| f7e6282 | 14 real machines, two runs of 760 s, with 49 and 50 faults; 10 machines destroyed | output identical. Worst: resumption 11.7 s of 15, replacement 5.6 s of 10. One verdict of 4.14 s against 4 was the test's own error |
+| not noted | one machine, seed 73 | all held |
+| not noted | one machine, seed 74 | **`pauses_end` broke**: 17.6 s against 15 |
+| 4b69e7d | one machine, seed 62 | **`pauses_end` broke**: 15.27 s against 15 |
+
+In both failures other jobs held the 32 cores at a load of 100 to 178, and the job was replaying through one-token queues that are
+forced across workers.
+
+## The 5 s, timed from outside
+
+Listing the promises afresh showed that the brief's 5 s rested on kahn's own `stalled_ms`. `pauses_end` applies 5 s only once a fault is 15 s past,
+which is seldom, and no cycle spanned more than three workers. Nothing timed the report of a true deadlock. The trial
+`wide_deadlocks_end_in_time` now closes a cycle of each kind across 40 workers, and times both by its own clock. At 9bbd9cb the slower took 0.88 s.
+With `--no-detection`, 6 of its 11 findings are against.

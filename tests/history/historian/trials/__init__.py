@@ -6,6 +6,7 @@ from .ingest import full_disk_damages_nothing, ingest_outlasts_the_job
 from .leaving import leaving_and_stopping_lose_nothing
 from .power import directory_survives_power_cuts
 from .reports import memory_is_used_or_reported, output_is_prompt_or_explained
+from .rings import wide_deadlocks_end_in_time
 from .spools import spools_survive_any_two
 
 TRIALS = {
@@ -20,5 +21,6 @@ TRIALS = {
         directory_survives_power_cuts,
         memory_is_used_or_reported,
         output_is_prompt_or_explained,
+        wide_deadlocks_end_in_time,
     )
 }
