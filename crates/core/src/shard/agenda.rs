@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::batching::Batching;
 use super::schedule::QUANTUM;
 use super::{Shard, Wait};
 use crate::time::{MILLISECOND, Time};
@@ -30,10 +31,7 @@ pub(super) struct Pace {
     pub firing_time: Time,
     /// It edits in place, and is not a source, which may have to stop at a given token.
     pub may_relay: bool,
-    /// See [`super::batching`].
-    pub scatters: bool,
-    /// The output for which it last waited.
-    pub last_full: Option<usize>,
+    pub batching: Batching,
     in_next: bool,
     in_later: bool,
     /// It became useless during a long firing.
@@ -45,8 +43,7 @@ impl Default for Pace {
         Self {
             firing_time: QUANTUM,
             may_relay: false,
-            scatters: false,
-            last_full: None,
+            batching: Batching::default(),
             in_next: false,
             in_later: false,
             stick_after_firing: false,
@@ -58,7 +55,7 @@ impl Shard {
     /// Makes a process the next to run.
     #[inline]
     pub(super) fn wake(&mut self, index: usize) {
-        if self.slots[index].pace.scatters {
+        if self.slots[index].pace.batching.is_on(self.now) {
             return self.wake_later(index);
         }
         self.make_ready(index);
@@ -104,8 +101,7 @@ impl Shard {
         (agenda.streak_began, agenda.streak_quanta) = (self.now, 0);
         let mut passes = agenda.later.len();
         while let Some(index) = self.agenda.later.pop_front() {
-            let slot = &self.slots[index];
-            if slot.pace.scatters && passes > 0 && self.should_defer(slot) {
+            if self.slots[index].pace.batching.is_on(self.now) && passes > 0 && self.defers(index) {
                 passes -= 1;
                 self.agenda.later.push_back(index);
                 continue;

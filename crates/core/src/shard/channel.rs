@@ -216,7 +216,7 @@ impl Shard {
         match self.ends[end].writer {
             Some(writer) if self.slots[writer].wait == Wait::Write(end) && !self.is_overfull(end) => {
                 if !self.block_if_overfull(writer) {
-                    self.slots[writer].pace.last_full = Some(end);
+                    self.slots[writer].pace.batching.last_full = Some(end);
                     self.wake_later(writer);
                 }
             }

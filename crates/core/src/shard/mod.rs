@@ -18,6 +18,8 @@ mod schedule;
 mod share;
 mod sources;
 mod start;
+#[cfg(test)]
+mod tests;
 mod usage;
 
 use std::cmp::Reverse;

@@ -166,7 +166,7 @@ impl Shard {
         let (began, elapsed, allowed) = (self.now, self.age_for_pacing(index), self.firings_allowed(index));
         let slot = &mut self.slots[index];
         let most = if slot.cut.is_logging() || self.is_auditing { 1 } else { QUANTUM_FIRINGS.min(allowed) };
-        let time = if slot.pace.scatters { SCATTERING_QUANTUM } else { QUANTUM };
+        let time = if slot.pace.batching.is_on(began) { SCATTERING_QUANTUM } else { QUANTUM };
         let quantum = Quantum {
             firings: (time / slot.pace.firing_time.max(1)).clamp(1, most) as u32,
             bytes: match (&slot.ports.inputs[..], &slot.ports.outputs[..]) {

@@ -72,7 +72,7 @@ impl Shard {
         }
         for (index, process) in plan.processes.iter().enumerate() {
             shard.add_slot(process);
-            shard.slots[index].pace.scatters = shard.is_scatterer(&shard.slots[index]);
+            shard.batch_if_scatterer(index);
             match guarded(|| open(process, registry)) {
                 Ok(opened) => {
                     let reads_channel =

@@ -1,0 +1,108 @@
+//! Fairness, which changes no output and so escapes the simulator, on one shard with a clock of its own.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use kahn_network::placement::Host;
+use kahn_network::{Format, Network};
+
+use super::{Report, Shard, ShardSeed, Turn};
+use crate::budget::{Account, Budget};
+use crate::ledger::{Change, Extent, JobOptions, Ledger, Record, Submission};
+use crate::plan::{Contact, Planner};
+use crate::time::{Clock, MICROSECOND, SECOND, Time};
+
+const MEMORY: u64 = 1 << 30;
+
+/// Moves on a little whenever it is read.
+#[derive(Default)]
+struct Ticking(Cell<Time>);
+
+impl Clock for Ticking {
+    fn now(&self) -> Time {
+        self.0.update(|now| now + 5 * MICROSECOND);
+        self.0.get()
+    }
+}
+
+/// A whole network on one thread.
+fn build(network: &str) -> Shard {
+    let registry = kahn_kinds::registry();
+    let (_, graph) = Network::parse(network, Format::Toml, &registry).unwrap();
+    let submission = Submission {
+        folder: String::new(),
+        network: Extent::whole(String::new(), b""),
+        kinds: Default::default(),
+        sinks: graph.sinks().map(|id| (id, graph.process(id).name.clone())).collect(),
+        live_sources: vec![],
+        lockstep: false,
+        can_stop: true,
+    };
+    let mut ledger = Ledger::default();
+    let changes = vec![Change::Submit(graph.name.clone(), submission, JobOptions::default())];
+    ledger.apply(&Record { author: 0, time: 0.0, changes });
+    let planner = Planner {
+        job: &ledger.jobs[&graph.name],
+        graph: &graph,
+        classes: &Planner::classes(&graph),
+        stages: &vec![0; graph.processes.len()],
+        pieces: &[],
+        workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
+        hosts: &[Host { threads: 1, memory: MEMORY, speed: 1.0 }],
+        audit: false,
+    };
+    let plan = planner.plan(None).unwrap().1.remove(0).shards.remove(0);
+    let mut account = Account::new(&Arc::new(Budget::new(MEMORY, MEMORY)));
+    assert!(account.try_reserve(plan.reserved));
+    Shard::new(ShardSeed { plan, account }, &registry)
+}
+
+/// Runs for a second of its clock, or until nothing can. Returns what the sinks saved.
+fn run(mut shard: Shard) -> Vec<u8> {
+    let (clock, mut saved) = (Ticking::default(), vec![]);
+    shard.arm();
+    shard.go(0);
+    while clock.now() < SECOND {
+        match shard.run(&clock, |_| {}) {
+            Turn::Idle => break,
+            Turn::Busy => {}
+            Turn::Fire(mut firing) => {
+                firing.fire();
+                shard.complete(clock.now(), firing);
+            }
+        }
+    }
+    for report in shard.outbox.reports.drain(..) {
+        if let Report::Output(output) = report {
+            output.batch.runs().for_each(|run| saved.extend(run.bytes()));
+        }
+    }
+    saved
+}
+
+/// The one token in the loop is all the input that its fork will ever have at once.
+#[test]
+fn a_scatterer_does_not_keep_waiting_for_input_that_depends_on_it() {
+    let laps = |outputs: u32| {
+        let network = r#"
+            name = "loop"
+            channels = [
+              { from = "join", to = "split" },
+              { from = "split.0", to = "out" },
+              { from = "split.{i + 1}", to = "join.{i}", initial = [1] },
+              { from = "busy", to = "none" },
+              { from = "none", to = "idle" },
+            ]
+            [processes]
+            join = { kind = "zip" }
+            split = { kind = "fork" }
+            out = { kind = "sink" }
+            busy = { kind = "count", start = 1, step = 2, size = 16384 }
+            none = { kind = "filter", modulus = 2, high = 1 }
+            idle = { kind = "sink" }
+            [ranges]"#;
+        run(build(&format!("{network}\ni = {}", outputs - 1))).len() / 8
+    };
+    let (narrow, wide) = (laps(31), laps(32));
+    assert!(wide > narrow / 4, "{wide} laps against {narrow}");
+}
