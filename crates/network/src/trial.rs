@@ -94,19 +94,19 @@ impl Trial {
 
     /// Runs the process until it ends or waits. It fails if the process breaks what it declared of its ports.
     pub fn run(&self) -> Result<Outcome> {
-        self.run_with(|_, _| Ok(()))
+        self.run_with(fire_as_in_a_burst, |_, _| Ok(()))
     }
 
     /// As [`Trial::run`], and checks what recovery from a crash relies on: a second run does the same, so
     /// does one that is saved and restored in a new process at every firing, and the saved state is no
-    /// larger than declared.
+    /// larger than declared. A kind that edits in place must give the same by [`Kind::fire`].
     pub fn check(&self) -> Result<Outcome> {
         let outcome = self.run()?;
         if let Some(difference) = difference(&outcome, &self.run()?) {
             bail!("`{}` is not deterministic: in a second run, {difference}", self.kind);
         }
         let longest_tokens: usize = self.inputs.iter().map(|tokens| longest(tokens)).sum();
-        let restored = self.run_with(|process, declaration| {
+        let restored = self.run_with(fire_as_in_a_burst, |process, declaration| {
             process.sync()?;
             let saved = process.save().context("the state cannot be saved")?;
             let held = if declaration.holds_input_tokens { longest_tokens } else { 0 };
@@ -124,6 +124,11 @@ impl Trial {
                 self.kind
             );
         }
+        if self.start()?.edits_in_place()
+            && let Some(difference) = difference(&outcome, &self.run_with(fire_in_phases, |_, _| Ok(()))?)
+        {
+            bail!("`{}` does not do the same in `edit` and `fire`: {difference}", self.kind);
+        }
         Ok(outcome)
     }
 
@@ -135,6 +140,7 @@ impl Trial {
 
     fn run_with(
         &self,
+        fire: impl Fn(&mut dyn Process, &mut [Queue], &mut Ports) -> Result<Option<Blocked>>,
         before_firing: impl Fn(&mut Box<dyn Process>, &Declaration) -> Result<()>,
     ) -> Result<Outcome> {
         let connected = PortCounts { inputs: self.inputs.len(), outputs: self.outputs };
@@ -142,11 +148,10 @@ impl Trial {
         let declaration = declared.map_err(|(_, message)| anyhow!(message))?;
         let (mut ports, mut queues) = self.connect(&declaration)?;
         let stopped = guarded(|| {
-            let mut process = self.start()?;
-            let (once, mut stopped) = (Quantum { firings: 1, bytes: 1, elapsed: Duration::MAX }, None);
+            let (mut process, mut stopped) = (self.start()?, None);
             while stopped.is_none() && ports.firings() < self.most_firings {
                 before_firing(&mut process, &declaration)?;
-                stopped = process.run(&mut queues, &mut ports, once)?.blocked;
+                stopped = fire(&mut *process, &mut queues, &mut ports)?;
             }
             process.sync().map(|()| stopped)
         });
@@ -186,6 +191,26 @@ impl Trial {
             queues.push(Queue::new(any_size));
         }
         Ok((ports, queues))
+    }
+}
+
+fn fire_as_in_a_burst(
+    process: &mut dyn Process,
+    queues: &mut [Queue],
+    ports: &mut Ports,
+) -> Result<Option<Blocked>> {
+    Ok(process.run(queues, ports, Quantum { firings: 1, bytes: 1, elapsed: Duration::MAX })?.blocked)
+}
+
+/// As a long firing is done, which never edits in place.
+fn fire_in_phases(
+    process: &mut dyn Process,
+    queues: &mut [Queue],
+    ports: &mut Ports,
+) -> Result<Option<Blocked>> {
+    match process.read(queues, ports, Duration::MAX) {
+        None => process.fire(queues, ports).map(|()| None),
+        blocked => Ok(blocked),
     }
 }
 

@@ -175,4 +175,13 @@ impl Declaration {
         self.role = Role::Live { token_bytes };
         self.input(FED);
     }
+
+    /// How many ports it declares.
+    pub(crate) fn port_counts(&self) -> PortCounts {
+        let add = |sum: usize, row: Option<usize>| sum.saturating_add(row.unwrap_or(1));
+        PortCounts {
+            inputs: self.inputs.iter().map(|input| input.row).fold(0, add),
+            outputs: self.outputs.iter().map(|output| output.row).fold(0, add),
+        }
+    }
 }

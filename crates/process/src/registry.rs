@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::ensure;
 use schemars::{Schema, SchemaGenerator};
 
 use crate::engine::{Instance, Process};
@@ -56,6 +57,11 @@ impl Registry {
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;
+                ensure!(
+                    !K::EDITS_IN_PLACE || declaration.port_counts() == PortCounts { inputs: 1, outputs: 1 },
+                    "kind `{}` sets EDITS_IN_PLACE, so it must have one input and one output",
+                    K::NAME
+                );
                 Ok(declaration)
             },
             instantiate: |params| Ok(Box::new(Instance::new(K::deserialize(params)?))),

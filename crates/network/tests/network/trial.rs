@@ -67,3 +67,52 @@ fn a_check_finds_each_way_to_break_recovery() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+/// Adds 1 in place, and `fired` when it fires.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Editor {
+    inputs: usize,
+    fired: u8,
+}
+
+impl Kind for Editor {
+    const NAME: &str = "editor";
+    const EDITS_IN_PLACE: bool = true;
+    type State = ();
+    type Input = Token<u64>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input_row(IN, self.inputs);
+        declare.output(OUT, Size::Exactly(8));
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Token<u64>> {
+        reads.read(IN)
+    }
+
+    fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
+        writes.write(OUT, Token::from_slice(&[token[0] + u64::from(self.fired)]));
+        Ok(())
+    }
+
+    fn edit(&mut self, (): &mut (), token: &mut [u8]) {
+        token[0] += 1;
+    }
+}
+
+/// Timing decides which of the two a worker calls.
+#[test]
+fn a_check_finds_an_edit_that_differs_from_a_firing() {
+    let check = |fired| Trial::new(Editor { inputs: 1, fired }).feed(IN, [[7]]).check();
+    assert_eq!(check(1).unwrap().tokens(OUT), [[8]]);
+    assert!(check(2).unwrap_err().to_string().contains("`edit` and `fire`"));
+}
+
+#[test]
+fn only_a_kind_with_one_input_may_edit_in_place() {
+    for inputs in [0, 2] {
+        let refusal = Trial::new(Editor { inputs, fired: 1 }).run().unwrap_err().to_string();
+        assert!(refusal.contains("one input and one output"), "{refusal}");
+    }
+}
