@@ -240,3 +240,6 @@ Listing the promises afresh showed that the brief's 5 s rested on kahn's own `st
 which is seldom, and no cycle spanned more than three workers. Nothing timed the report of a true deadlock. The trial
 `wide_deadlocks_end_in_time` now closes a cycle of each kind across 40 workers, and times both by its own clock. At 9bbd9cb the slower took 0.88 s.
 With `--no-detection`, 6 of its 11 findings are against.
+
+The random runs have six workers, so they never reach what kahn does only from 16, 32 and 64 on: merged manifests, heirs, and recoveries that keep
+their places. `wide_job_survives_faults` kills and pauses the workers and the leader of a job on 64. At 9bbd9cb it held, and the longest pause was 3.7 s.

@@ -1,6 +1,7 @@
 """Promises that need one exact order of events, which random faults would seldom give."""
 
 from .capture import capture_survives_a_machine
+from .crowd import wide_job_survives_faults
 from .damage import damage_is_never_data
 from .ingest import full_disk_damages_nothing, ingest_outlasts_the_job
 from .leaving import leaving_and_stopping_lose_nothing
@@ -22,5 +23,6 @@ TRIALS = {
         memory_is_used_or_reported,
         output_is_prompt_or_explained,
         wide_deadlocks_end_in_time,
+        wide_job_survives_faults,
     )
 }
