@@ -1,6 +1,6 @@
 # The baseline
 
-Commit 8dafb5f0a6465fd0f4300358c5d168335248f016, tagged `baseline`. All later speed is measured against it.
+Commit 8dafb5f0a6465fd0f4300358c5d168335248f016. All later speed is measured against it.
 
 `bench/observation.py --seed 23`: 1,200 antennas, six integrations, 32 workers of one thread and 3 GiB, on 32 idle virtual
 cores of a Zen 4 EPYC. The seed had not been used before. A plain int8 correlator ran on all cores just before each run, built for x86-64-v4
