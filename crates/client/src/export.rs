@@ -19,7 +19,8 @@ const SYNCS_AT_ONCE: usize = 16;
 /// A file `NAME.bin` for each of any number of sinks. Until [`SinkFiles::finish`] they are called
 /// `NAME.bin.partial`, so a failed export neither looks whole nor spoils an earlier one.
 pub struct SinkFiles {
-    directory: PathBuf,
+    /// The directory, and those above it up to the first that was there before.
+    directories: Vec<PathBuf>,
     files: BTreeMap<ProcessId, SinkFile>,
 }
 
@@ -43,15 +44,18 @@ impl SinkFiles {
         directory: &Path,
         sinks: impl IntoIterator<Item = (ProcessId, &'a str)>,
     ) -> Result<Self> {
-        fs::create_dir_all(directory)
-            .map_err(|error| bad_input(format!("{}: {error}", directory.display())))?;
+        let refused = |error| bad_input(format!("{}: {error}", directory.display()));
+        let absolute = std::path::absolute(directory).map_err(refused)?;
+        let missing = absolute.ancestors().take_while(|path| !path.exists()).count();
+        let directories = absolute.ancestors().take(missing + 1).map(Path::to_owned).collect();
+        fs::create_dir_all(directory).map_err(refused)?;
         let create = |(id, name)| {
             check_name(name).map_err(anyhow::Error::msg)?;
             let partial = directory.join(format!("{name}.bin.partial"));
             File::create(&partial).with_context(|| partial.display().to_string())?;
             Ok((id, SinkFile { partial, buffer: Vec::new() }))
         };
-        Ok(Self { directory: directory.into(), files: sinks.into_iter().map(create).collect::<Result<_>>()? })
+        Ok(Self { directories, files: sinks.into_iter().map(create).collect::<Result<_>>()? })
     }
 
     /// Adds bytes to a sink's file.
@@ -67,13 +71,13 @@ impl SinkFiles {
     /// Gives the files their names.
     pub fn finish(mut self, durability: Durability) -> Result<()> {
         self.files.values_mut().try_for_each(|file| file.write_after_buffer(&[]))?;
-        let partials: Vec<_> = self.files.values().map(|file| file.partial.as_path()).collect();
+        let partials: Vec<_> = self.files.into_values().map(|file| file.partial).collect();
         durability.ensure(&partials)?;
         for partial in partials {
             let whole = partial.with_extension("");
             fs::rename(partial, &whole).with_context(|| whole.display().to_string())?;
         }
-        durability.ensure(&[&self.directory])
+        durability.ensure(&self.directories)
     }
 }
 
@@ -87,9 +91,9 @@ pub enum Durability {
 }
 
 impl Durability {
-    fn ensure(self, paths: &[&Path]) -> Result<()> {
+    fn ensure(self, paths: &[PathBuf]) -> Result<()> {
         let Self::Synced = self else { return Ok(()) };
-        let sync = |path: &&Path| {
+        let sync = |path: &PathBuf| {
             File::open(path).and_then(|file| file.sync_all()).with_context(|| path.display().to_string())
         };
         std::thread::scope(|scope| {
