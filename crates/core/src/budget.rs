@@ -22,7 +22,7 @@ pub enum Claim {
     Unclaimed,
 }
 
-/// The part of a budget that queues may hold without proof that a sink needs it: starting capacities, bold
+/// The part of a budget that queues may hold without proof that a sink needs it: starting capacities, windows, bold
 /// steps and unclaimed growth. Tokens in a queue cannot be taken back, so the rest must cover the half of
 /// the worker's memory that needed backlogs are promised, with the allocator's rounding.
 pub(crate) fn discretionary(limit: u64) -> u64 {
@@ -34,7 +34,7 @@ pub(crate) fn discretionary(limit: u64) -> u64 {
 pub struct Budget {
     limit: u64,
     reserved: AtomicU64,
-    /// The part of `reserved` that queues have as shares.
+    /// The part of `reserved` that queues have as shares and windows.
     granted: AtomicU64,
     staging_limit: u64,
     staged: AtomicU64,

@@ -69,6 +69,8 @@ pub struct ShardPlan {
     pub reserved: u64,
     /// The part of `reserved` that is for restored tokens.
     pub restored: u64,
+    /// The part that is for windows, beyond one token each.
+    pub windows: u64,
     /// Whether it looks for deadlocks.
     pub detect: bool,
     /// Whether it tries every firing twice, to find a process that is not deterministic.

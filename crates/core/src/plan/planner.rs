@@ -133,6 +133,7 @@ impl Planner<'_> {
             ends: vec![],
             reserved: 0,
             restored: 0,
+            windows: 0,
             detect,
             audit,
         };

@@ -28,10 +28,11 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
             if let Beyond::Reader(reader) = end.beyond {
                 let heaviest = end.footprint.sizes.heaviest();
                 let window = std::mem::take(&mut end.share).max(heaviest);
-                shard.reserved += end.footprint.grant(window - heaviest);
+                shard.windows += end.footprint.grant(window - heaviest);
                 windows.push((reader, window));
             }
         }
+        shard.reserved += shard.windows;
     }
     for (reader, agreed) in windows {
         let end =

@@ -40,7 +40,8 @@ pub(super) struct Restoring {
 
 impl Shard {
     /// Makes and opens the processes, which may take a while.
-    pub fn new(ShardSeed { plan, account }: ShardSeed, registry: &Registry) -> Self {
+    pub fn new(ShardSeed { plan, mut account }: ShardSeed, registry: &Registry) -> Self {
+        account.note_granted(0, plan.windows);
         let mut shard = Shard {
             seat: plan.seat,
             slots: Vec::with_capacity(plan.processes.len()),

@@ -1,15 +1,15 @@
-//! Fairness, which changes no output and so escapes the simulator, on one shard with a clock of its own.
+//! What changes no output and so escapes the simulator, on one shard with a clock of its own.
 
 use std::cell::Cell;
 use std::sync::Arc;
 
-use kahn_network::placement::Host;
+use kahn_network::placement::{Host, Seat};
 use kahn_network::{Format, Network};
 
 use super::{Report, Shard, ShardSeed, Turn};
-use crate::budget::{Account, Budget};
+use crate::budget::{Account, Budget, Claim, discretionary};
 use crate::ledger::{Change, Extent, JobOptions, Ledger, Record, Submission};
-use crate::plan::{Contact, Planner};
+use crate::plan::{Beyond, Contact, Planner, ShardPlan};
 use crate::time::{Clock, MICROSECOND, SECOND, Time};
 
 const MEMORY: u64 = 1 << 30;
@@ -25,8 +25,8 @@ impl Clock for Ticking {
     }
 }
 
-/// A whole network on one thread.
-fn build(network: &str) -> Shard {
+/// The plans for one worker's threads, with processes dealt to the seats in turn.
+fn plan(network: &str, seats: &[Seat]) -> Vec<ShardPlan> {
     let registry = kahn_kinds::registry();
     let (_, graph) = Network::parse(network, Format::Toml, &registry).unwrap();
     let submission = Submission {
@@ -48,13 +48,21 @@ fn build(network: &str) -> Shard {
         stages: &vec![0; graph.processes.len()],
         pieces: &[],
         workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
-        hosts: &[Host { threads: 1, memory: MEMORY, speed: 1.0 }],
+        hosts: &[Host { threads: 2, memory: MEMORY, speed: 1.0 }],
         audit: false,
     };
-    let plan = planner.plan(None).unwrap().1.remove(0).shards.remove(0);
+    planner
+        .plan(Some(&seats.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))
+        .unwrap()
+        .1
+        .remove(0)
+        .shards
+}
+
+fn build(plan: ShardPlan) -> Shard {
     let mut account = Account::new(&Arc::new(Budget::new(MEMORY, MEMORY)));
     assert!(account.try_reserve(plan.reserved));
-    Shard::new(ShardSeed { plan, account }, &registry)
+    Shard::new(ShardSeed { plan, account }, &kahn_kinds::registry())
 }
 
 /// Runs for a second of its clock, or until nothing can. Returns what the sinks saved.
@@ -101,8 +109,32 @@ fn a_scatterer_does_not_keep_waiting_for_input_that_depends_on_it() {
             none = { kind = "filter", modulus = 2, high = 1 }
             idle = { kind = "sink" }
             [ranges]"#;
-        run(build(&format!("{network}\ni = {}", outputs - 1))).len() / 8
+        run(build(
+            plan(&format!("{network}\ni = {}", outputs - 1), &[Seat { worker: 0, thread: 0 }]).remove(0),
+        ))
+        .len()
+            / 8
     };
     let (narrow, wide) = (laps(31), laps(32));
     assert!(wide > narrow / 4, "{wide} laps against {narrow}");
+}
+
+/// Tokens in flight cannot be taken back either, so they must not eat into the half that backlogs are promised.
+#[test]
+fn a_window_comes_out_of_the_discretionary_part() {
+    let network = r#"
+        name = "pair"
+        channels = [{ from = "numbers", to = "out" }]
+        [processes]
+        numbers = { kind = "count", size = 16384 }
+        out = { kind = "sink" }"#;
+    let seats = [0, 1].map(|thread| Seat { worker: 0, thread });
+    let (writers, readers): (Vec<_>, Vec<_>) =
+        plan(network, &seats).into_iter().partition(|plan| matches!(plan.ends[0].beyond, Beyond::Reader(_)));
+    let Beyond::Writer { window, .. } = readers[0].ends[0].beyond else {
+        panic!("it is on the writer's thread")
+    };
+    let writer = build(writers.into_iter().next().unwrap());
+    let taken = discretionary(MEMORY) - writer.account.budget().room_for(Claim::Unclaimed);
+    assert!(taken >= window - 16384, "{taken} bytes are taken for a window of {window}");
 }
