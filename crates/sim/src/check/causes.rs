@@ -23,7 +23,7 @@ impl Checker<'_> {
         match finding {
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
-                    self.tally.add(judge_growth(now, picture, grew, index > 0), 1);
+                    self.tally.add(judge_growth(picture, grew, index > 0), 1);
                 }
             }
             Finding::Deadlock(hops) => {
@@ -69,7 +69,7 @@ fn enough_memory(Workload { graph, paces, feeds, .. }: &Workload, machines: usiz
 }
 
 /// Returns what to count it as.
-fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
+fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
     let Grew { channel, from, to, reason, .. } = *grew;
     picture.channels[channel as usize].unreported_since = None;
     let still_rises = &mut picture.channels[channel as usize].still_rises;
@@ -100,8 +100,6 @@ fn judge_growth(now: Time, picture: &mut Picture, grew: &Grew, follows_another: 
             "growths: deadlock"
         }
         GrowthReason::Starvation => {
-            // A queue that is closed in the call that grew it is never seen to rise.
-            let was_still = was_still || picture.channels[channel as usize].is_still(now);
             assert!(was_still, "channel {channel} grew as starved, but it was moving");
             assert_eq!(picture.graph.process(grew.cycle[0]).role, Role::Sink, "no sink was starved");
             "growths: starvation"

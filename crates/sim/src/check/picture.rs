@@ -50,7 +50,7 @@ pub struct Channel {
     written_at: Time,
     /// When a read last ended a long stillness.
     stirred_at: Option<Time>,
-    /// How often its capacity has risen while it was still, less the growths reported.
+    /// How often its capacity has risen, or an end closed, while it was still, less the growths reported.
     pub still_rises: u32,
     /// When its capacity rose, if no growth has been reported since.
     pub unreported_since: Option<Time>,
@@ -180,6 +180,9 @@ impl<'a> Picture<'a> {
                 .iter_mut()
                 .filter(|episode| episode.is_open)
                 .for_each(|episode| episode.risen.extend(view.channel));
+        } else if head == u64::MAX && before.head != head {
+            // A queue that is closed in the call that grew it is never seen to rise.
+            channel.still_rises += u32::from(channel.is_still(now));
         }
         let end = End { next_weight: queue.first_weight().unwrap_or(0), ..end };
         channel.is_local = view.writer.is_some() && view.reader.is_some();
@@ -325,7 +328,7 @@ impl Channel {
     }
 
     /// It has stopped moving, or had when its writer last wrote.
-    pub fn is_still(&self, now: Time) -> bool {
+    fn is_still(&self, now: Time) -> bool {
         now >= self.read_at + STILL_AFTER || self.stirred_at.is_some_and(|at| at >= self.written_at)
     }
 }
