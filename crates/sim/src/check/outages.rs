@@ -1,5 +1,6 @@
 //! A job that the store holds up says so, and no other does.
 
+use kahn_core::io::Ticket;
 use kahn_core::ledger::{JobState, RunId, SinkPosition};
 use kahn_core::time::{SECOND, Time};
 
@@ -14,6 +15,8 @@ const CLEARING_LIMIT: Time = 6 * SECOND;
 pub(super) struct Outage {
     /// A run has a request that the store ignores from this time until that.
     ignored: Option<(RunId, Time, Time)>,
+    /// That request's worker and ticket.
+    request: (usize, Ticket),
     saved: (Vec<SinkPosition>, Time),
     /// When a shard was last told to go.
     pub started_at: Time,
@@ -21,12 +24,17 @@ pub(super) struct Outage {
 
 impl Checker<'_> {
     /// A worker's request will get nowhere before `until`, and nothing else is wrong.
-    pub fn note_ignored(&mut self, now: Time, until: Time) {
+    pub fn note_ignored(&mut self, request: (usize, Ticket), now: Time, until: Time) {
         let run = self.job().run;
         if self.is_going() && self.outage.ignored.is_none_or(|(known, _, until)| known != run || until <= now)
         {
-            self.outage.ignored = Some((run, now, until));
+            (self.outage.ignored, self.outage.request) = (Some((run, now, until)), request);
         }
+    }
+
+    /// A request that its worker no longer wants holds nothing up.
+    pub fn note_cancelled(&mut self, request: (usize, Ticket)) {
+        self.outage.ignored.take_if(|_| self.outage.request == request);
     }
 
     /// Another fault may keep the news from the log.
