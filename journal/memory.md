@@ -64,3 +64,6 @@ the others' confirmation, or the second would be declared out of memory just as 
 - A checkpoint of 64 MiB tokens seemed to hang after three pieces. It had finished: its marker was cut while the backlog
   was still filling, and the next one was being patient.
 - `overshoot` first failed because its network really did need an endless backlog.
+- Windows were sized within the discretionary part, so it seemed that they were counted in it. They were only reserved, and unclaimed
+  growth could take the whole part again. That hardly mattered at 512 KiB each. Once a busy channel could have 16 MiB, 14 of them could hold
+  232 MiB of a 2 GiB worker, and leave 1,076 MiB for a backlog of 1,024 with its rounding. A review found it; no run had met it.

@@ -134,3 +134,10 @@ A second million, from seed 4,000,000 on 8dafb5f, found one more bug (seeds 4,21
 cancelled and resumed while its leader was cut off from the log. The log then ignored the old run's `deadlock` event, but the
 leader remembered having reported it, and never did again. It now remembers a report only once that has counted.
 That million then passed on c84f730.
+
+Of 400,000 seeds from 84,000,000, two failed, and both were the checker's mistakes:
+
+- 84,036,960 on d7a1fde: a queue had stood full for 3.3 s, and grew in the same call that closed it. The checker asked whether it
+  was still only when the report came, by when its writer had written again. It now asks at the closing.
+- 84,331,096: the store ignored a read of the journal, and the job rightly said so for 5 s. Then a true deadlock ended that source, and
+  the read was withdrawn, but the checker still expected the job to be held.
