@@ -140,4 +140,6 @@ Of 400,000 seeds from 84,000,000, two failed, and both were the checker's mistak
 - 84,036,960 on d7a1fde: a queue had stood full for 3.3 s, and grew in the same call that closed it. The checker asked whether it
   was still only when the report came, by when its writer had written again. It now asks at the closing.
 - 84,331,096: the store ignored a read of the journal, and the job rightly said so for 5 s. Then a true deadlock ended that source, and
-  the read was withdrawn, but the checker still expected the job to be held.
+  the read was withdrawn, but the checker still expected the job to be held. My first mend (d49240b) forgave any withdrawn request. A
+  reviewer planted a bug that withdraws and repeats a read every 2 s, which the old check caught in 6 of 130,000 seeds and that one in none.
+  Now only a source that is over is forgiven. Waits for the journal are reached by only about one seed in 20,000.

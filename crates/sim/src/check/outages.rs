@@ -1,7 +1,8 @@
 //! A job that the store holds up says so, and no other does.
 
-use kahn_core::io::Ticket;
+use kahn_core::io::Request;
 use kahn_core::ledger::{JobState, RunId, SinkPosition};
+use kahn_core::shard::WaitView;
 use kahn_core::time::{SECOND, Time};
 
 use super::Checker;
@@ -15,8 +16,8 @@ const CLEARING_LIMIT: Time = 6 * SECOND;
 pub(super) struct Outage {
     /// A run has a request that the store ignores from this time until that.
     ignored: Option<(RunId, Time, Time)>,
-    /// That request's worker and ticket.
-    request: (usize, Ticket),
+    /// The live source for which that request reads, if any.
+    source: Option<usize>,
     saved: (Vec<SinkPosition>, Time),
     /// When a shard was last told to go.
     pub started_at: Time,
@@ -24,17 +25,15 @@ pub(super) struct Outage {
 
 impl Checker<'_> {
     /// A worker's request will get nowhere before `until`, and nothing else is wrong.
-    pub fn note_ignored(&mut self, request: (usize, Ticket), now: Time, until: Time) {
+    pub fn note_ignored(&mut self, request: &Request, now: Time, until: Time) {
         let run = self.job().run;
         if self.is_going() && self.outage.ignored.is_none_or(|(known, _, until)| known != run || until <= now)
         {
-            (self.outage.ignored, self.outage.request) = (Some((run, now, until)), request);
+            self.outage.ignored = Some((run, now, until));
+            self.outage.source = self.runs[&run].graph.processes.iter().position(
+                |process| matches!(request, Request::ReadJournal { source, .. } if *source == process.name),
+            );
         }
-    }
-
-    /// A request that its worker no longer wants holds nothing up.
-    pub fn note_cancelled(&mut self, request: (usize, Ticket)) {
-        self.outage.ignored.take_if(|_| self.outage.request == request);
     }
 
     /// Another fault may keep the news from the log.
@@ -53,6 +52,11 @@ impl Checker<'_> {
         }
         if !self.is_going() {
             return;
+        }
+        // A source that is over needs no answer.
+        let processes = &self.runs[&self.job().run].processes;
+        if self.outage.source.is_some_and(|source| matches!(processes[source].wait, WaitView::Over(_))) {
+            self.outage.ignored = None;
         }
         let is_paused = self.job().state == JobState::Paused && self.job().cause.is_some();
         if let Some((run, since, until)) = self.outage.ignored

@@ -46,7 +46,7 @@ impl World<'_> {
             && self.mishaps.is_store_alone
             && !name.contains("/chapters/")
         {
-            self.checkers[job_in(name)].note_ignored((worker, ticket), self.now, reachable_at);
+            self.checkers[job_in(name)].note_ignored(&request, self.now, reachable_at);
         }
         let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
         let delay =

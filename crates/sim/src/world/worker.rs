@@ -159,10 +159,7 @@ impl World<'_> {
     fn carry_out(&mut self, index: usize, action: Action) {
         match action {
             Action::Request(ticket, request) => self.request(index, ticket, request),
-            Action::Cancel(ticket) => {
-                self.worker(index).tickets.remove(&ticket);
-                self.checkers.iter_mut().for_each(|checker| checker.note_cancelled((index, ticket)));
-            }
+            Action::Cancel(ticket) => drop(self.worker(index).tickets.remove(&ticket)),
             Action::Dial(link, to) => self.dial(index, link, to),
             Action::Send(link, message) => self.send_control(index, link, message),
             Action::HangUp(link) => self.hang_up(index, link),
