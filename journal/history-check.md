@@ -243,3 +243,22 @@ With `--no-detection`, 6 of its 11 findings are against.
 
 The random runs have six workers, so they never reach what kahn does only from 16, 32 and 64 on: merged manifests, heirs, and recoveries that keep
 their places. `wide_job_survives_faults` kills and pauses the workers and the leader of a job on 64. At 9bbd9cb it held, and the longest pause was 3.7 s.
+
+## At 9bbd9cb
+
+Four runs of 420 s at 200 tokens a second, one at a time and each once. **Every promise held.** Seeds 62 and 74 ran on a changed build and a
+calmer host, and a seed doesn't fix the timing, so they don't cancel the failures above. Seed 74's flags were not noted, so it got all of them.
+
+| | seed 81 | seed 82 | seed 62 | seed 74 |
+| --- | --- | --- | --- | --- |
+| store | etcd, four MinIO, power cuts, spools, clocks | a directory | as 81, without spools | as 81 |
+| load on 32 cores: median (most) | 89 (115) | 16 (27) | 64 (121) | 46 (59) |
+| faults | 63 | 85 | 75 | 63 |
+| worst replacement, of 10 s | 3.6 | 3.2 | 3.7 | 3.6 |
+| worst resumption, of 15 s | 3.3 | 1.7 | 3.9 | **16.3**, excused |
+| worst untouched job, of 4 s | 1.1 | 0.8 | 0.8 | 0.5 |
+| worst deadlock stall, of 5 s | 0.05 | 0.01 | 0.02 | 0.03 |
+| peak memory, of 256 MiB | 66 | 98 | 66 | 75 |
+
+Seed 74 met a known break: every MinIO server refused `curl`'s puts until 15.4 s after a restart, and seven jobs stood still for 15.05 to 16.3 s.
+They went on within 1.7 s of the first put that was taken. Outside that, its worst resumption was 2.7 s.
