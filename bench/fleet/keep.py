@@ -13,7 +13,7 @@ from pathlib import Path
 
 from cluster import cpu_model
 
-COLUMNS = "time,starts,cpu,resident_mib,peak_mib,machine_cpu,stolen_cpu"
+COLUMNS = "time,starts,cpu,resident_mib,peak_mib,machine_cpu,stolen_cpu,segments,resent,bytes_in,bytes_out"
 TICKS = os.sysconf("SC_CLK_TCK")
 
 
@@ -33,6 +33,18 @@ def machine_usage() -> tuple[float, float]:
         int, Path("/proc/stat").read_text().split()[1:9]
     )
     return (user + nice + system + interrupts + soft_interrupts) / TICKS, stolen / TICKS
+
+
+def network_usage() -> list[int]:
+    """The machine's TCP segments sent and sent again, and its IP bytes in and out."""
+    lines = [line.split() for file in ("snmp", "netstat") for line in Path("/proc/net", file).open()]
+    counts = {
+        names[0] + name: count
+        for names, values in zip(lines[::2], lines[1::2], strict=True)
+        for name, count in zip(names, values, strict=True)
+    }
+    keys = ("Tcp:OutSegs", "Tcp:RetransSegs", "IpExt:InOctets", "IpExt:OutOctets")
+    return [int(counts[key]) for key in keys]
 
 
 def main() -> None:
@@ -61,7 +73,7 @@ def main() -> None:
                 cpu, resident, peak = process_usage(program.pid)
                 busy, stolen = machine_usage()
                 row = f"{time.time():.1f},{starts},{earlier_cpu + cpu:.2f},{resident},{peak},{busy:.2f},{stolen:.1f}"
-                print(row, file=samples)
+                print(row, *network_usage(), sep=",", file=samples)
                 time.sleep(options.period)
             print(f"{time.time():.1f}: exited with {program.returncode}", file=log, flush=True)
             if program.returncode == 0:

@@ -22,7 +22,7 @@ def arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("report", type=Path)
     parser.add_argument("name")
-    parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--workers", type=int, help="as for `kahn submit`")
     parser.add_argument("--antennas", type=int, default=1200)
     parser.add_argument("--live", action="store_true", help="take the antennas from `fleet.live`")
     parser.add_argument("--no-balancing", action="store_true", help="as for `kahn submit`")
@@ -79,7 +79,7 @@ def summarize(run: Json) -> None:
     speed = run["antennas"] * samples[-1]["judged"] / BLOCK_SECONDS * BLOCK_BYTES / 1e6 / seconds
     print(
         f"started {status['origin'] - run['submitted']:.1f} s after submission; {samples[-1]['judged']} s of sky in "
-        f"{seconds:.1f} s: {speed:.0f} MB/s, {speed / run['workers']:.1f} a worker"
+        f"{seconds:.1f} s: {speed:.0f} MB/s, {speed / samples[-1]['used']:.1f} a worker"
     )
     lags = [sample["lag"] for sample in samples if sample["lag"] is not None]
     tenths = (lags[len(lags) * tenth // 10 : len(lags) * (tenth + 1) // 10] for tenth in range(10))
@@ -105,13 +105,9 @@ def main() -> None:
     array.write_text(array_file(options.antennas))
     inputs = ["--array", array] if options.live else ["--antennas", options.antennas]
     network.write_text(kahn("observe", "--print", "--name", job, *inputs, *flags))
-    run: Json = {
-        "antennas": options.antennas,
-        "workers": options.workers,
-        "flags": flags,
-        "submitted": time.time(),
-    }
-    kahn("submit", network, "--workers", options.workers, *["--no-balancing"] * options.no_balancing)
+    run: Json = {"antennas": options.antennas, "flags": flags, "submitted": time.time()}
+    workers = ["--workers", options.workers] if options.workers else []
+    kahn("submit", network, *workers, *["--no-balancing"] * options.no_balancing)
     network.unlink()
     array.unlink()
     status, samples = follow(job, options)
