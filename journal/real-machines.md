@@ -47,21 +47,94 @@ parity. Whether one-core servers would now do was not tried.
 **Placing by measured cost made things worse.** After those recoveries, `kahn why` showed an antenna's channelizer and filter on
 different workers, with 1 MiB tokens between them. Firings are timed by the clock, and here that mostly measures how often the tunnel
 interrupted them, while a crossing costs several times what placement assumes. That reading was not confirmed. The later runs
-turned balancing off, and no later change to it was tried on these machines.
+turned balancing off; [it was tried again](#measured-costs-mislead-on-20-machines-too) on 20.
+
+That build had no headroom. Unpaced, 400 workers made about 0.9 of real time, and six faults 30 s apart at a pace of 0.6 left
+them 98 s behind. A killed leader cost 3.7 s. Twice in seven minutes, a connection first needed in mid-run timed out and rolled the job back.
+
+## Unlike machines, joining and draining
+
+9bbd9cb on 25 workers of the same model, with three etcd and four two-core MinIO machines, and seed 53.
+
+**Instruction sets.** 75 antennas for 60 s at real time saved 8c8a56378c71c0f5 with AVX-512 throughout, and again with eight workers on
+AVX-512, eight on AVX2 and nine on the portable kernels. The leader took their speeds to be 0.96, 0.60 and 0.10. It gave the first the
+antennas, the second about 23 correlators each and the third 6, and the lag stayed under 0.02 s.
+
+**Joining and draining.** So that run never tried an antenna's stages on the other sets, and this one does: 240 s at real time,
+begun on 12 AVX-512 workers and ended on 13 with AVX2 or portable. It saved aa7cee64978187d0, as did two workers on one machine.
+The lag was 5.7 s at most.
+
+| step | took | the job's pause |
+| --- | --- | --- |
+| 13 workers join | about 20 s until the move | 0.53 s |
+| the leader is drained | 3.1 s | 0.64 s |
+| one worker is drained | 0.14 s | 0.33 s |
+| the other ten at once | 10.1 s, and one move | 0.47 s |
+
+**Half speed.** Twelve machines ran a busy loop at a lane's priority. If it began before the workers, the leader took exactly those
+twelve for 0.50. If it began after, placement could not know, which is the control. Unpaced, with balancing off, in MB/s:
+
+| antennas, and seconds | no loops | loops unknown | loops measured |
+| --- | --- | --- | --- |
+| 300, 20 | | 857, 872 | 1,006, 1,059 |
+| 75, 60 | 973 | 815, 754 | 774, 826 |
+
+With 300 antennas measuring gains a fifth: the slow workers' threads were 23 to 51% busy, and had been 54 to 94%. With 75 it gains nothing,
+and one fast worker was 96% busy; why was not found. `kahn why` was polled during the first run of each pair. Each size saved one digest.
+With no loop anywhere, the timing at the start still took some machines for 0.71 or 0.50: one in each of two starts, and six or more in
+each of three on other hosts. Whether they were slow is not known.
+
+## Measured costs mislead on 20 machines too
+
+Twenty workers and five spares, 75 antennas at real time for 180 s. The same five machines' workers were due to be killed, 30 s apart, but
+some were spares or led. One run each, and all saved the same bytes.
+
+| placing by | recoveries, moves | spells over 1 s behind |
+| --- | --- | --- |
+| declared costs (`--no-balancing`) | 3, 0 | 10, 12 and 9 s |
+| measured costs at moves and recoveries: the default | 4, 1 | 17 s, 39 s over two kills, and 15 s |
+| measured costs at moves only; not kept | 3, 5 | 17 s, and then the last 109 s |
+
+The leader's log shows why. It corrected like machines' speeds to between 0.16 and 2.3, and differently each time. A firing is timed by the
+clock, so it probably takes in the tunnel's work for whatever its machine sends, and a heavy share looks like a slow machine. I had
+blamed the recovery, which learns from a run that was mostly idle; but a job that is catching up is busy enough to be moved, and the move learns
+the same. Timing long firings by the thread's CPU clock is the next thing to try, though that would hide a real rival for the core.
+
+## 400 workers again
+
+9bbd9cb, with 24 spares, the same store and seed 53. It has the heir's links, merged manifests and longer dialling. These ran in this order,
+on the same worker processes but for those killed. [Performance](../docs/performance.md#separate-machines) has the faults.
+
+| run | result |
+| --- | --- |
+| unpaced, 60 s | 1.99 times real time |
+| twice real time, 480 s | held: median lag 0.04 s, longest 1.9 s; no recovery; 6d899442193c2d2d |
+| real time, 480 s, eight faults | eight recoveries, caught up after each, and the same digest |
+| unpaced, 120 s | 0.97 times real time; given up with 4 s to go |
+| unpaced, with the busiest worker drained after 40 s | about 1.1 times afterwards; given up. One recovery that no fault caused |
+
+**Twice the pace for the same CPU.** The workers used 56 cores and their machines 169, where the earlier build needed 56 and 177 for real
+time. The hosts were others too, and the earlier build was not run beside it, so the gain cannot be credited to the code.
+
+**The slowest machine sets the pace.** I had blamed credit in small pieces. But a station's machine sends hardly more segments for a second of
+sky when it is behind (48,000 to 51,000) than when it keeps up (48,000). What the slow spells share is one to three machines with nothing left: 70%
+busy, and another 25% withheld by the host. In the fourth run one such station used twice the CPU of the median one for the same bytes, and the
+median machine idled for 60% of the time. Its timing at the start had been normal. Once it was drained, a correlator's machine was in that state
+instead. So catching up ran at 1.9 times real time after the single kill, and at 1.3 after the partition.
+
+**What a fault replays.** The lag began at 5 to 24 s, which is the age of the last checkpoint. One must wait for an integration's end, a
+verdict and the store. At half the top rate, catching up takes at least as long as that age.
 
 ## Not solved
 
-- **No headroom.** The target was twice real time. Unpaced, 400 workers made about 0.9, which is less than the 1.0 that they hold when
-  paced. Full queues may be the reason, since credit then comes in small pieces. A pace of 1.25 gave 0.8, though 499 machines were
-  being started meanwhile. That the workers' own 56 cores would leave room on machines with a real network is a projection.
-- **Catching up.** A fault replays 10 to 20 s of sky. At a pace of 0.6, the lag after one kill fell from 25 s to 11 s in 23 s, when the
-  next recovery came. The aim of 15 s is missed. After one kill, 940 workers made only about 0.3 of real time, where they had held
-  0.6; the cause is not known.
-- **Pauses over 3 s:** the leader killed among 400 (3.7 s), and a worker among 940 (3.1 s).
-- **A connection first needed in mid-run can time out,** and rolls the job back. It happened twice in seven minutes of runs that were
-  behind, and never in the ten paced minutes. Cold tunnels are the suspect. No message can have been lost before the connection
-  opens, so dialling could go on for longer than half the patience.
-- **1,000 workers** were 940, since the store and the rest took the other machines.
+- **Catching up** took 7 to 53 s, and met the aim after two faults of eight.
+- **A machine that slows down later** holds up a job of 64 workers or more, which measures nothing while it runs. `kahn workers --json` showed
+  the first such machine (77% busy, the next 42%), and `kahn drain` replaced it, but others had slowed too.
+- **Measured costs** do harm on these machines, and are still the default below 64 workers.
+- **A stuck put.** In the last run one worker's put went unanswered for so long that it was left out, which rolled the job back. Its log
+  does not say why. The two long runs logged 79 and 182 stalls for puts, in bursts.
+- **1,000 workers** were 940, since the store and the rest took the other machines. That was the earlier build: a kill paused them for
+  3.1 s, and they then made about 0.3 of real time, where they had held 0.6.
 - **`kahn rm` is slow on MinIO:** 64 s for a job that had run for two minutes. The 140 GB were deleted from the disks instead.
   It now [deletes the folder at once](store-and-log.md#removing-a-job), which was not tried at this size.
 

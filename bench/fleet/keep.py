@@ -37,7 +37,8 @@ def machine_usage() -> tuple[float, float]:
 
 def network_usage() -> list[int]:
     """The machine's TCP segments sent and sent again, and its IP bytes in and out."""
-    lines = [line.split() for file in ("snmp", "netstat") for line in Path("/proc/net", file).open()]
+    text = Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()
+    lines = [line.split() for line in text.splitlines()]
     counts = {
         names[0] + name: count
         for names, values in zip(lines[::2], lines[1::2], strict=True)

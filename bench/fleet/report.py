@@ -15,6 +15,7 @@ from fleet.measure import summarize
 
 # The sources have caught up once their lag is below this many seconds.
 CAUGHT_UP = 1.0
+LOADS = ("cpu", "machine_cpu", "stolen_cpu", "segments", "resent", "bytes_in", "bytes_out")
 
 
 def usage(file: Path, start: float, end: float) -> Json | None:
@@ -25,7 +26,7 @@ def usage(file: Path, start: float, end: float) -> Json | None:
     if len(rows) < 2:
         return None
     rise = {key: rows[-1][key] - rows[0][key] for key in rows[0]}
-    loads = {key: rise[key] / rise["time"] for key in ("cpu", "machine_cpu", "stolen_cpu")}
+    loads = {key: rise[key] / rise["time"] for key in LOADS}
     return (
         loads
         | {key: max(row[key] for row in rows) for key in ("peak_mib", "resident_mib")}
@@ -45,6 +46,9 @@ def report_role(role: str, programs: list[Json]) -> None:
     print(f"{len(programs)} x {role}: cores {spread('cpu')}; whole machine {spread('machine_cpu')}")
     resident, peak = (max(program[key] for program in programs) for key in ("resident_mib", "peak_mib"))
     print(f"  stolen {spread('stolen_cpu')}; resident at most {resident:.0f} MiB, ever {peak:.0f}")
+    busiest = sorted(programs, key=lambda program: -program["machine_cpu"] - program["stolen_cpu"])
+    for program in busiest[:3]:
+        print(f"  {program['machine']}, a second:", *(f"{key} {program[key]:.3g}" for key in LOADS))
     if role == "worker":
         print(f"  {dict(Counter(program['model'] for program in programs))}")
     for leader in [program for program in programs if program["has_led"]][:5]:
