@@ -81,7 +81,7 @@ twelve for 0.50. If it began after, placement could not know, which is the contr
 
 With 300 antennas measuring gains a fifth: the slow workers' threads were 23 to 51% busy, and had been 54 to 94%. With 75 it gains nothing,
 and one fast worker was 96% busy; why was not found. `kahn why` was polled during the first run of each pair. Each size saved one digest.
-With no loop anywhere, the timing at the start still took some machines for 0.71 or 0.50: one in each of two starts, and six or more in
+With no loop anywhere, the timing at the start still took some machines for 0.71 or 0.50: one in each of three starts, and six or more in
 each of three on other hosts. Whether they were slow is not known.
 
 ## Measured costs mislead on 20 machines too
