@@ -16,8 +16,8 @@ pub struct Switches {
     /// Never look for deadlocks, to measure what looking costs
     #[arg(long, hide = true)]
     no_detection: bool,
-    /// Never move processes to even the load, to measure what moving gains
-    #[arg(long, hide = true)]
+    /// Never move processes to even the load
+    #[arg(long)]
     no_balancing: bool,
 }
 
