@@ -81,7 +81,7 @@ impl Planner<'_> {
 
     fn lay_out(&self, seats: &[Seat], restored: &Weights) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let (mut shards, places) = self.shards(seats, restored);
-        let mut plans = self.worker_plans(&places, &shards);
+        let (mut plans, depths) = (self.worker_plans(&places, &shards), self.depths());
         for (plan, host) in plans.iter().zip(self.hosts) {
             let needed =
                 plan.overhead + on_worker(&mut shards, plan.index).map(|shard| shard.reserved).sum::<u64>();
@@ -92,7 +92,7 @@ impl Planner<'_> {
                     plan.index
                 )));
             };
-            self.size_queues(on_worker(&mut shards, plan.index).collect(), room);
+            self.size_queues(on_worker(&mut shards, plan.index).collect(), &depths, room);
         }
         agree_on_windows(&mut shards);
         for shard in shards.into_values() {

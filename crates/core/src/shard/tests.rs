@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use kahn_network::placement::{Host, Seat};
-use kahn_network::{Format, Network};
+use kahn_network::{Format, Graph, Network};
 
 use super::{Report, Shard, ShardSeed, Turn};
 use crate::budget::{Account, Budget, Claim, discretionary};
@@ -25,10 +25,12 @@ impl Clock for Ticking {
     }
 }
 
+fn parse(network: &str) -> Graph {
+    Network::parse(network, Format::Toml, &kahn_kinds::registry()).unwrap().1
+}
+
 /// The plans for one worker's threads, with processes dealt to the seats in turn.
-fn plan(network: &str, seats: &[Seat]) -> Vec<ShardPlan> {
-    let registry = kahn_kinds::registry();
-    let (_, graph) = Network::parse(network, Format::Toml, &registry).unwrap();
+fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
     let submission = Submission {
         folder: String::new(),
         network: Extent::whole(String::new(), b""),
@@ -110,7 +112,8 @@ fn a_scatterer_does_not_keep_waiting_for_input_that_depends_on_it() {
             idle = { kind = "sink" }
             [ranges]"#;
         run(build(
-            plan(&format!("{network}\ni = {}", outputs - 1), &[Seat { worker: 0, thread: 0 }]).remove(0),
+            plan(parse(&format!("{network}\ni = {}", outputs - 1)), &[Seat { worker: 0, thread: 0 }])
+                .remove(0),
         ))
         .len()
             / 8
@@ -129,12 +132,32 @@ fn a_window_comes_out_of_the_discretionary_part() {
         numbers = { kind = "count", size = 16384 }
         out = { kind = "sink" }"#;
     let seats = [0, 1].map(|thread| Seat { worker: 0, thread });
-    let (writers, readers): (Vec<_>, Vec<_>) =
-        plan(network, &seats).into_iter().partition(|plan| matches!(plan.ends[0].beyond, Beyond::Reader(_)));
+    let (writers, readers): (Vec<_>, Vec<_>) = plan(parse(network), &seats)
+        .into_iter()
+        .partition(|plan| matches!(plan.ends[0].beyond, Beyond::Reader(_)));
     let Beyond::Writer { window, .. } = readers[0].ends[0].beyond else {
         panic!("it is on the writer's thread")
     };
     let writer = build(writers.into_iter().next().unwrap());
     let taken = discretionary(MEMORY) - writer.account.budget().room_for(Claim::Unclaimed);
     assert!(taken >= window - 16384, "{taken} bytes are taken for a window of {window}");
+}
+
+#[test]
+fn busy_queues_within_a_thread_leave_room_for_the_window_between_two() {
+    const STAGES: usize = 1500;
+    let mut network = String::from("name = 'line'\n[processes]\n");
+    network += "p0 = { kind = 'count', size = 16384 }\n";
+    network.extend((1..STAGES).map(|n| format!("p{n} = {{ kind = 'add' }}\n")));
+    network += &format!("p{STAGES} = {{ kind = 'sink' }}\n");
+    network.extend((0..STAGES).map(|n| format!("[[channels]]\nfrom = 'p{n}'\nto = 'p{}'\n", n + 1)));
+    let mut seats = [Seat::default(); STAGES + 1];
+    seats[0].thread = 1;
+    let mut graph = parse(&network);
+    graph.channels.iter_mut().for_each(|channel| channel.traffic = 1.6e9);
+    let windows = plan(graph, &seats)
+        .into_iter()
+        .flat_map(|shard| shard.ends)
+        .filter_map(|end| if let Beyond::Writer { window, .. } = end.beyond { Some(window) } else { None });
+    assert!(windows.min().unwrap() > 2 << 20);
 }
