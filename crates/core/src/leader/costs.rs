@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::Graph;
+use kahn_network::{ChannelId, Graph, GraphProcess};
 
 use super::gauge::Window;
 use super::speeds::median;
@@ -18,15 +18,21 @@ const STEADY_FIRING: Time = 50 * MICROSECOND;
 const FEWEST_WITNESSES: usize = 3;
 /// A worker whose speed is this near to what was expected is taken to have that.
 const SAME_SPEED: std::ops::Range<f64> = 0.9..1.11;
+/// What a byte of a token may add to a firing by being in another core's cache.
+const SECONDS_PER_COLD_BYTE: f64 = 0.1e-9;
 
 /// What the leader has learnt of a job's costs.
 pub(super) struct Costs {
     declared_costs: Vec<f64>,
     declared_traffic: Vec<f64>,
-    /// By process. Those of one kind and declared cost should take the same time over a firing.
+    /// By process. Those of one kind, declared cost and size of tokens should take the same time over a firing.
     likeness: Vec<u32>,
     /// Workers' speeds, over what their timings promise.
     corrections: BTreeMap<WorkerId, f64>,
+}
+
+fn ports(process: &GraphProcess) -> impl Iterator<Item = ChannelId> {
+    process.inputs.iter().chain(&process.outputs).copied()
 }
 
 impl Costs {
@@ -34,7 +40,8 @@ impl Costs {
         let mut numbers = BTreeMap::new();
         let likeness = graph.processes.iter().map(|process| {
             let next = numbers.len() as u32;
-            *numbers.entry((process.kind.as_str(), process.cost.to_bits())).or_insert(next)
+            let longest = ports(process).map(|id| graph.channel(id).sizes.largest).max();
+            *numbers.entry((process.kind.as_str(), process.cost.to_bits(), longest)).or_insert(next)
         });
         Self {
             declared_costs: graph.processes.iter().map(|process| process.cost).collect(),
@@ -62,7 +69,8 @@ impl Costs {
             let busy = window.process(index).nanoseconds as f64 / SECOND as f64 / window.seconds();
             busy * workers[worker].1 * corrections[worker]
         };
-        let costs: Vec<f64> = places.iter().enumerate().map(cost).collect();
+        let mut costs: Vec<f64> = places.iter().enumerate().map(cost).collect();
+        self.leave_out_caches(&mut costs, graph, window);
         let (measured, declared) = (costs.iter().sum::<f64>(), self.declared_costs.iter().sum::<f64>());
         if measured == 0.0 {
             return;
@@ -76,6 +84,26 @@ impl Costs {
             channel.traffic = window.written(index) as f64 / window.seconds() + scale * declared;
         }
         self.corrections = workers.iter().map(|(contact, _)| contact.id).zip(corrections).collect();
+    }
+
+    /// Brings each short firing's cost towards that of its like, as far as cache misses could explain the gap.
+    /// The stage after a cut pays for them, and would otherwise take that cost along when the cut moves.
+    fn leave_out_caches(&self, costs: &mut [f64], graph: &Graph, window: &Window) {
+        let mut alike = BTreeMap::<u32, Vec<(usize, f64)>>::new();
+        for (index, &likeness) in self.likeness.iter().enumerate() {
+            let load = window.process(index);
+            if load.nanoseconds < load.firings * STEADY_FIRING {
+                alike.entry(likeness).or_default().push((index, load.firings as f64));
+            }
+        }
+        for alike in alike.values().filter(|alike| alike.len() >= FEWEST_WITNESSES) {
+            let usual = median(alike.iter().map(|&(index, firings)| costs[index] / firings).collect());
+            for &(index, firings) in alike {
+                let bytes: u64 = ports(&graph.processes[index]).map(|id| window.written(id as usize)).sum();
+                let misses = bytes as f64 * SECONDS_PER_COLD_BYTE / window.seconds();
+                costs[index] += (usual * firings - costs[index]).clamp(-misses, misses);
+            }
+        }
     }
 
     /// Compares the time that each worker took over long firings with what like ones took elsewhere.
@@ -109,15 +137,17 @@ impl Costs {
 
 #[cfg(test)]
 mod tests {
-    use kahn_network::GraphProcess;
+    use kahn_network::GraphChannel;
     use kahn_network::placement::Seat;
+    use kahn_process::engine::TokenSizes;
 
     use super::super::gauge::Gauge;
     use super::*;
     use crate::shard::{Load, ProcessLoad};
 
     /// The costs and the speeds that are learnt from like processes, each on its own worker for a second.
-    fn learnt(firings_and_milliseconds: [(u64, Time); 4]) -> ([f64; 4], [f64; 4]) {
+    /// Each writes so many bytes to itself.
+    fn learnt(firings_and_milliseconds: [(u64, Time); 4], bytes: u64) -> ([f64; 4], [f64; 4]) {
         let process = GraphProcess {
             name: String::new(),
             kind: String::new(),
@@ -132,7 +162,22 @@ mod tests {
             cost: 0.0,
             saved: None,
         };
-        let mut graph = Graph { name: String::new(), processes: vec![process; 4], channels: vec![] };
+        let channel = |id| GraphChannel {
+            writer: id,
+            writer_port: 0,
+            reader: id,
+            reader_port: 0,
+            capacity: None,
+            initial: vec![],
+            sizes: TokenSizes { largest: 8, uniform: true },
+            write_tokens: 1,
+            read_tokens: 1,
+            traffic: 0.0,
+            feedback: true,
+            on_cycle: true,
+        };
+        let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
+        let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };
         let (mut costs, mut gauge) = (Costs::new(&graph), Gauge::new(0, &graph, 4));
         let places = [0, 1, 2, 3].map(|worker| Place { seat: Seat { worker, thread: 0 }, index: 0 });
         gauge.begin(SECOND, &graph);
@@ -141,7 +186,14 @@ mod tests {
             let busy = milliseconds * SECOND / 1000;
             let processes = vec![(seat.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
             gauge.take(
-                Load { seat, elapsed: SECOND, busy, is_late: None, processes, written: vec![] },
+                Load {
+                    seat,
+                    elapsed: SECOND,
+                    busy,
+                    is_late: None,
+                    processes,
+                    written: vec![(seat.worker, bytes)],
+                },
                 SECOND,
             );
         }
@@ -153,7 +205,14 @@ mod tests {
     #[test]
     fn slower_firings_mean_a_slow_worker_and_more_firings_a_heavy_process() {
         let usual = (10, 250);
-        assert_eq!(learnt([usual, usual, usual, (10, 500)]), ([0.25; 4], [1.0, 1.0, 1.0, 0.5]));
-        assert_eq!(learnt([usual, usual, usual, (20, 500)]), ([0.25, 0.25, 0.25, 0.5], [1.0; 4]));
+        assert_eq!(learnt([usual, usual, usual, (10, 500)], 0), ([0.25; 4], [1.0, 1.0, 1.0, 0.5]));
+        assert_eq!(learnt([usual, usual, usual, (20, 500)], 0), ([0.25, 0.25, 0.25, 0.5], [1.0; 4]));
+    }
+
+    #[test]
+    fn a_short_firing_is_forgiven_only_what_cache_misses_explain() {
+        let usual = (100_000, 250);
+        let (costs, _) = learnt([usual, usual, (100_000, 300), (100_000, 900)], 1_000_000_000);
+        assert_eq!(costs.map(|cost| (cost * 1e3).round()), [250.0, 250.0, 250.0, 800.0]);
     }
 }
