@@ -23,6 +23,8 @@ const SOLID_PARTS: (f64, f64) = (0.6, 0.8);
 const HOT_RATIO: f64 = 2.0;
 /// Solid and hot clusters are taken out of the line if they have this part of a bin's work.
 const BULKY_PART: f64 = 0.02;
+/// A cut must save the busiest bin this part of what it costs at each end, since that cost is only a guess.
+const LEAST_CUT_GAIN: f64 = 0.3;
 
 pub(super) fn work_of(clusters: &[Cluster]) -> f64 {
     clusters.iter().map(|cluster| cluster.work).sum()
@@ -152,7 +154,8 @@ impl<'a> Bins<'a> {
             let piece = (cluster.work + 2.0 * half * cuts) / parts;
             piece.max(share + 2.0 * half * cuts / bins as f64)
         };
-        let count = (1..bins).find(|&count| busiest(count + 1) >= busiest(count)).unwrap_or(bins);
+        let is_enough = |&count: &usize| busiest(count) - busiest(count + 1) <= LEAST_CUT_GAIN * half;
+        let count = (1..bins).find(is_enough).unwrap_or(bins);
         let crossings = |at: usize| half * f64::from(u8::from(at > 0) + u8::from(at + 1 < count));
         let each = (cluster.work + (0..count).map(crossings).sum::<f64>()) / count as f64;
         let amounts: Vec<f64> = (0..count).map(|at| (each - crossings(at)).max(0.0)).collect();

@@ -185,3 +185,30 @@ fn survivors_keep_their_processes_and_share_those_of_the_lost() {
     let slowing = bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1));
     assert!(slowing < 1.15, "{slowing}");
 }
+
+#[test]
+fn a_hot_chain_is_not_cut_for_a_slight_gain() {
+    let mut sketch = Sketch::new();
+    for c in 0..64 {
+        let source = sketch.add(format!("c{c}-count"), Count::default(), &[]);
+        let last =
+            (0..48).fold(source, |last, a| sketch.add(format!("c{c}-add{a}"), Add::default(), &[last]));
+        sketch.add(format!("c{c}-sink"), Sink {}, &[last]);
+    }
+    let mut graph = sketch.graph();
+    // The first chain has a third of the work. Each end of a cut in it would cost about 0.4 of a core.
+    let heats: Vec<f64> = graph
+        .processes
+        .iter()
+        .map(|process| if process.name.starts_with("c0-") { 32.0 } else { 1.0 })
+        .collect();
+    graph.channels.iter_mut().for_each(|channel| channel.traffic = 3e6 * heats[channel.writer as usize]);
+    for (cores, cuts) in [(0.9, 0), (1.3, 1)] {
+        graph
+            .processes
+            .iter_mut()
+            .zip(&heats)
+            .for_each(|(process, heat)| process.cost = cores * heat / 1600.0);
+        assert_eq!(cut_channels(&graph, &place_small(&graph, &hosts(8, 1)), "c0-"), cuts);
+    }
+}
