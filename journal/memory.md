@@ -67,3 +67,12 @@ the others' confirmation, or the second would be declared out of memory just as 
 - Windows were sized within the discretionary part, so it seemed that they were counted in it. They were only reserved, and unclaimed
   growth could take the whole part again. That hardly mattered at 512 KiB each. Once a busy channel could have 16 MiB, 14 of them could hold
   232 MiB of a 2 GiB worker, and leave 1,076 MiB for a backlog of 1,024 with its rounding. A review found it; no run had met it.
+
+## A restore beside another job
+
+Restores and saves share one allowance for bytes on their way from or to the store. In seed 90469816 on 5e600a4, one job's restore took 10 s,
+and a sink of another saved nothing meanwhile and gave no reason; in 90982292 it probably held up a checkpoint, and so a channel. Room comes back on the
+worker's own thread, where the restore took it before any shard had been told. That held for any size of allowance, not only the simulator's one byte.
+
+Limiting a restore to half would slow every recovery, though most have the worker to themselves. So a restore may still have all of it, but
+counts for at most half against saving. The two can then pass the allowance by an eightieth of `--memory`, which the allocator's slack covers.

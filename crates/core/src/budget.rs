@@ -37,7 +37,8 @@ pub struct Budget {
     /// The part of `reserved` that queues have as shares and windows.
     granted: AtomicU64,
     staging_limit: u64,
-    staged: AtomicU64,
+    outgoing: AtomicU64,
+    incoming: AtomicU64,
     staging_awaited: AtomicBool,
     resident: AtomicU64,
 }
@@ -53,13 +54,14 @@ impl Budget {
 
     /// A budget with exactly these limits.
     pub fn new(limit: u64, staging_limit: u64) -> Self {
-        let (reserved, granted, staged, resident) = Default::default();
+        let (reserved, granted, outgoing, incoming, resident) = Default::default();
         Self {
             limit,
             reserved,
             granted,
             staging_limit,
-            staged,
+            outgoing,
+            incoming,
             resident,
             staging_awaited: AtomicBool::new(false),
         }
@@ -95,32 +97,47 @@ impl Budget {
         }
     }
 
-    /// How many bytes may be on their way to or from the store. Each thread may pass it by one piece.
+    /// How many bytes may be on their way to or from the store. Each thread may pass it by one piece, and a
+    /// restore beside another job by half.
     pub fn staging_limit(&self) -> u64 {
         self.staging_limit
     }
 
     /// How many are.
     pub fn staged(&self) -> u64 {
-        self.staged.load(SeqCst)
+        self.outgoing.load(SeqCst) + self.incoming.load(SeqCst)
+    }
+
+    /// A restore takes any room first, so it counts for at most half, or other jobs would save nothing meanwhile.
+    fn has_outgoing_room(&self) -> bool {
+        self.outgoing.load(SeqCst) + self.incoming.load(SeqCst).min(self.staging_limit / 2)
+            < self.staging_limit
     }
 
     /// Whether more may be staged. After a no, the worker tells its shards when there is room again.
     pub(crate) fn may_stage(&self) -> bool {
-        let has_room = || self.staged.load(SeqCst) < self.staging_limit;
-        has_room() || {
+        self.has_outgoing_room() || {
             self.staging_awaited.store(true, SeqCst);
-            has_room()
+            self.has_outgoing_room()
         }
     }
 
     pub(crate) fn take_staging_awaited(&self) -> bool {
-        self.staged.load(SeqCst) < self.staging_limit && self.staging_awaited.swap(false, SeqCst)
+        self.has_outgoing_room() && self.staging_awaited.swap(false, SeqCst)
     }
 
     pub(crate) fn stage(self: &Arc<Self>, bytes: u64) -> Staged {
-        self.staged.fetch_add(bytes, SeqCst);
-        Staged { budget: self.clone(), bytes }
+        self.outgoing.fetch_add(bytes, SeqCst);
+        Staged { budget: self.clone(), bytes, is_incoming: false }
+    }
+
+    pub(crate) fn may_fetch(&self) -> bool {
+        self.staged() < self.staging_limit
+    }
+
+    pub(crate) fn stage_fetched(self: &Arc<Self>, bytes: u64) -> Staged {
+        self.incoming.fetch_add(bytes, SeqCst);
+        Staged { budget: self.clone(), bytes, is_incoming: true }
     }
 }
 
@@ -129,6 +146,7 @@ impl Budget {
 pub struct Staged {
     budget: Arc<Budget>,
     bytes: u64,
+    is_incoming: bool,
 }
 
 impl Staged {
@@ -139,7 +157,8 @@ impl Staged {
 
 impl Drop for Staged {
     fn drop(&mut self) {
-        self.budget.staged.fetch_sub(self.bytes, SeqCst);
+        let count = if self.is_incoming { &self.budget.incoming } else { &self.budget.outgoing };
+        count.fetch_sub(self.bytes, SeqCst);
     }
 }
 
@@ -190,5 +209,21 @@ impl Drop for Account {
     fn drop(&mut self) {
         self.note_granted(self.granted, 0);
         self.release(self.reserved);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_leaves_other_jobs_half_of_the_way_to_the_store() {
+        let budget = Arc::new(Budget::new(0, 100));
+        let restoring = budget.stage_fetched(120);
+        assert!(!budget.may_fetch() && budget.may_stage());
+        let _saving = budget.stage(50);
+        assert!(!budget.may_stage());
+        drop(restoring);
+        assert!(budget.take_staging_awaited() && budget.may_fetch());
     }
 }

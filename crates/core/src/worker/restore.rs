@@ -62,10 +62,10 @@ impl Restore {
         requests: &mut RunRequests,
     ) -> bool {
         while self.in_flight < MOST_IN_FLIGHT
-            && let Some(mut fetch) = self.unasked.pop_if(|_| budget.may_stage())
+            && let Some(mut fetch) = self.unasked.pop_if(|_| budget.may_fetch())
         {
             // Once as read, and once decoded.
-            fetch._charge = Some(budget.stage(2 * (fetch.range.end - fetch.range.start)));
+            fetch._charge = Some(budget.stage_fetched(2 * (fetch.range.end - fetch.range.start)));
             let request =
                 Request::Get { name: fetch.pieces[0].2.extent.object.clone(), range: fetch.range.clone() };
             requests.ask(io, request, (run, Purpose::Fetch(fetch)));
@@ -90,7 +90,8 @@ impl Restore {
             let within = |offset: u64| (offset - fetch.range.start) as usize;
             let bytes = bytes.slice(within(extent.range.start)..within(extent.range.end));
             extent.verify(&bytes)?;
-            let order = Order::Restore(slot, Piece::decode(&bytes)?, budget.stage(bytes.len() as u64));
+            let order =
+                Order::Restore(slot, Piece::decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
             io.act(Action::Order(run, thread, order));
         }
         self.in_flight -= 1;
