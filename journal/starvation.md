@@ -28,3 +28,13 @@ each of its outputs.
 
 Seed 7200476, one in 300,000, grew a moving queue as starved. Its reader's worker had been paused from before the run's start. On waking it
 answered the waiting inquiries before it heard "go", and so dated the queue's last move to the beginning of time. Until then a queue now has no age.
+
+## A reader that peeks
+
+Seeds 90165533, 90290809 and 90843781, of a million on 5e600a4, left a sink to starve past the 5 s. Each had a reader in another shard whose
+firing takes several tokens, and asked for one more every 1.5 to 2 s without consuming any. Each token that was sent renews the writer's wait,
+as it must for proofs, and so its wait never got old enough. The same queue within one shard would have grown.
+
+One could call that a slow reader, and mend the checker. But growth should not depend on placement. Keeping the wait's old date was the
+smallest change, and would have made a writer under backpressure scout at every send. So the writer's end remembers when the first of its renewed
+waits began, and only starvation asks.

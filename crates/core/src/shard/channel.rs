@@ -64,6 +64,8 @@ pub(super) struct Outbound {
     /// The first credit has come, which says where the reader is.
     is_open: bool,
     ending_sent: bool,
+    /// The number of the writer's wait that a send last renewed, and when the first such wait began.
+    renewed: Option<(u32, Time)>,
 }
 
 impl End {
@@ -77,6 +79,7 @@ impl End {
                 reader,
                 credit: Credit::default(),
                 sent_weight: 0,
+                renewed: None,
                 is_open: false,
                 ending_sent: false,
             }),
@@ -297,7 +300,20 @@ impl Shard {
         if let Some(writer) =
             writer.filter(|&writer| has_sent && self.slots[writer].wait == Wait::Write(index))
         {
+            let since = self.full_since(writer, index);
             self.block(writer, Wait::Write(index));
+            if let Far::Reader(outbound) = &mut self.ends[index].far {
+                outbound.renewed = Some((self.slots[writer].wait_number, since));
+            }
+        }
+    }
+
+    /// When a writer blocked on this end, however many tokens its reader has been sent since.
+    pub(super) fn full_since(&self, writer: usize, end: usize) -> Time {
+        let slot = &self.slots[writer];
+        match self.ends[end].far {
+            Far::Reader(Outbound { renewed: Some((wait, since)), .. }) if wait == slot.wait_number => since,
+            _ => slot.since,
         }
     }
 

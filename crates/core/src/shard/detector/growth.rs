@@ -53,7 +53,7 @@ impl Shard {
             None => (vec![], None),
         };
         let claim = if proof.is_wanted { Claim::Needed } else { Claim::Unclaimed };
-        let candidates = policy::candidates(&proof.hops, lap_time, |_, _| true);
+        let candidates = policy::candidates(&proof.hops, lap_time, |_| true);
         let growth = Growth::new(candidates, claim, GrowthReason::Deadlock, &proof.hops, place, signature);
         let (askers, cycle) = (proof.asker.into_iter().collect(), proof.hops);
         slot.watch.decision =

@@ -217,12 +217,13 @@ impl Shard {
         // One sighting is not enough at first: a worker that wakes from a pause sees every queue as old.
         let is_confirmed =
             now < sink.starving_until || sink.current.full.iter().any(|full| before.contains(full));
-        let is_starved = |hop: &Hop, full: &Full| {
+        let is_starved = |full: &Full| {
             let patience =
                 if full.consumed > 0 && !is_still { STARVED_IF_READ_BEFORE } else { STARVED_AFTER };
-            full.unmoved >= patience && (is_still || hop.age >= patience || full.unmoved >= FORSAKEN_AFTER)
+            full.unmoved >= patience
+                && (is_still || full.waited >= patience || full.unmoved >= FORSAKEN_AFTER)
         };
-        let candidates = policy::candidates(way, 0, |hop, full| is_confirmed && is_starved(hop, full));
+        let candidates = policy::candidates(way, 0, |full| is_confirmed && is_starved(full));
         if candidates.is_empty() {
             return;
         }

@@ -149,6 +149,8 @@ pub struct Full {
     pub(super) consumed: u64,
     /// How long the reader has taken nothing.
     pub(super) unmoved: Time,
+    /// How long its writer has been kept from running.
+    pub(super) waited: Time,
 }
 
 impl Full {

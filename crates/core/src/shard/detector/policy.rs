@@ -13,11 +13,7 @@ use crate::time::Time;
 const GAIN: f64 = 3.0;
 
 /// The ends that could grow among some waits, the best last. `lap_time` is how long it took to see them.
-pub(super) fn candidates(
-    hops: &[Hop],
-    lap_time: Time,
-    may_grow: impl Fn(&Hop, &Full) -> bool,
-) -> Vec<Candidate> {
+pub(super) fn candidates(hops: &[Hop], lap_time: Time, may_grow: impl Fn(&Full) -> bool) -> Vec<Candidate> {
     let seen = |index: usize| (lap_time * index as Time / hops.len() as Time) as i64;
     let last_block =
         hops.iter().enumerate().map(|(index, hop)| seen(index) - hop.age as i64).max().unwrap_or(0);
@@ -30,11 +26,8 @@ pub(super) fn candidates(
         let prices = prices(&queues);
         let bytes: u64 = queues.iter().map(|full| full.fill()).sum();
         let backlog: f64 = queues.iter().zip(&prices).map(|(full, price)| full.fill() as f64 / price).sum();
-        for ((&index, &full), &price) in branch
-            .iter()
-            .zip(&queues)
-            .zip(&prices)
-            .filter(|&((&index, full), _)| may_grow(&hops[index], full))
+        for ((&index, &full), &price) in
+            branch.iter().zip(&queues).zip(&prices).filter(|((_, full), _)| may_grow(full))
         {
             for side in [Some(full.near), full.far].into_iter().flatten() {
                 let lacks_room = side.room < 2 * full.excess;

@@ -214,6 +214,7 @@ impl Shard {
                 written: queue.written_weight(),
                 consumed: queue.consumed_weight(),
                 unmoved: if self.ends[end].reader.is_some() { self.now - self.ends[end].moved_at } else { 0 },
+                waited: self.now - self.full_since(index, end),
             })
         });
         Hop {
