@@ -66,7 +66,7 @@ impl Driver {
                 }
             }
             Finding::Deadlock(cycle) if findings.stuck.insert(least_process(&cycle)) => {
-                if !self.deadlocks.contains(&least_process(&cycle)) {
+                if !self.deadlocks.contains(&cycle.iter().map(|hop| hop.process).collect()) {
                     events.push(EventKind::Deadlock {
                         cycle: describe.names(&cycle),
                         waits: describe.waits(&cycle),

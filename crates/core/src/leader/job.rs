@@ -78,8 +78,8 @@ pub(super) struct Driver {
     /// Why it cannot be placed, as last committed.
     pub hold: Option<String>,
     pub hindrance: Hindrance,
-    /// The true deadlocks already in the log, by their least process.
-    pub deadlocks: BTreeSet<ProcessId>,
+    /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
+    pub deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     /// It ran out of memory on this many workers, after losing some.
     pub too_few_workers: usize,
     pub audit: Option<Audit>,
@@ -255,7 +255,7 @@ impl Driver {
             (Sequel::Begun, Phase::Beginning) => self.gather_checkpoint(context),
             (Sequel::Stick(processes), Phase::Placed(placed)) => {
                 // Only now is the report known to count: the log ignores one from a run that was cancelled.
-                self.deadlocks.extend(processes.iter().min());
+                self.deadlocks.insert(processes.iter().copied().collect());
                 placed.direct(context.io, self.run, &Directive::Stick(processes));
             }
             (Sequel::Checkpointed(wave, objects), Phase::Placed(placed)) => {
