@@ -47,6 +47,8 @@ pub struct QueueView<'a> {
     pub footprint: Footprint,
     /// The memory that is reserved for it.
     pub reserved: u64,
+    /// Whether its tokens must wait for a checkpoint to save them.
+    pub is_being_saved: bool,
 }
 
 impl Shard {
@@ -73,6 +75,7 @@ impl Shard {
             queue,
             share: end.share.limit,
             footprint: end.footprint,
+            is_being_saved: end.cut.has_unsaved(queue),
             reserved: if end.share.is_retired { 0 } else { end.footprint.least() }
                 + end.footprint.grant(end.share.granted),
         })

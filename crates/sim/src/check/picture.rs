@@ -38,6 +38,7 @@ pub struct End {
     next_weight: u64,
     share: u64,
     pub reserved: u64,
+    pub is_being_saved: bool,
 }
 
 #[derive(Clone, Default)]
@@ -153,9 +154,9 @@ impl<'a> Picture<'a> {
     }
 
     fn observe_queue(&mut self, now: Time, view: QueueView) -> bool {
-        let QueueView { queue, share, reserved, footprint, .. } = view;
+        let QueueView { queue, share, reserved, footprint, is_being_saved, .. } = view;
         let (head, pushed, wanted, weight) = (queue.head(), queue.pushed(), queue.wanted(), queue.weight());
-        let end = End { head, pushed, wanted, weight, share, reserved, next_weight: 0 };
+        let end = End { head, pushed, wanted, weight, share, reserved, is_being_saved, next_weight: 0 };
         let channel = view.channel.map(|id| &mut self.channels[id as usize]);
         let side = usize::from(view.writer.is_none());
         let is_same = |known: &Channel| {

@@ -78,7 +78,12 @@ fn check_starvation(picture: &mut Picture, chain: &[ProcessId], now: Time, free_
     let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
     // A slow store is backpressure, for which nothing may grow.
     let last = &picture.processes[chain[chain.len() - 1] as usize];
-    let is_held = last.wait == WaitView::Saving || last.held_at.is_some_and(|at| now < at + SECOND / 10);
+    let is_sending_held = matches!(last.wait, WaitView::Write(id) if picture.channels[id as usize].ends[0].is_being_saved)
+        && picture.awaited(chain[chain.len() - 1]).is_none()
+        && now < picture.saved_at + SECOND;
+    let is_held = last.wait == WaitView::Saving
+        || is_sending_held
+        || last.held_at.is_some_and(|at| now < at + SECOND / 10);
     let is_starved = !is_held && stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
     let since = picture.processes[chain[0] as usize].starved_since.unwrap_or(now);
     assert!(!is_starved || now < since + ROOM_FOR, "a sink is left to starve: {chain:?} in {picture}");
