@@ -79,7 +79,9 @@ def reading(folder: Path, store: list[str], size: int, history: int) -> Timings:
         )
         yield f"{label}: `cat` of its first 8 bytes", 0, seconds("cat", job, "out_0", "--length", 8, *store)
         clear = functools.partial(shutil.rmtree, files, ignore_errors=True)
-        yield f"{label}: `export`", each * sinks, seconds("export", job, files, *store, before=clear)
+        for words in [["export"], ["export", "--no-sync"]]:
+            took = seconds(*words, job, files, *store, before=clear)
+            yield f"{label}: `{' '.join(words)}`", each * sinks, took
         clear()
         kahn("rm", job, *store)
 
