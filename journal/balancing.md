@@ -48,25 +48,84 @@ a third slower. The benchmark keeps 8 bytes, where the even load is fastest.
 
 ## What it reaches
 
-The aim was 85% of the even load's throughput. **It is missed.** At bc6f56c, on an idle machine of 32 virtual Zen 3 cores, with three
-phases, three runs each:
+The aim is 85% of the even load's throughput. These are three runs each on an idle machine of 32 virtual Zen 3 cores, in GB/s,
+from three sittings:
 
-| shape | even, GB/s | skewed, GB/s | part | CPU-seconds, even and skewed |
+| shape | commit | even | skewed | part |
 | --- | --- | --- | --- | --- |
-| one worker of 16 threads | 487, 498, 499 | 285, 292, 275 | 58.5, 58.6, 55.1% | 277 to 292; 321 to 336 |
-| 8 workers of one thread | 308, 300, 325 | 211, 211, 205 | 68.4, 70.5, 63.1% | 119 to 130; 166 to 172 |
+| one worker of 16 threads | bc6f56c | 487, 498, 499 | 285, 292, 275 | 59, 59, 55% |
+| | 9bbd9cb | 605, 662, 689 | 394, 381, 409 | 65, 58, 59% |
+| | 5e600a4 | 671, 636, 817 | 578, 550, 591 | 86, 86, **72%** |
+| 8 workers of one thread | bc6f56c | 308, 300, 325 | 211, 211, 205 | 68, 70, 63% |
+| | 9bbd9cb | 407, 435, 432 | 372, 319, 429 | 91, 73, 99% |
+| | 5e600a4 | 419, 439, 450 | 457, 411, 437 | 109, 94, 97% |
 
-The two rows lose it differently. Across workers the threads stay 90% busy, but the work takes 35% more CPU. On 16 threads it takes
-17% more, and the threads are only 60% busy, although a move follows most changes of phase within a second or so. So it is the placement
-after a move that falls short, and not the delay.
+At bc6f56c a profile of 8 workers had the kernel rise from 7% to 25% under skew, over half of it in waking and switching threads: small
+batches at the cuts. Three commits answered that, and were not timed apart. 2b59d39 keeps cold chains whole, 9c8cb80 gives a channel room in
+proportion to its measured traffic, and 5d572d8 keeps the switch's bursts long and [relays](relay.md) tokens, which speeds up the even load too.
 
-A later profile of 8 workers, on a busy Zen 4, shows where the extra CPU goes. The additions were about half of the even load's samples and 29% of the
-skewed one's. The kernel rose from 7% to 25%, over half of it in waking and switching threads, and firing's own overhead from 7% to 12%. So it is small
-batches and wake-ups at the cuts, more than copying. The rest is a guess. The hottest branch must be cut on both shapes, and every
-16 KiB token then crosses a socket or a cache. That crossing is probably dearer than placement assumes, which would leave a piece of
-the hot chain as the bottleneck while the model sees nothing to gain. Cold branches also fire on single tokens, not on bursts. On six
-threads, where no branch need be cut, the part was 76 to 88% in one worker and 81 to 103% across six, on a busy machine. The next step
-is to measure each crossing, and to mend the present placement instead of making a new one.
+### Why 16 threads stayed at 60%
+
+We had guessed that a crossing costs more than placement assumes. Printing each thread's load, and the time of each piece of the hottest
+chain, showed otherwise. The same three pieces ran at 700,000 tokens a second after some moves, and at 330,000 to 460,000 after others,
+with every thread partly idle. There were two causes.
+
+- **A fast run spoilt the next.** At full speed more queues within threads counted as busy, and together they passed the memory allowed
+  for speed. The largest grants were cut first, and those were the hot chain's windows: from 2 or 3 MiB to 0.5. Now all busy channels give up
+  the same part of their time (a692736).
+- **A cut left a ghost.** The stage after a cut takes 1 to 2 µs for a token, against 0.3, since the token is in another core's cache. That was
+  learnt as its own cost, so the present placement always looked mendable. The next move cut in the wrong places, and doubled the price
+  of the one that a new phase needed, which then came up to 8 s late. Now a short firing is given the median time of its like, as far as
+  0.1 ns a byte explains the gap (5a25b5c). The limit keeps a process that really is heavier from being misread.
+
+Skewed GB/s on 16 threads, with `--tokens 3000000`. Only figures in one column are of one sitting.
+
+| variant | first | second | third |
+| --- | --- | --- | --- |
+| 9bbd9cb | 400, 456, 381 | 449, 386, 438 | |
+| with windows of at most 1 MiB | 378, 342, 354 | | |
+| with a port's depth in proportion to its traffic | 472, 439, 435 | | |
+| with no ghosts, and a crossing at twice the price | 474, 534, 446 | | |
+| with windows kept | | 459, 465, 414 | |
+| with windows kept by shortening only local queues | | 350, 383, 478 | |
+| the same, and no ghosts | | 500, 485, 496 | |
+| with **windows kept and no ghosts** | | | 526, 525, 556 |
+| and doublings that also wear off under an uneven load | | | 544, 537, 552 |
+| and **depth in proportion** as well | | | 543, 547, 559 |
+| with no doubling after a move that should save 30%, instead of the wearing off | | 504, 565, 531 | 546, 557, 563 |
+
+The bold changes were kept. Depth in proportion gained in every trial, though never beyond the noise. The two changes to doubling gained too little
+for the risk of flapping.
+
+Between workers, cutting the hottest chain in two costs about what it saves. With ghosts gone it was cut more often, and 8 workers fell
+from a median of 307 GB/s to 287, in six runs each. Asking a cut for a gain of 15% gave 337. That rule would also stop any chain at six pieces,
+so 5e600a4 asks for a part of the cut's own cost instead.
+
+An earlier attempt, made before that profile, gained nothing: 406, 399 and 333 GB/s on 16 threads and 312, 328 and 326 on 8 workers, beside
+the rows of 9bbd9cb above. It forgot old costs when evenness fell sharply, let doublings wear off, asked a cut for 10%, and kept the switch
+out of a full chain's cluster.
+
+### What limits it
+
+The hottest branch gets 16.3% of the tokens, and takes 10 to 13 µs over each. Uncut, that allows 470,000 to 610,000 tokens a second. The even
+load makes 540,000 on 8 workers, so no cut is needed there. On 16 threads it makes 820,000 or more, so the chain must be in three pieces, and
+the second hottest in two. Each piece pays for a cache miss, and the slowest takes about 7 µs, which allows 880,000.
+
+Between moves it makes 700,000 to 750,000, with the busiest thread full and the mean at 80%. The rest goes at the changes of phase, when the
+new hot chain runs uncut for about half a second. The run at 72% had an unusually fast even load, and no slower a skewed one. Only running
+one stateless stage on several threads would avoid the misses, and that was not built.
+
+**The gain is not general.** On 100 branches of 30 stages and 32 KiB, which nothing was tuned on, 5e600a4 is level with 8319f73. These
+graphs are too small for their queues to use up the memory for speed.
+
+| `--tokens 1500000 --branches 100 --stages 30 --size 32768 --seed 7` | 8319f73, GB/s | 5e600a4, GB/s |
+| --- | --- | --- |
+| `--workers 2 --threads 4 --exponent 0.8` | 373, 382, 372 | 455, 379, 336 |
+| `--threads 12 --exponent 1.2` | 353, 372, 345 | 379, 332, 351 |
+
+The first shape kept 76, 100 and 80% of its even load at 9bbd9cb, and still draws up to nine moves for three phases. It was not profiled.
+
+### Other loads
 
 The even load is not always left alone. Its branches end at different times, which draws one or two moves in the last second. On 16
 threads there were also one to three moves of about 0.1 s in the middle of the run.

@@ -40,3 +40,20 @@ and TLS rules it out between machines, so it was not built. Holding workers to c
 
 What is left is the kernel: clearing pages 19%, copying 12%, and waking the task that waits for readiness about 20%. Bare TCP makes 1.5 to 1.8,
 so 1.5 times timely would mean doing nothing else, whereas this benchmark also fills and sums every token.
+
+## The targets are missed
+
+The aims are 1.5 times timely and 3 times Flink. Three runs on 16 idle Zen 3 cores, in GB per CPU-second, with the worst in brackets:
+
+| processes | 4b69e7d | 5e600a4 | timely | Flink | over timely | over Flink |
+| --- | --- | --- | --- | --- | --- | --- |
+| free to use any core | 1.07 (1.02) | 1.07 (0.97) | 0.71 (0.70) | 0.45 (0.40) | 1.39 (1.38) | 2.2 (2.2) |
+| each held to one core | 1.21 (1.16) | 1.29 (1.07) | 1.09 (1.06) | | 1.12 (1.01) | |
+
+Making tokens without clearing them (9fa45ed) changed nothing that these runs can show. Nor could room for busy channels (9c8cb80): these kinds
+declare no traffic, and it is measured only for a move. An earlier sitting had 1.61 times timely. kahn made 1.03 then, and timely 0.63, so the
+ratio moves with the peer's day.
+
+A profile of six workers, each held to a core of a busy Zen 5, has 79% of the samples in the kernel: 21% in waking and switching threads, 15% in
+copying and 5% in allocating and clearing pages, with the rest spread over TCP. So with no work at all outside the kernel, the pinned row would be about 1.4
+times timely. Only fewer, larger writes or `vmsplice` would cut the kernel's part, and both were turned down above.

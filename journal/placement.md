@@ -81,6 +81,8 @@ allows over four times real time, where the aim is two. A split would also send 
 | Heavy lone processes always went first (not committed) | One shared `zip` made it cut 15 of 16 chains on 16 threads | Chains that divide evenly go first, whole |
 | Any cluster could be cut (63d8dc7) | On 400 workers, 4.6 GB/s crossed between beamformers and their own correlators | A cluster that is mostly one process stays whole: none crosses, and the balance is the same 1.40 |
 | The last stage sliced had no slack (54b2f49) | On 400 workers, 0.8 GB/s crossed inside antennas | It may use the room below the busiest worker, which keeps antennas whole |
+| Only hot chains left the line, and a cluster was classed by its heaviest task (before 2b59d39) | With measured costs, noise chose that task, and every slice's end cut a cold chain | If one chain is hot, all but the lightest are placed whole. The kind with most work in all gives the class |
+| A hot chain was cut for any modelled gain (before 5e600a4) | Between workers the two halves were [slower than the whole](balancing.md#why-16-threads-stayed-at-60) | A cut must save 30% of what it costs at each end. The stand-in observation's figures are unchanged, from 2 to 1,000 workers |
 
 ## Feedback channels
 
