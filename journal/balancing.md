@@ -75,7 +75,7 @@ with every thread partly idle. There were two causes.
   the same part of their time (a692736).
 - **A cut left a ghost.** The stage after a cut takes 1 to 2 µs for a token, against 0.3, since the token is in another core's cache. That was
   learnt as its own cost, so the present placement always looked mendable. The next move cut in the wrong places, and doubled the price
-  of the one that a new phase needed, which then came up to 8 s late. Now a short firing is given the median time of its like, as far as
+  of the one that a new phase needed. That is probably why a hot chain sometimes ran uncut for 5 to 8 s. Now a short firing is given the median time of its like, as far as
   0.1 ns a byte explains the gap (5a25b5c). The limit keeps a process that really is heavier from being misread.
 
 Skewed GB/s on 16 threads, with `--tokens 3000000`. Only figures in one column are of one sitting.
@@ -83,8 +83,8 @@ Skewed GB/s on 16 threads, with `--tokens 3000000`. Only figures in one column a
 | variant | first | second | third |
 | --- | --- | --- | --- |
 | 9bbd9cb | 400, 456, 381 | 449, 386, 438 | |
-| with windows of at most 1 MiB | 378, 342, 354 | | |
 | with a port's depth in proportion to its traffic | 472, 439, 435 | | |
+| the same, and windows of at most 1 MiB | 378, 342, 354 | | |
 | with no ghosts, and a crossing at twice the price | 474, 534, 446 | | |
 | with windows kept | | 459, 465, 414 | |
 | with windows kept by shortening only local queues | | 350, 383, 478 | |
@@ -115,15 +115,15 @@ Between moves it makes 700,000 to 750,000, with the busiest thread full and the 
 new hot chain runs uncut for about half a second. The run at 72% had an unusually fast even load, and no slower a skewed one. Only running
 one stateless stage on several threads would avoid the misses, and that was not built.
 
-**The gain is not general.** On 100 branches of 30 stages and 32 KiB, which nothing was tuned on, 5e600a4 is level with 8319f73. These
-graphs are too small for their queues to use up the memory for speed.
+**The gain is not general.** On 100 branches of 30 stages and 32 KiB, which nothing was tuned on, 5e600a4 is level with 8319f73. Probably
+these graphs are too small for their queues to use up the memory for speed.
 
 | `--tokens 1500000 --branches 100 --stages 30 --size 32768 --seed 7` | 8319f73, GB/s | 5e600a4, GB/s |
 | --- | --- | --- |
 | `--workers 2 --threads 4 --exponent 0.8` | 373, 382, 372 | 455, 379, 336 |
 | `--threads 12 --exponent 1.2` | 353, 372, 345 | 379, 332, 351 |
 
-The first shape kept 76, 100 and 80% of its even load at 9bbd9cb, and still draws up to nine moves for three phases. It was not profiled.
+The first shape kept 76, 100 and 80% of its even load at 9bbd9cb, and still draws four to nine or more moves for three phases. It was not profiled.
 
 ### Other loads
 
