@@ -66,12 +66,14 @@ def acknowledged_input_stays(history: History) -> Findings:
 def deadlocks_are_true(history: History) -> Findings:
     for job in history.jobs:
         state, code = ("deadlocked", 3) if job.deadlock else ("finished", 0)
-        statuses = [entry["status"] for entry in history.of("status", job.name)]
-        stops = {status["state"] for status in statuses} - {"waiting", "running", "paused"}
-        last = [(status["state"], status["cause"]) for status in statuses[-1:]]
-        yield Evidence(
-            stops == {state} and last[0][0] == state, f"{job.name} stopped as {stops}; last {last}"
-        )
+        statuses = history.of("status", job.name)
+        stops = [
+            entry for entry in statuses if entry["status"]["state"] not in ("waiting", "running", "paused")
+        ]
+        # A call that overlaps the first to show the stop may show what came before it.
+        later = [entry for entry in statuses if stops and entry["start"] > stops[0]["time"]]
+        shown = {(entry["status"]["state"], entry["status"]["cause"]) for entry in stops + later}
+        yield Evidence({each for each, _ in shown} == {state}, f"{job.name} stopped as {shown}")
         codes = [entry["code"] for entry in history.of("exit", job.name) if entry["command"] == "wait"]
         yield Evidence(codes == [code], f"wait for {job.name} exited with {codes}")
         reports = [
