@@ -262,3 +262,31 @@ calmer host, and a seed doesn't fix the timing, so they don't cancel the failure
 
 Seed 74 met a known break: every MinIO server refused `curl`'s puts until 15.4 s after a restart, and seven jobs stood still for 15.05 to 16.3 s.
 They went on within 1.7 s of the first put that was taken. Outside that, its worst resumption was 2.7 s.
+
+## 226 faults on real machines, at 5e600a4
+
+Two clusters ran side by side for 1,130 s, each once. Each had three etcd members, four MinIO servers, six workers and the recorder, on
+virtual machines (AMD EPYC) of two to four cores with a tunnelled network. Three more took the place of destroyed workers. The clusters had their own jobs and
+faults, but shared the faults' lengths, the power cuts and the destructions. Three in five power cuts were also silent.
+
+Each lost three workers, an etcd member for good, and a MinIO machine twice: it came back empty after 50 to 100 s, and later went for good. The loss
+of MinIO's counted as repaired at once, and the others as lasting 12 s. A rehearsal at 9bbd9cb, with 11 faults, had held.
+
+| | seed 91, spools | seed 92, no spools | one machine: seed 83, a directory |
+| --- | --- | --- | --- |
+| faults | 113 | 113 | 102 |
+| worst replacement, of 10 s | 8.3 | 4.9 | 3.5 |
+| worst resumption, of 15 s | 17.0, excused; else 11.5 | 16.9, excused | 1.8 |
+| worst untouched job, of 4 s | 1.4 | 0.9 | 1.0 |
+| peak memory, of 256 MiB | 62 | 90 | 112 |
+| verdict | **`deadlocks_are_true` broke**, by the check's error | all held | all held |
+
+The excused pauses were MinIO refusing `curl`'s puts for 15.4 s after all its servers had restarted.
+
+**The check's error.** It asked that the last status to *return* showed the job stopped. Four times a `status` took 1.3 to 1.6 s and said
+`running`, while a `jobs` that began later returned sooner and said `finished`. Calls that overlap may answer either way. Now every status that
+*begins* after the first to show a stop must show it too. Seed 91's record passes that, and fails it once such a call is moved after the stop, or a job's stop is removed.
+The change was reviewed before it landed.
+
+**A date that is ahead hurries a paced source.** In seed 91, workers' dates went an hour ahead at 183 s, and four of the eight long jobs then finished
+at 199 to 608 s, with the right bytes. So the rest of that run had less load.
