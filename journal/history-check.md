@@ -267,7 +267,7 @@ They went on within 1.7 s of the first put that was taken. Outside that, its wor
 
 Two clusters ran side by side for 1,130 s, each once. Each had three etcd members, four MinIO servers, six workers and the recorder, on
 virtual machines (AMD EPYC) of two to four cores with a tunnelled network. Three more took the place of destroyed workers. The clusters had their own jobs and
-faults, but shared the faults' lengths, the power cuts and the destructions. Three in five power cuts were also silent.
+faults, but shared the faults' lengths, the power cuts and the destructions. About half of the power cuts were also silent.
 
 Each lost three workers, an etcd member for good, and a MinIO machine twice: it came back empty after 50 to 100 s, and later went for good. The loss
 of MinIO's counted as repaired at once, and the others as lasting 12 s. A rehearsal at 9bbd9cb, with 11 faults, had held.
@@ -290,3 +290,37 @@ The change was reviewed before it landed.
 
 **A date that is ahead hurries a paced source.** In seed 91, workers' dates went an hour ahead at 183 s, and four of the eight long jobs then finished
 at 199 to 608 s, with the right bytes. So the rest of that run had less load.
+
+## The last check, at 110e6cd
+
+The simulator found two bugs in 5e600a4, so everything was run again on their fix, with new seeds and each once. **Every promise held.**
+The real machines were as above, with 14 at work in each cluster, and 12 at the end. All eight long jobs ran throughout.
+
+| faults on real machines | both runs |
+| --- | --- |
+| partitions: a worker or the leader alone, halves, one way, one pair, flapping, from the store, from clients | 63 |
+| kills and restarts, of workers and of the store's servers | 49 |
+| power cuts (of every server and worker at once) | 42 (10) |
+| jumps of workers' real clocks | 29 |
+| pauses | 25 |
+| machines destroyed: six workers, of which four led; four of MinIO; two of etcd | 12 |
+| garbage | 6 |
+
+| | seed 93 | seed 94 | seed 85 | seed 86 |
+| --- | --- | --- | --- | --- |
+| where | real machines, spools | real machines | one machine, a directory | one machine, every flag |
+| seconds; faults | 1,130; 113 | 1,130; 113 | 420; 88 | 480; 59 |
+| load on 32 cores: median (most) | | | 43 (78) | 150 (190) |
+| worst replacement, of 10 s | 4.8 | 4.0 | 3.4 | 4.9 |
+| worst resumption, of 15 s | **17.3**, excused; else 9.5 | **17.7**, excused; else 10.3 | 1.7 | 11.3 |
+| worst untouched job, of 4 s | 0.7 | 1.4 | 0.9 | 1.5 |
+| worst deadlock stall, of 5 s | 0.32 | 0.03 | 0.02 | 0.15 |
+| peak memory, of 256 MiB | 75 | 81 | 97 | 74 |
+| longest that MinIO withheld an object, of 120 s | 47 | 108 | | 109 |
+
+Each real run met the known break once: after a power cut of everything, MinIO refused `curl`'s puts for 15.9 s, and the jobs went on within
+1.9 s of its taking one. No verdict of those two runs rests on the excuse for withheld objects. Under the old order of statuses, seed 93 would have broken `deadlocks_are_true` once, by the
+same overlap of two calls.
+
+The 226 faults are the sum of two histories. One history of 200 was not tried, for fear of running MinIO's small disks out of inodes: each put of output
+takes two on every disk, and 950 s took 127,000.
