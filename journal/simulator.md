@@ -150,6 +150,7 @@ Each further million from 90,000,000 was run after the last one's failures were 
 | --- | --- | --- | --- |
 | 90,000,000 | 5e600a4 | 5 | [a reader that peeks](starvation.md#a-reader-that-peeks), and [a restore beside another job](memory.md#a-restore-beside-another-job). That million then passed |
 | 92,000,000 | with those two fixes | 2 | below |
+| 94,000,000 | 110e6cd | 0 | one seed, a job being stopped, took minutes of CPU in its leader's node and then passed. It was not identified |
 
 - 92,397,527: a job reported a deadlock, was stopped, lost a worker, and replayed into another cycle with the same least process. The leader took it for the
   one that it had reported. It now compares whole cycles.
