@@ -160,3 +160,6 @@ grew, from 173 MB in the second quarter to 233 in the last; the first was 212, a
 that is taken for noise. The run of 125 minutes, on 4945f33, found that a dead run's uncommitted output was never deleted
 ([stray output](stray-output.md)); the rule missed that at the end, because most of it came early. With that mended, 3.6 MB stayed in the
 run of 101 minutes, from a spell in which the machine was overloaded. What they were was not looked into.
+
+A run of 122 minutes at 9bbd9cb then had its faults throughout. It [stayed flat](../docs/performance.md#soaks) by the same rule, and left at most 0.3 MB
+that no record named. No run has lasted a 12-hour night.

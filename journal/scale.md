@@ -104,8 +104,3 @@ that were ahead waited 5 s for them, and said so. Each queue now takes a fair pa
 The dump deadlock closes only when the whole pipeline has drained. If that takes over 2 s, the `weights` sinks find their
 antennas' dump queues starved first, and grow them one by one: up to 2,400 events, for the same capacities. That is what the
 rule for starvation asks, and at real time the drain should take a fraction of a second.
-
-## The soak, again
-
-The first long soaks lost most of their faults to a bug in the script. One of 122 minutes at 9bbd9cb had them throughout, and
-[stayed flat](../docs/performance.md#soaks). No run has lasted a 12-hour night.
