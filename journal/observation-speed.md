@@ -95,3 +95,18 @@ Running the pair in both orders is the next step.
 
 The runtime's own share came to 5.0% of 154,040 samples, where under 5% was wanted; it was 3.3 to 4.2% on the Zen 3. It has not been
 divided further. Sockets, at 16%, are the larger prize.
+
+## On an idle Zen 5
+
+At 110e6cd, with earlier runs to warm the memory and one pair in the other order, the defaults had 96.2, 97.1 and 95.7% of the speed with capacities
+given. So the gap is about 4%, as guessed, and the 86% was probably the first touch. The baseline made 78 MB/s a core against 91; on the Zen 4 the two had
+been level (91 and 93, with one run of 130 on a quieter host).
+
+**The runtime's share** was 7.0 and 6.3% at 9bbd9cb, with other jobs on the machine. The profile is flat: `mi_free` leads with 0.5%, and nothing else
+has more than 0.35%. The benchmark goes by the running function alone, and counts whatever it doesn't know as the runtime's. With frame pointers,
+the 6.3% divided into 2.4 below the sockets' code (allocating, decoding and freeing), 0.8 below a stage's firing, and 3.0 for scheduling, queues and
+credit. By callers, then, the target is met. I kept the stricter method, since it was fixed before the result. What limits it is the number of tokens that
+cross between workers, each of which is allocated, queued, credited and freed.
+
+**A wrong pace.** I took 0.37 for half the top rate, from a bound of 162 MB/s a core. By the time of the runs the host allowed about 100, so it was three
+quarters, and neither build caught up after its kill. A pace must be set from a run in the same sitting. The runs at 0.24 have no baseline beside them.
