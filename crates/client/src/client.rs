@@ -4,8 +4,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kahn_core::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
 use kahn_network::did_you_mean;
+use kahn_protocol::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
 use kahn_store::Store;
 
 use crate::patience::Patience;

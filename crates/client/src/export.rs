@@ -6,8 +6,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use kahn_core::ledger::Job;
 use kahn_network::{ProcessId, check_name};
+use kahn_protocol::ledger::Job;
 
 use crate::{Client, Cursor, Selection, bad_input};
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use kahn_core::ledger::{self, Chapter, Event, Extent, Job};
+use kahn_protocol::ledger::{self, Chapter, Event, Extent, Job};
 
 use crate::Client;
 

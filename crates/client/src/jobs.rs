@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use bytes::Bytes;
-use kahn_core::ledger::{Change, Job, JobChange, JobOptions, Submission};
 use kahn_network::{ChannelSpec, Graph, Network, ProcessSpec};
 use kahn_process::Registry;
+use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission};
 
 use crate::{Client, bad_input};
 

@@ -28,7 +28,7 @@ mod tests;
 pub use client::Client;
 pub use export::{Durability, SinkFiles};
 pub use history::Cursor;
-pub use kahn_core::ledger;
+pub use kahn_protocol::ledger;
 pub use output::Selection;
 pub use status::{NO_WORKER, SinkStatus, Status, StopStatus};
 pub use stopping::{Shortfall, Shortfalls};

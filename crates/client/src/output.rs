@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_core::ledger::{Chapter, Job, SavedObject, Segment};
 use kahn_network::{ProcessId, did_you_mean, stage_of};
+use kahn_protocol::ledger::{Chapter, Job, SavedObject, Segment};
 use kahn_store::Store;
 
 use crate::history::Picked;

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kahn_core::ledger::{JobState, StopPosition};
-use kahn_core::plan::Contact;
-use kahn_core::shard::Usage;
 use kahn_process::engine::Ending;
+use kahn_protocol::ledger::{JobState, StopPosition};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::usage::Usage;
 use serde::Serialize;
 
 use crate::Client;

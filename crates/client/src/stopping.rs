@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kahn_core::ledger::{Change, Job, JobChange};
 use kahn_ingest::Journal;
+use kahn_protocol::ledger::{Change, Job, JobChange};
 
 use crate::{Client, bad_input};
 

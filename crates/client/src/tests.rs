@@ -3,10 +3,10 @@
 use std::fs;
 
 use anyhow::Result;
-use kahn_core::ledger::*;
-use kahn_core::plan::Contact;
 use kahn_kinds::{Count, Sink};
 use kahn_network::{Network, ProcessId};
+use kahn_protocol::ledger::*;
+use kahn_protocol::plan::Contact;
 use tempfile::TempDir;
 
 use crate::{BadInput, Client, Cursor, Selection};

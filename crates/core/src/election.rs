@@ -8,11 +8,12 @@
 //! ranks them: a few heirs look at once, the others ever later, and whoever wins summons the rest.
 //! Opening a link to each would take seconds, so in a large cluster all keep one to the first heir.
 
-use crate::control::{Control, Profile, SILENCE, reticence};
+use kahn_protocol::control::{Control, Profile, SILENCE, reticence};
+use kahn_protocol::ledger::{self, Change, Ledger, Record};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds, scramble};
+
 use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
-use crate::ledger::{self, Change, Ledger, Record};
-use crate::plan::Contact;
-use crate::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds, scramble};
 
 /// After this much silence a follower starts to watch the log.
 const DOUBT: Time = SECOND;

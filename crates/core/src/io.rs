@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kahn_network::ProcessId;
-
-use crate::control::Control;
-use crate::ledger::{LogTail, RunId};
-use crate::plan::Contact;
-use crate::shard::{Order, Report, ShardSeed};
-use crate::time::{MILLISECOND, Moment, NEVER, SECOND, Time};
+use kahn_protocol::control::Control;
+use kahn_protocol::ledger::{LogTail, RunId};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, Moment, NEVER, SECOND, Time};
+use kahn_shard::{Order, Report, ShardSeed};
 
 const RETRY_DELAY: Time = 200 * MILLISECOND;
 /// A quiet journal is an answer too, so that any request which lasts is the store's doing.

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kahn_process::Registry;
+use kahn_protocol::budget::Budget;
+use kahn_protocol::control::{BEAT, Control, News, Profile, Timings};
+use kahn_protocol::ledger::{Ledger, WorkerId};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{Moment, SECOND, Time};
 
-use crate::budget::Budget;
-use crate::control::{BEAT, Control, News, Profile, Timings};
 use crate::election::{Election, Outcome, open_link};
 use crate::io::{Action, Input, Io, Link};
 use crate::leader::Leader;
-use crate::ledger::{Ledger, WorkerId};
-use crate::plan::Contact;
-use crate::time::{Moment, SECOND, Time};
 use crate::worker::Worker;
 
 /// What a node is made from.

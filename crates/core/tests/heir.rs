@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kahn_core::budget::Budget;
-use kahn_core::control::{Control, Timings};
 use kahn_core::io::{Action, Input, Link};
-use kahn_core::plan::Contact;
-use kahn_core::time::Moment;
 use kahn_core::{Node, NodeConfig};
+use kahn_protocol::budget::Budget;
+use kahn_protocol::control::{Control, Timings};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::Moment;
 
 fn contact(id: u8) -> Contact {
     Contact { id: id.into(), address: ([10, 0, 0, id], 7400).into() }

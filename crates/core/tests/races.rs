@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kahn_core::budget::Budget;
-use kahn_core::control::{Answer, Control, Profile, Question, Timings};
 use kahn_core::io::{Action, Input, Link, Reply, Request, Ticket};
-use kahn_core::ledger::{
+use kahn_core::{Node, NodeConfig};
+use kahn_protocol::budget::Budget;
+use kahn_protocol::control::{Answer, Control, Profile, Question, Timings};
+use kahn_protocol::ledger::{
     self, Change, Extent, Job, JobChange, JobOptions, JobState, Ledger, LogTail, Record, Submission,
 };
-use kahn_core::plan::Contact;
-use kahn_core::time::{MILLISECOND, Moment, Time};
-use kahn_core::{Node, NodeConfig};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, Moment, Time};
 
 const JOB: &str = "night";
 

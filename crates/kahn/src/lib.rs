@@ -22,14 +22,15 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
+pub use kahn_client as client;
+pub use kahn_kinds as kinds;
+pub use kahn_network as network;
+pub use kahn_process as process;
 pub use kahn_process::Registry;
+pub use kahn_radio as radio;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
-pub use {
-    kahn_client as client, kahn_kinds as kinds, kahn_network as network, kahn_process as process,
-    kahn_radio as radio,
-};
 
 /// Everything that writing and testing a kind usually needs.
 pub mod prelude {

@@ -59,8 +59,9 @@ pub use token::{Element, Token};
 
 /// Everything that a kind's source file usually needs.
 pub mod prelude {
-    pub use crate::{Declaration, Element, In, Kind, Out, Read, Reads, Size, Token, Writes};
     pub use anyhow::{Context, Result, bail, ensure};
     pub use schemars::JsonSchema;
     pub use serde::{Deserialize, Serialize};
+
+    pub use crate::{Declaration, Element, In, Kind, Out, Read, Reads, Size, Token, Writes};
 }

@@ -29,7 +29,6 @@ mod yardstick;
 use kahn_dsp::{Ci8, Isa};
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
-
 pub use observation::{Manifest, Observation, RecordingFormat, Site, StormTruth, Truth};
 
 /// Adds the observation's own kinds. It also uses the general-purpose ones, and `recording`.

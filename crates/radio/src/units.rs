@@ -1,6 +1,7 @@
 //! The instrument's fixed figures.
 
-use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, SPECTRA, beamform::POWERS};
+use kahn_dsp::beamform::POWERS;
+use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, SPECTRA};
 
 /// Complex samples a second, for each antenna.
 pub const SAMPLE_RATE: f64 = kahn_recordings::SAMPLE_RATE as f64;

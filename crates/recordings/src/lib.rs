@@ -27,7 +27,6 @@ mod writer;
 
 use bytemuck::{Pod, Zeroable};
 use kahn_process::{Element, Registry};
-
 pub use reader::{Description, Position, Reader, Selection};
 pub use recording::Recording;
 pub use writer::Writer;

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use kahn_core::control::{Answer, Control, Overview, Question, Why};
-use kahn_core::plan::Contact;
+use kahn_protocol::control::{Answer, Control, Overview, Question, Why};
+use kahn_protocol::plan::Contact;
 use kahn_store::Store;
 
 use crate::wire::{self, Greeting};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use kahn_core::time::{Clock, Moment, Time};
+use kahn_protocol::time::{Clock, Moment, Time};
 
 /// Time since the worker started.
 #[derive(Clone, Copy)]

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use kahn_core::control::Control;
 use kahn_core::io::{Action, Input, Link, Request, Ticket};
-use kahn_core::ledger::RunId;
-use kahn_core::plan::Contact;
+use kahn_protocol::control::Control;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
 use kahn_store::Store;
 use kahn_transport::{Credentials, Stream};
 use tokio::runtime::Handle;

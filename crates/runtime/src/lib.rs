@@ -21,7 +21,7 @@ mod wire;
 mod worker;
 
 pub use ask::{LeaderGone, drain, may_leave, overview, why};
-pub use kahn_core::control::{Overview, Why, WorkerView};
-pub use kahn_core::plan::Contact;
-pub use kahn_core::shard::Usage;
+pub use kahn_protocol::control::{Overview, Why, WorkerView};
+pub use kahn_protocol::plan::Contact;
+pub use kahn_protocol::usage::Usage;
 pub use worker::{WorkerConfig, run_worker};

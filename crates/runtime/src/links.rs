@@ -2,9 +2,9 @@
 
 use std::io;
 
-use kahn_core::control::Control;
 use kahn_core::io::{Input, Link};
-use kahn_core::plan::Contact;
+use kahn_protocol::control::Control;
+use kahn_protocol::plan::Contact;
 use kahn_transport::{Credentials, Stream};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc::UnboundedReceiver;

@@ -16,10 +16,10 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
 use kahn_core::io::Input;
-use kahn_core::ledger::{RunId, WorkerId};
-use kahn_core::plan::Contact;
-use kahn_core::shard::Message;
 use kahn_process::Filling;
+use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::plan::Contact;
+use kahn_shard::Message;
 use kahn_transport::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWrite, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_core::io::{QUIET_AFTER, Reply, Request};
-use kahn_core::ledger::LogTail;
 use kahn_ingest::Journal;
+use kahn_protocol::ledger::LogTail;
 use kahn_store::Store;
 
 #[derive(Clone)]

@@ -6,8 +6,8 @@ use std::hint::black_box;
 use std::io::{BufRead, BufReader};
 use std::time::{Duration, Instant};
 
-use kahn_core::control::Timings;
 use kahn_process::Registry;
+use kahn_protocol::control::Timings;
 
 use crate::lane::lower_priority;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kahn_core::budget::Budget;
+use kahn_protocol::budget::Budget;
 use tokio::sync::watch;
 
 use crate::driver::Runs;

@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use kahn_core::ledger::WorkerId;
-use kahn_core::plan::Contact;
+use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::plan::Contact;
 use kahn_transport::{Credentials, Stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -68,9 +68,9 @@ pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unp
 
 #[cfg(test)]
 mod tests {
-    use kahn_core::control::Control;
-    use kahn_core::ledger::RunId;
-    use kahn_core::shard::Message;
+    use kahn_protocol::control::Control;
+    use kahn_protocol::ledger::RunId;
+    use kahn_shard::Message;
 
     use super::*;
 

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kahn_core::budget::Budget;
 use kahn_core::io::{Action, Input};
-use kahn_core::plan::Contact;
 use kahn_core::{Node, NodeConfig};
 use kahn_process::Registry;
+use kahn_protocol::budget::Budget;
+use kahn_protocol::plan::Contact;
 use kahn_store::Store;
 use kahn_transport::Listener;
 use tokio::runtime::Handle;

@@ -4,7 +4,7 @@
 //! after some occasion has come a few times, and then sets the next.
 
 use fastrand::Rng;
-use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use crate::{pick, spread};
 
@@ -75,7 +75,8 @@ pub struct Trap {
 
 impl Trap {
     pub fn draw(random: &mut Rng) -> Self {
-        use {Fault::*, Occasion::*};
+        use Fault::*;
+        use Occasion::*;
         let (occasion, most) = pick(
             random,
             &[

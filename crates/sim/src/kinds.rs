@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use kahn_core::time::{MICROSECOND, MILLISECOND, Time};
 use kahn_kinds as general;
 use kahn_process::Registry;
 use kahn_process::prelude::*;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, Time};
 
 pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
     let mut registry = Registry::default();

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use kahn_core::time::{MILLISECOND, SECOND, Time};
 use kahn_network::{ByteSize, Network};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use serde_json::{Value, json};
 
 use crate::{pick, spread};

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use fastrand::Rng;
-use kahn_core::ledger::JobOptions;
-use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use kahn_network::reference::{self, Meaning};
 use kahn_network::{Graph, GraphProcess, Network};
+use kahn_protocol::ledger::JobOptions;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use crate::faults::Trap;
 use crate::kinds::{METER, Meter, Pace, REGISTRY};

@@ -1,6 +1,8 @@
 //! The one error type.
 
-use std::{fmt::Display, io, path::Path};
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
 
 /// The result of a call to a store or its log.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,18 +1,17 @@
 //! Durable operations on local files. They block.
 
-use std::{
-    fmt::Display,
-    fs::{self, DirBuilder, File, Permissions},
-    io::{ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
-    path::Path,
-    time::Duration,
-};
+use std::fmt::Display;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+use std::time::Duration;
 
 use tempfile::NamedTempFile;
 use walkdir::WalkDir;
 
-use crate::{Error, Result, error::At};
+use crate::error::At;
+use crate::{Error, Result};
 
 const OWNER_ONLY: u32 = 0o700;
 const STICKY: u32 = 0o1000;

@@ -1,10 +1,12 @@
 //! The HTTP client under both S3 and etcd.
 
-use std::{net::IpAddr, time::Duration};
+use std::net::IpAddr;
+use std::time::Duration;
 
 use reqwest::{Certificate, ClientBuilder, Url};
 
-use crate::{Error, Result, settings::Settings};
+use crate::settings::Settings;
+use crate::{Error, Result};
 
 /// Long enough for one lost SYN to be sent again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

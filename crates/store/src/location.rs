@@ -1,8 +1,10 @@
 //! Where a store is.
 
-use std::{fmt, path::PathBuf};
+use std::fmt;
+use std::path::PathBuf;
 
-use crate::{Error, Result, error::At};
+use crate::error::At;
+use crate::{Error, Result};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Location {

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use ::http::{HeaderMap, HeaderName, HeaderValue};
 use futures_util::FutureExt;
-use object_store::{
-    ClientOptions, ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    client::{HttpClient, HttpConnector},
-};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
-use crate::{Error, Result, endpoints::Greeting, error::Kind, http, settings::Settings};
+use crate::endpoints::Greeting;
+use crate::error::Kind;
+use crate::settings::Settings;
+use crate::{Error, Result, http};
 
 /// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
 const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";

@@ -1,6 +1,7 @@
 //! The environment variables that say how to reach S3 and etcd.
 
-use std::{collections::BTreeMap, path::Path};
+use std::collections::BTreeMap;
+use std::path::Path;
 
 use crate::{Error, Result};
 

@@ -3,10 +3,8 @@
 //! A log in a directory fences a paused writer by listing its snapshots. NFS and SMB clients answer from a
 //! cache, so two machines could each believe a different record at one index.
 
-use crate::{
-    descriptor::{self, Descriptor},
-    location::Location,
-};
+use crate::descriptor::{self, Descriptor};
+use crate::location::Location;
 
 /// What `statfs` calls NFS, SMB, SMB 2 and CIFS.
 const CACHING: [u32; 4] = [0x6969, 0x517b, 0xfe53_4d42, 0xff53_4d42];

@@ -1,27 +1,20 @@
 //! Finding, setting up and opening a store.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::PutMode;
 
-use crate::{
-    Error, InitOptions, Result, Store,
-    descriptor::{self, Descriptor},
-    error::{At, Kind, optional},
-    etcd,
-    files::{self, Staged, off_thread},
-    http,
-    location::Location,
-    log::{DirectoryLog, EtcdLog, NamedLogs},
-    objects::Objects,
-    s3,
-    settings::Settings,
-    store::Parts,
-};
+use crate::descriptor::{self, Descriptor};
+use crate::error::{At, Kind, optional};
+use crate::files::{self, Staged, off_thread};
+use crate::location::Location;
+use crate::log::{DirectoryLog, EtcdLog, NamedLogs};
+use crate::objects::Objects;
+use crate::settings::Settings;
+use crate::store::Parts;
+use crate::{Error, InitOptions, Result, Store, etcd, http, s3};
 
 const OBJECTS: &str = "objects";
 const LOG: &str = "log";

@@ -1,14 +1,19 @@
 //! The handle to a store.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kahn_transport::Credentials;
 
-use crate::{
-    Log, Result, descriptor::Descriptor, location::Location, log::NamedLogs, objects::Objects,
-    settings::Settings, site::Site,
-};
+use crate::descriptor::Descriptor;
+use crate::location::Location;
+use crate::log::NamedLogs;
+use crate::objects::Objects;
+use crate::settings::Settings;
+use crate::site::Site;
+use crate::{Log, Result};
 
 /// How to set a store up.
 #[derive(Clone, Debug, Default)]

@@ -1,6 +1,7 @@
 //! Measures what a connection costs on loopback, plain and encrypted. One thread plays both ends.
 
-use std::{io, time::Instant};
+use std::io;
+use std::time::Instant;
 
 use kahn_transport::{Credentials, Listener, Stream, connect, connect_encrypted};
 use rustix::time::{ClockId, clock_gettime};

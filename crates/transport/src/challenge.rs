@@ -4,13 +4,12 @@
 //! proof. A proof covers the role, both nonces and both socket addresses, so it can't be reflected,
 //! replayed or relayed.
 
-use std::{io, net::SocketAddr};
+use std::io;
+use std::net::SocketAddr;
 
 use aws_lc_rs::hmac;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 /// The last byte is the version of this exchange.
 const GREETING: [u8; 5] = *b"kahn\x01";

@@ -1,10 +1,15 @@
 //! The dialling side.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
 
-use tokio::{net::TcpStream, time::timeout};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::{Credentials, Stream, challenge, stream::configure, wire::Wire};
+use crate::stream::configure;
+use crate::wire::Wire;
+use crate::{Credentials, Stream, challenge};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 

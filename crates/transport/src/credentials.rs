@@ -1,9 +1,13 @@
 //! The secret that makes a process a member of its cluster.
 
-use std::{fmt, sync::Arc};
+use std::fmt;
+use std::sync::Arc;
 
-use aws_lc_rs::{hmac, rand::SystemRandom, signature::Ed25519KeyPair};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use aws_lc_rs::hmac;
+use aws_lc_rs::rand::SystemRandom;
+use aws_lc_rs::signature::Ed25519KeyPair;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::tls;
 

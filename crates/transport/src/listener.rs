@@ -1,16 +1,19 @@
 //! The listening side.
 
-use std::{collections::VecDeque, io, net::SocketAddr, time::Duration};
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
-    sync::{Mutex, mpsc},
-    task::{AbortHandle, JoinSet},
-    time::{sleep, timeout},
-};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Mutex, mpsc};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
 
-use crate::{Credentials, Stream, challenge, stream::configure, tls, wire::Wire};
+use crate::stream::configure;
+use crate::wire::Wire;
+use crate::{Credentials, Stream, challenge, tls};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Room for every worker of the largest cluster to dial at once.

@@ -1,16 +1,12 @@
 //! The socket under a stream.
 
-use std::{
-    cell::Cell,
-    io,
-    pin::{Pin, pin},
-    task::{Context, Poll, ready},
-};
+use std::cell::Cell;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
 
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, ReadBuf},
-    net::TcpStream,
-};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
+use tokio::net::TcpStream;
 
 /// A member's handshake is under 1 KiB, whereas rustls would buffer 64 KiB for anybody.
 const HANDSHAKE_BYTES: usize = 4096;

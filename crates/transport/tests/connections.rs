@@ -1,18 +1,14 @@
 //! Who gets a connection and who doesn't, on both the plain and the encrypted path.
 
-use std::{
-    io::{self, ErrorKind, IoSlice},
-    net::SocketAddr,
-    time::Duration,
-};
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use kahn_transport::{Credentials, Listener, Stream, connect, connect_encrypted};
-use tokio::{
-    io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 const BOTH_PATHS: [bool; 2] = [false, true];
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kahn_core::ledger::{Event, EventKind};
 use kahn_network::stage_of;
+use kahn_protocol::ledger::{Event, EventKind};
 use serde::Serialize;
 
 /// Like events belong to one episode while they come at least this often.

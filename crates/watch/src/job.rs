@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_client::{Client, Cursor, Status};
-use kahn_core::ledger::{Event, Job, JobState, RunId};
-use kahn_core::shard::{QueueUsage, StageId, StageUsage, Usage};
 use kahn_ingest::Progress;
+use kahn_protocol::ledger::{Event, Job, JobState, RunId};
+use kahn_protocol::usage::{QueueUsage, StageId, StageUsage, Usage};
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kahn_core::ledger::Job;
-use kahn_core::shard::Usage;
 use kahn_ingest::Progress;
+use kahn_protocol::ledger::Job;
+use kahn_protocol::usage::Usage;
 use serde::Serialize;
 
 /// How far a job's sources are behind.

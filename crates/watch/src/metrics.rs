@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use kahn_core::ledger::JobState;
-use kahn_core::shard::StageId;
+use kahn_protocol::ledger::JobState;
+use kahn_protocol::usage::StageId;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use kahn_client::{Client, NO_WORKER};
-use kahn_core::ledger::JobState;
-use kahn_core::plan::Contact;
-use kahn_core::shard::Usage;
 use kahn_ingest::{Journal, SpoolStatus};
+use kahn_protocol::ledger::JobState;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::usage::Usage;
 use serde::Serialize;
 use tokio::time::timeout;
 

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use kahn_core::shard::StageId;
 use kahn_network::{Network, ProcessId, Stages};
+use kahn_protocol::usage::StageId;
 use serde::Serialize;
 
 /// Stages are numbered as the leader numbers them.

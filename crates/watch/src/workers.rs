@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use kahn_core::control::WorkerView;
+use kahn_protocol::control::WorkerView;
 use serde::Serialize;
 
 use crate::window::Window;

@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 
+use kahn_protocol::control::{Answer, Control, Overview, Question, WorkerView};
+use kahn_protocol::plan::Contact;
+
 use super::Leader;
 use super::members::Member;
-use crate::control::{Answer, Control, Overview, Question, WorkerView};
 use crate::io::{Io, Link};
-use crate::plan::Contact;
 
 impl Leader {
     pub(super) fn answer(&mut self, io: &mut Io, link: Link, question: Question) {

@@ -5,13 +5,14 @@
 
 use kahn_network::Graph;
 use kahn_network::placement::{bottleneck, place};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::load::Load;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use super::gauge::Gauge;
 use super::job::{Context, Driver, Phase};
 use super::seating::MANY_WORKERS;
 use crate::plan::reservations;
-use crate::shard::{Directive, Load};
-use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// Readings are taken at the longest of these periods, so that they cost the leader under 1% of a core.
 const LEAST_PERIOD: Time = 100 * MILLISECOND;

@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_protocol::ledger::{RunChange, RunId, output_folder};
+use kahn_protocol::time::{SECOND, Time};
+
 use super::job::{Context, Driver, Fetching, Phase};
 use crate::io::{Reply, Request};
-use crate::ledger::{RunChange, RunId, output_folder};
-use crate::time::{SECOND, Time};
 
 /// A store may hang on an old object for minutes. What is left then stays until the job is removed.
 const TIDYING_PATIENCE: Time = 3 * SECOND;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use kahn_network::{ChannelId, Graph, GraphProcess};
+use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::plan::{Contact, Place};
+use kahn_protocol::time::{MICROSECOND, SECOND, Time};
 
 use super::gauge::Window;
 use super::speeds::median;
-use crate::ledger::WorkerId;
-use crate::plan::{Contact, Place};
-use crate::time::{MICROSECOND, SECOND, Time};
 
 /// What was declared keeps this part of its say, so that idle branches still stay whole and are spread.
 const DECLARED_PART: f64 = 0.03;
@@ -140,10 +140,10 @@ mod tests {
     use kahn_network::GraphChannel;
     use kahn_network::placement::Seat;
     use kahn_process::engine::TokenSizes;
+    use kahn_protocol::load::{Load, ProcessLoad};
 
     use super::super::gauge::Gauge;
     use super::*;
-    use crate::shard::{Load, ProcessLoad};
 
     /// The costs and the speeds that are learnt from like processes, each on its own worker for a second.
     /// Each writes so many bytes to itself.

@@ -1,12 +1,12 @@
 //! Putting what the detector found into names and words.
 
 use kahn_network::{Graph, ProcessId};
+use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
+use kahn_protocol::ledger::{FullReport, WaitReport};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{SECOND, milliseconds};
 
 use super::hindrances::StoreWaits;
-use crate::ledger::{FullReport, WaitReport};
-use crate::plan::Contact;
-use crate::shard::detector::{Activity, Chain, ChainEnd, Hop};
-use crate::time::{SECOND, milliseconds};
 
 pub(super) struct Describer<'a> {
     pub graph: &'a Graph,

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
+use kahn_protocol::finding::Hop;
+use kahn_protocol::ledger::{EventKind, JobState};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::describe::Describer;
 use super::findings::least_process;
 use super::job::{Context, Driver, Phase};
 use super::launch::CROWDED_OUT;
-use crate::ledger::{EventKind, JobState};
-use crate::shard::detector::Hop;
-use crate::time::{MILLISECOND, SECOND, Time};
 
 /// Every sink must stay held this long after the last change, for the job to be out of memory.
 const CONFIRMATION: Time = SECOND;

@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
+use kahn_protocol::control::{Answer, Control, Why};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::finding::{Finding, Grew, Hop};
+use kahn_protocol::ledger::{EventKind, GrowthReason};
+use kahn_protocol::time::milliseconds;
 
 use super::describe::Describer;
 use super::job::{Context, Driver, Phase};
 use super::predictions::Predictor;
 use super::stalls::Stalls;
 use super::writer::Sequel;
-use crate::control::{Answer, Control, Why};
 use crate::io::{Io, Link};
-use crate::ledger::{EventKind, GrowthReason};
-use crate::shard::Directive;
-use crate::shard::detector::{Finding, Grew, Hop};
-use crate::time::milliseconds;
 
 #[derive(Default)]
 pub(super) struct Findings {

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use kahn_network::Graph;
 use kahn_network::placement::Seat;
-
-use crate::shard::{Load, ProcessLoad};
-use crate::time::{SECOND, Time};
+use kahn_protocol::load::{Load, ProcessLoad};
+use kahn_protocol::time::{SECOND, Time};
 
 /// A job whose busiest thread is idle for more of its time is held up by something else.
 const BUSY: f64 = 0.75;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
+use kahn_protocol::control::StoreWait;
+use kahn_protocol::ledger::{EventKind, JobChange, JournalTrouble, RunChange};
+use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 
 use super::job::{Context, Driver, Phase};
-use crate::control::StoreWait;
 use crate::io::Link;
-use crate::ledger::{EventKind, JobChange, JournalTrouble, RunChange};
-use crate::time::{MILLISECOND, NEVER, SECOND, Time};
 
 /// A worker that the store has failed for this long, while it serves others, is blamed.
 const STORE_GRACE: Time = 7 * SECOND;

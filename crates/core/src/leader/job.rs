@@ -7,6 +7,15 @@ use anyhow::{Context as _, Result, bail};
 use kahn_network::ProcessId;
 use kahn_process::Registry;
 use kahn_process::engine::Ending;
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::control::Control;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{
+    Checkpoint, Event, EventKind, Extent, Job, JobChange, JobState, RunChange, RunId,
+};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::Time;
+use kahn_protocol::usage::Usage;
 
 use super::collect::{Collection, Sweep};
 use super::hindrances::Hindrance;
@@ -15,13 +24,7 @@ use super::members::Members;
 use super::run::{Audit, Placed};
 use super::seating::Seating;
 use super::writer::{Sequel, Writer};
-use crate::checkpoint::PieceEntry;
-use crate::control::Control;
 use crate::io::{Io, Link, Reply, Request, Requests};
-use crate::ledger::{Checkpoint, Event, EventKind, Extent, Job, JobChange, JobState, RunChange, RunId};
-use crate::plan::Contact;
-use crate::shard::{Directive, Usage};
-use crate::time::Time;
 
 /// The rest of the leader, as a job sees it.
 pub(super) struct Context<'a> {

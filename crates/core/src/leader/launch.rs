@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_protocol::control::Control;
+use kahn_protocol::ledger::{JobState, RunChange};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+
 use super::job::{Context, Driver, Phase};
 use super::members::is_crowd;
 use super::run::Placed;
 use super::seating::{MANY_WORKERS, leaders_memory};
-use crate::control::Control;
 use crate::io::Link;
-use crate::ledger::{JobState, RunChange};
-use crate::plan::{Contact, Layout, Planner, Unfit};
-use crate::time::{MILLISECOND, SECOND, Time};
+use crate::plan::{Layout, Planner, Unfit};
 
 /// When the number of workers to expect is unknown, they are taken to be all there after this long.
 pub(super) const SETTLE: Time = 500 * MILLISECOND;

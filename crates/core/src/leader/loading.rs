@@ -4,13 +4,13 @@ use anyhow::Result;
 use bytes::Bytes;
 use bytesize::ByteSize;
 use kahn_network::{Graph, Network, Stages};
+use kahn_protocol::ledger::JobState;
+use kahn_protocol::usage::StageId;
 
 use super::costs::Costs;
 use super::job::{Context, Driver, Fetching};
 use crate::io::Link;
-use crate::ledger::JobState;
 use crate::plan::Planner;
-use crate::shard::StageId;
 
 /// The most memory that loading a network takes, for each byte of its JSON.
 const LOADING_BYTES: u64 = 24;

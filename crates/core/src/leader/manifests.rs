@@ -4,11 +4,11 @@
 //! processes sat, and commits the checkpoint again with that. Nothing waits for it.
 
 use anyhow::Result;
+use kahn_protocol::checkpoint::{self, PieceEntry};
+use kahn_protocol::ledger::{Checkpoint, Extent, RunChange};
 
 use super::job::{Context, Driver, Fetching, Phase};
-use crate::checkpoint::{self, PieceEntry};
 use crate::io::Request;
-use crate::ledger::{Checkpoint, Extent, RunChange};
 
 const FEWEST_MERGED: usize = 16;
 

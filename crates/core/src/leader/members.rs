@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::control::{BEAT, Control, Profile, SILENCE, reticence};
+use kahn_protocol::control::{BEAT, Control, Profile, SILENCE, reticence};
+use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{SECOND, Time};
+
 use crate::io::{Io, Link};
-use crate::ledger::WorkerId;
-use crate::plan::Contact;
-use crate::time::{SECOND, Time};
 
 /// A worker that is blamed twice in this time is left out of new runs.
 const BLAME_MEMORY: Time = 60 * SECOND;

@@ -33,15 +33,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kahn_process::Registry;
+use kahn_protocol::control::Control;
+use kahn_protocol::ledger::{Ledger, RunId};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use self::job::{Context, Driver, Fetching};
 use self::members::Members;
 use self::writer::Writer;
-use crate::control::Control;
 use crate::io::{Action, Io, Link, Reply, Requests, Ticket};
-use crate::ledger::{Ledger, RunId};
-use crate::plan::Contact;
-use crate::time::{MILLISECOND, SECOND, Time};
 
 /// Jobs' timers are looked at this often.
 const TICK: Time = 25 * MILLISECOND;

@@ -1,13 +1,13 @@
 //! Planned restarts: just after a checkpoint, to take in new workers, to let others go, or to even the load.
 
 use kahn_network::placement::place;
+use kahn_protocol::time::Time;
 
 use super::job::{Context, Driver, Phase};
 use super::launch::SETTLE;
 use super::seating::Seating;
 use crate::io::Link;
 use crate::plan::reservations;
-use crate::time::Time;
 
 const MOST_REPLAYS_AWAITED: usize = 10;
 

@@ -2,15 +2,15 @@
 
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
+use kahn_protocol::control::News;
+use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::ledger::{JobState, RunChange};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::job::{Context, Driver, Phase};
 use super::run::Audit;
 use super::writer::Sequel;
-use crate::control::News;
 use crate::io::Link;
-use crate::ledger::{JobState, RunChange};
-use crate::shard::{Directive, Notice};
-use crate::time::{MILLISECOND, SECOND, Time};
 
 /// A broken link usually means a dead worker, which the leader learns of a moment later.
 const LINK_GRACE: Time = 150 * MILLISECOND;

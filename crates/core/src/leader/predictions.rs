@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ChannelId;
-
-use crate::shard::Prediction;
-use crate::shard::detector::Grew;
-use crate::time::{SECOND, Time};
+use kahn_protocol::directive::Prediction;
+use kahn_protocol::finding::Grew;
+use kahn_protocol::time::{SECOND, Time};
 
 /// This many like channels must need a capacity, within this time, before the rest are given it.
 const PROOFS: usize = 3;

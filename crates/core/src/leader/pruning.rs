@@ -2,10 +2,10 @@
 
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 
 use super::job::{Context, Driver, Phase};
-use crate::shard::Directive;
-use crate::time::{MILLISECOND, NEVER, Time};
 
 const DELAY: Time = 50 * MILLISECOND;
 

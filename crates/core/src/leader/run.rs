@@ -2,6 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_protocol::control::Control;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{EventKind, JobState, RunChange, RunId};
+use kahn_protocol::plan::{Contact, Place};
+use kahn_protocol::time::{NEVER, SECOND, Time, milliseconds};
+use kahn_protocol::usage::Usage;
+
 use super::balance::Balance;
 use super::exhaustion::Exhaustion;
 use super::findings::Findings;
@@ -11,12 +18,7 @@ use super::pruning::Pruning;
 use super::seating::Seating;
 use super::stopping::Surveys;
 use super::waves::Waves;
-use crate::control::Control;
 use crate::io::{Io, Link};
-use crate::ledger::{EventKind, JobState, RunChange, RunId};
-use crate::plan::{Contact, Place};
-use crate::shard::{Directive, Usage};
-use crate::time::{NEVER, SECOND, Time, milliseconds};
 
 const START_PATIENCE: Time = 4 * SECOND;
 const AGE_GAP: Time = SECOND;

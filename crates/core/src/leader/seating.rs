@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 
 use kahn_network::Graph;
 use kahn_network::placement::{Host, Seat, bottleneck, place, place_around};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{SECOND, Time};
 
 use super::gauge::Window;
 use super::job::{Context, Driver, Phase};
 use super::members::Member;
 use super::speeds;
 use crate::io::Link;
-use crate::plan::{Contact, reservations};
-use crate::time::{SECOND, Time};
+use crate::plan::reservations;
 
 /// The leader's memory for each process and channel of a job.
 const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);

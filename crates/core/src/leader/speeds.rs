@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use kahn_network::Graph;
+use kahn_protocol::control::Timings;
 
 use super::members::Member;
-use crate::control::Timings;
 use crate::io::Link;
 
 /// The part of a thread that leading takes for each worker, and the most that it is taken to need.

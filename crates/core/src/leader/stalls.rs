@@ -1,7 +1,7 @@
 //! Folding reports of stalls, when one cause holds up a thousand sinks.
 
-use crate::ledger::EventKind;
-use crate::time::{SECOND, Time};
+use kahn_protocol::ledger::EventKind;
+use kahn_protocol::time::{SECOND, Time};
 
 /// So many are recorded one by one, until there has been none for a while.
 const SEPARATE: u32 = 24;

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
+use kahn_protocol::control::Control;
+use kahn_protocol::directive::{Directive, Survey};
+use kahn_protocol::ledger::{Job, RunChange, RunId, StopPosition, Stopping};
 
 use super::job::{Context, Driver, Phase};
 use super::run::Placed;
 use super::writer::Sequel;
-use crate::control::Control;
 use crate::io::Io;
-use crate::ledger::{Job, RunChange, RunId, StopPosition, Stopping};
-use crate::shard::{Directive, Survey};
 
 type Pending = Vec<(RunChange, Option<Sequel>)>;
 

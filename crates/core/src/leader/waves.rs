@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use crate::checkpoint::PieceEntry;
-use crate::control::Part;
-use crate::ledger::{Checkpoint, RunId};
-use crate::shard::Directive;
-use crate::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::control::Part;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{Checkpoint, RunId};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 /// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
 const LEAST_REST: Time = 250 * MILLISECOND;

@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use kahn_network::ProcessId;
+use kahn_protocol::control::BEAT;
+use kahn_protocol::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
-use crate::control::BEAT;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
-use crate::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
-use crate::plan::Contact;
-use crate::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 /// The least time between appends, and between looks for what clients have appended.
 const APPEND_GAP: Time = 5 * MILLISECOND;

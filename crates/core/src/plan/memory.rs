@@ -3,8 +3,7 @@
 use kahn_network::{Graph, GraphChannel, GraphProcess};
 use kahn_process::Role;
 use kahn_process::engine::TokenSizes;
-
-use super::{Beyond, EndPlan, Footprint};
+use kahn_protocol::plan::{Beyond, EndPlan, Footprint};
 
 /// The runtime's own memory for a process, for a queue, and for a pair of connections.
 const PROCESS_BYTES: u64 = 1536;

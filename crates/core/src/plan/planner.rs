@@ -6,15 +6,15 @@ use bytesize::ByteSize;
 use kahn_network::placement::{self, Host, Seat};
 use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::ledger::Job;
+use kahn_protocol::plan::{Beyond, Contact, EndPlan, Place, ProcessPlan, ShardPlan, WorkerPlan};
+use kahn_protocol::usage::StageId;
 
 use super::memory::{
     END_BYTES, PEER_BYTES, footprint, outside_footprint, passing_bytes, process_bytes, reservations,
 };
 use super::sizing::agree_on_windows;
-use super::{Beyond, Contact, EndPlan, Place, ProcessPlan, ShardPlan, WorkerPlan};
-use crate::checkpoint::PieceEntry;
-use crate::ledger::Job;
-use crate::shard::StageId;
 
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 
 use kahn_network::GraphChannel;
 use kahn_network::placement::Seat;
+use kahn_protocol::budget::discretionary;
+use kahn_protocol::plan::{Beyond, EndPlan, ShardPlan, largest_where};
 
 use super::Planner;
-use super::footprint::largest_where;
-use super::{Beyond, EndPlan, ShardPlan};
-use crate::budget::discretionary;
 
 /// Unstated capacities, if memory allows: a burst that stays in cache, and enough to cover a round trip.
 const LOCAL_CAPACITY: u64 = 32 << 10;

@@ -10,16 +10,18 @@ use std::sync::Arc;
 
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
+use kahn_protocol::budget::{Account, Budget};
+use kahn_protocol::control::{Control, News, StoreWait};
+use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::WorkerPlan;
+use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
+use kahn_protocol::usage::Usage;
+use kahn_shard::{Hunger, Order, Report, ShardSeed};
 
 use self::restore::{Fetch, Restore};
 use self::upload::{Sent, Uploads};
-use crate::budget::{Account, Budget};
-use crate::control::{Control, News, StoreWait};
 use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
-use crate::ledger::RunId;
-use crate::plan::WorkerPlan;
-use crate::shard::{Directive, Hunger, Notice, Order, Report, ShardSeed, Usage};
-use crate::time::{MILLISECOND, NEVER, SECOND, Time};
 
 /// Memory comes back from other threads without a word, so a run that waits for it looks this often.
 const POLL: Time = 5 * MILLISECOND;

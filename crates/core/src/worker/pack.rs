@@ -1,8 +1,7 @@
 //! An object being put together.
 
 use bytes::Bytes;
-
-use crate::budget::Staged;
+use kahn_protocol::budget::Staged;
 
 /// Shorter chunks are copied together, since each chunk costs the store a call.
 const JOIN_BELOW: usize = 32 << 10;

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use kahn_protocol::budget::{Budget, Staged};
+use kahn_protocol::checkpoint::{Piece, PieceEntry};
+use kahn_protocol::ledger::RunId;
+use kahn_shard::Order;
 
 use super::{Purpose, RunRequests};
-use crate::budget::{Budget, Staged};
-use crate::checkpoint::{Piece, PieceEntry};
 use crate::io::{Action, Io, Reply, Request};
-use crate::ledger::RunId;
-use crate::shard::Order;
 
 const LARGEST_FETCH: u64 = 8 << 20;
 /// Reading this many unwanted bytes is cheaper than another request.

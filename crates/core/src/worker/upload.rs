@@ -8,17 +8,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Ending, Run};
+use kahn_protocol::budget::Staged;
+use kahn_protocol::checkpoint::{self, Piece, PieceEntry, TokenSpan};
+use kahn_protocol::control::{News, Part};
+use kahn_protocol::ledger::{
+    Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
+};
+use kahn_protocol::plan::WorkerPlan;
+use kahn_protocol::time::{MILLISECOND, NEVER, Time};
+use kahn_shard::Output;
 
 use super::pack::Pack;
 use super::{Purpose, RunRequests};
-use crate::budget::Staged;
-use crate::checkpoint::{self, Piece, PieceEntry, TokenSpan};
-use crate::control::{News, Part};
 use crate::io::{Io, Request};
-use crate::ledger::{Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object};
-use crate::plan::WorkerPlan;
-use crate::shard::Output;
-use crate::time::{MILLISECOND, NEVER, Time};
 
 const LARGEST_OBJECT: u64 = 16 << 20;
 const MOST_IN_FLIGHT: usize = 4;

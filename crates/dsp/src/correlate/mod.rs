@@ -2,9 +2,8 @@
 
 mod sums;
 
-pub use sums::{MAX_BLOCKS, baseline_count, baseline_index, carries_len, read_out, sums_len};
-
 use bytemuck::cast;
+pub use sums::{MAX_BLOCKS, baseline_count, baseline_index, carries_len, read_out, sums_len};
 use wide::{i16x8, i32x4};
 
 use crate::isa::Level;

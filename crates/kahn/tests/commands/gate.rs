@@ -1,11 +1,10 @@
 //! A relay to the tests' S3 server, which mistreats some requests.
 
-use std::env;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
-use std::thread;
 use std::time::Duration;
+use std::{env, thread};
 
 use crate::scene::Scene;
 

@@ -5,7 +5,8 @@ use std::io::{Read, Seek, SeekFrom};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use jiff::{civil::DateTime, tz::TimeZone};
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
 
 use crate::reader::BUFFER_BYTES;
 

@@ -1,6 +1,7 @@
 //! VDIF's time, which counts every second since an epoch, as Unix time, which leaves leap seconds out.
 
-use jiff::{civil::date, tz::TimeZone};
+use jiff::civil::date;
+use jiff::tz::TimeZone;
 
 /// The epochs that began right after a leap second: 2006, 2009, mid-2012, mid-2015 and 2017.
 const AFTER_LEAP_SECONDS: [u8; 5] = [12, 18, 25, 31, 34];

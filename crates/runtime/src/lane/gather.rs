@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use kahn_core::shard::Message;
-use kahn_core::time::{MILLISECOND, Time};
+use kahn_protocol::time::{MILLISECOND, Time};
+use kahn_shard::Message;
 
 /// Tokens wait only if they leave for this many workers at once.
 const LEAST_SCATTER: usize = 48;
@@ -54,8 +54,8 @@ fn token_bytes(messages: &mut [(u32, Message)]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use kahn_core::shard::ChannelMessage;
     use kahn_process::engine::Batch;
+    use kahn_shard::ChannelMessage;
 
     use super::*;
 

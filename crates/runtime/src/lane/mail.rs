@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kahn_core::io::Input;
-use kahn_core::ledger::RunId;
-use kahn_core::plan::Contact;
-use kahn_core::shard::{Message, Order, ShardSeed};
-use kahn_core::time::Clock;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::Clock;
+use kahn_shard::{Message, Order, ShardSeed};
 
 use super::gather::Parcels;
 use super::{Hosted, Lane, Lanes, Shards, Stage, lock};

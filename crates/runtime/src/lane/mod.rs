@@ -15,11 +15,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::Thread;
 
-use kahn_core::ledger::RunId;
-use kahn_core::plan::Contact;
-use kahn_core::shard::{Shard, ShardSeed, Turn};
-use kahn_core::time::{Clock, SECOND, Time};
 use kahn_process::Registry;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{Clock, SECOND, Time};
+use kahn_shard::{Shard, ShardSeed, Turn};
 
 pub(crate) use self::mail::Mail;
 use crate::clock::RealClock;

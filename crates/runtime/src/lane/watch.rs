@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use kahn_core::io::Input;
-use kahn_core::ledger::RunId;
-use kahn_core::time::{Clock, SECOND, Time};
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::time::{Clock, SECOND, Time};
 
 use super::{Lane, Lanes, Stage, lock};
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
-use kahn_core::budget::Budget;
+use kahn_protocol::budget::Budget;
 use rustix::mm::{Advice, madvise};
 use rustix::thread::disable_transparent_huge_pages;
 

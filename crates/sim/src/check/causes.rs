@@ -1,11 +1,11 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
-use kahn_core::ledger::{GrowthReason, RunId};
-use kahn_core::plan::Footprint;
-use kahn_core::shard::detector::{Finding, Grew};
-use kahn_core::time::Time;
 use kahn_network::GraphChannel;
 use kahn_process::Role;
+use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::ledger::{GrowthReason, RunId};
+use kahn_protocol::plan::Footprint;
+use kahn_protocol::time::Time;
 
 use super::Checker;
 use super::picture::{Picture, from_least};

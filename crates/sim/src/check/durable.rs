@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kahn_core::checkpoint::{Piece, PieceEntry};
-use kahn_core::ledger::{self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record};
-use kahn_core::ledger::{RunChange, SavedObject};
-use kahn_core::time::Time;
+use kahn_protocol::checkpoint::{Piece, PieceEntry};
+use kahn_protocol::ledger::{
+    self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record, RunChange, SavedObject,
+};
+use kahn_protocol::time::Time;
 
 use super::Checker;
 use super::picture::from_least;

@@ -18,12 +18,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use kahn_core::budget::Budget;
-use kahn_core::ledger::{Job, Ledger, RunId};
-use kahn_core::plan::ShardPlan;
-use kahn_core::shard::{ChannelMessage, Message, Shard, WaveMessage};
-use kahn_core::time::Time;
 use kahn_network::placement::Seat;
+use kahn_protocol::budget::Budget;
+use kahn_protocol::ledger::{Job, Ledger, RunId};
+use kahn_protocol::plan::ShardPlan;
+use kahn_protocol::time::Time;
+use kahn_shard::{ChannelMessage, Message, Shard, WaveMessage};
 
 use self::outages::Outage;
 use self::picture::Picture;

@@ -1,9 +1,9 @@
 //! A job that the store holds up says so, and no other does.
 
 use kahn_core::io::Request;
-use kahn_core::ledger::{JobState, RunId, SinkPosition};
-use kahn_core::shard::WaitView;
-use kahn_core::time::{SECOND, Time};
+use kahn_protocol::ledger::{JobState, RunId, SinkPosition};
+use kahn_protocol::time::{SECOND, Time};
+use kahn_shard::WaitView;
 
 use super::Checker;
 

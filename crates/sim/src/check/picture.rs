@@ -3,12 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use kahn_core::budget::Budget;
-use kahn_core::plan::{Footprint, ShardPlan};
-use kahn_core::shard::{QueueView, Shard, WaitView};
-use kahn_core::time::{SECOND, Time};
 use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, Graph, ProcessId};
+use kahn_protocol::budget::Budget;
+use kahn_protocol::plan::{Footprint, ShardPlan};
+use kahn_protocol::time::{SECOND, Time};
+use kahn_shard::{QueueView, Shard, WaitView};
 
 /// A queue from which nothing is taken for this long has stopped moving. A shard's clock runs a little
 /// ahead of the checker's within a step.

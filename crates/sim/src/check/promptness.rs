@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kahn_core::budget::Budget;
-use kahn_core::shard::WaitView;
-use kahn_core::time::{NEVER, SECOND, Time};
 use kahn_network::ProcessId;
+use kahn_protocol::budget::Budget;
+use kahn_protocol::time::{NEVER, SECOND, Time};
+use kahn_shard::WaitView;
 
 use super::Checker;
 use super::picture::Picture;

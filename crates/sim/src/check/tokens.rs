@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kahn_network::{ChannelId, ProcessId};
-use kahn_process::engine::TokenSizes;
-use kahn_process::engine::{Batch, Blocked, Ending, InputPort, OutputPort, Ports, Process, Queue, Run};
+use kahn_process::engine::{
+    Batch, Blocked, Ending, InputPort, OutputPort, Ports, Process, Queue, Run, TokenSizes,
+};
 use kahn_process::{Role, Token};
 
 use crate::kinds::{METER, Meter, REGISTRY};

@@ -1,8 +1,8 @@
 //! The user, who submits the job, and submits it again with more memory if it runs out.
 
 use bytes::Bytes;
-use kahn_core::ledger::{self, Change, JobChange, JobState, Record, Submission};
-use kahn_core::time::{MILLISECOND, SECOND};
+use kahn_protocol::ledger::{self, Change, JobChange, JobState, Record, Submission};
+use kahn_protocol::time::{MILLISECOND, SECOND};
 
 use super::{Event, World};
 use crate::check::Checker;

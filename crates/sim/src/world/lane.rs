@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kahn_core::io::Input;
-use kahn_core::ledger::RunId;
-use kahn_core::plan::Contact;
-use kahn_core::shard::detector::Finding;
-use kahn_core::shard::{Directive, Firing, Message, Notice, Order, Report, Shard, ShardSeed, Turn};
-use kahn_core::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::finding::Finding;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+use kahn_shard::{Firing, Message, Order, Report, Shard, ShardSeed, Turn};
 
 use super::{Event, World};
 use crate::faults::Occasion;

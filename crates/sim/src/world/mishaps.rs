@@ -1,8 +1,8 @@
 //! Springing the traps, and what is wrong at present. Every fault heals by itself.
 
 use kahn_core::io::Input;
-use kahn_core::ledger::JobChange;
-use kahn_core::time::{SECOND, Time};
+use kahn_protocol::ledger::JobChange;
+use kahn_protocol::time::{SECOND, Time};
 
 use super::{Event, World};
 use crate::check::Checker;

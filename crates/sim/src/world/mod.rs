@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use kahn_core::io::{Input, Request, Ticket};
-use kahn_core::ledger::RunId;
-use kahn_core::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use self::mishaps::Mishaps;
 use self::storage::Storage;

@@ -5,8 +5,8 @@ use std::ops::BitOr;
 
 use bytes::Bytes;
 use kahn_core::io::{Input, QUIET_AFTER, Reply, Request, Ticket};
-use kahn_core::ledger::{self, Ledger, LogTail};
-use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use kahn_protocol::ledger::{self, Ledger, LogTail};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use super::{Event, World};
 use crate::check::Checker;

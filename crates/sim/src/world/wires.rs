@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
-use kahn_core::control::Control;
 use kahn_core::io::{Input, Link};
-use kahn_core::ledger::RunId;
-use kahn_core::plan::Contact;
-use kahn_core::shard::Message;
-use kahn_core::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use kahn_network::placement::Seat;
+use kahn_protocol::control::Control;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
+use kahn_shard::Message;
 
 use super::lane::Mail;
 use super::{Event, World};

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use kahn_core::budget::Budget;
-use kahn_core::control::Timings;
 use kahn_core::io::{Action, Input, Link, Ticket};
-use kahn_core::ledger::RunId;
-use kahn_core::plan::Contact;
-use kahn_core::shard::Order;
-use kahn_core::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
 use kahn_core::{Node, NodeConfig};
+use kahn_protocol::budget::Budget;
+use kahn_protocol::control::Timings;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
+use kahn_shard::Order;
 
 use super::lane::{Lane, Mail};
 use super::{Event, World};

@@ -2,10 +2,8 @@
 
 mod messages;
 
-use std::{
-    sync::{Mutex, Once},
-    time::Duration,
-};
+use std::sync::{Mutex, Once};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use messages::{Compaction, Login, Session};
@@ -13,13 +11,10 @@ pub use messages::{Compare, KeyValue, Operation, Outcome, Relation, Transaction}
 use percent_encoding::percent_decode;
 use prost::Message;
 
-use crate::{
-    Error, Result,
-    endpoints::{Endpoints, Patience, Role},
-    error::{Kind, optional},
-    http,
-    settings::Settings,
-};
+use crate::endpoints::{Endpoints, Patience, Role};
+use crate::error::{Kind, optional};
+use crate::settings::Settings;
+use crate::{Error, Result, http};
 
 const PATIENCE: Patience =
     Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };

@@ -5,19 +5,17 @@
 //! newest snapshot *after* touching a record, and disregard the record if the snapshot covers it.
 //! No lock is taken, so a paused process holds nobody up.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
-use super::{Tail, beyond_the_end, frame::Slot, missing, padded, turns::Attempt};
-use crate::{
-    Result,
-    error::{At, optional},
-    files::{self, Staged, sync_directory},
-};
+use super::frame::Slot;
+use super::turns::Attempt;
+use super::{Tail, beyond_the_end, missing, padded};
+use crate::Result;
+use crate::error::{At, optional};
+use crate::files::{self, Staged, sync_directory};
 
 pub struct DirectoryLog {
     pub root: PathBuf,

@@ -12,13 +12,13 @@ use std::sync::{Arc, Mutex};
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 
-use super::{Tail, beyond_the_end, frame::Slot, missing, padded, turns::Attempt};
-use crate::{
-    Error, Result,
-    etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction},
-    files::off_thread,
-    objects::Objects,
-};
+use super::frame::Slot;
+use super::turns::Attempt;
+use super::{Tail, beyond_the_end, missing, padded};
+use crate::etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction};
+use crate::files::off_thread;
+use crate::objects::Objects;
+use crate::{Error, Result};
 
 /// Anything longer goes to the object store.
 const LONGEST_INLINE: usize = 256 << 10;

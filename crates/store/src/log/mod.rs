@@ -14,7 +14,8 @@ pub(crate) use etcd::EtcdLog;
 pub(crate) use named::NamedLogs;
 
 use self::turns::Turns;
-use crate::{Error, Result, files::off_thread};
+use crate::files::off_thread;
+use crate::{Error, Result};
 
 /// Durable records, numbered from 1 without gaps, whose oldest can be folded into a snapshot.
 #[derive(Clone)]

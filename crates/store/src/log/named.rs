@@ -1,15 +1,14 @@
 //! Logs beside the cluster's own, for writers that should not contend with the leader.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use super::{DirectoryLog, EtcdLog, Log};
-use crate::{
-    Error, Result,
-    error::{At, optional},
-    etcd::Client,
-    files::off_thread,
-    objects::Objects,
-};
+use crate::error::{At, optional};
+use crate::etcd::Client;
+use crate::files::off_thread;
+use crate::objects::Objects;
+use crate::{Error, Result};
 
 pub enum NamedLogs {
     Directory(PathBuf),

@@ -4,23 +4,24 @@
 //! be read but has too few copies, or that stays locked, and overwriting can lose it. So every attempt after
 //! the first goes to a new *spare* key, `NAME~/RANDOM`, where a read looks if the plain key fails it.
 
-use std::{
-    collections::HashSet,
-    ops::Range,
-    pin::pin,
-    sync::{
-        MutexGuard,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::collections::HashSet;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::MutexGuard;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use futures_util::{FutureExt, TryStreamExt, future::BoxFuture};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use tokio::time::timeout;
 
-use super::{Objects, errors::passing, patience};
-use crate::{Error, Result, error::Kind, files};
+use super::errors::passing;
+use super::{Objects, patience};
+use crate::error::Kind;
+use crate::{Error, Result, files};
 
 /// Large objects are seldom read soon, and pages that are used again cost less than new ones.
 const UNCACHED_BYTES: usize = 1 << 20;
@@ -146,7 +147,8 @@ fn spare_folder(path: &Path) -> Path {
 
 #[cfg(test)]
 mod tests {
-    use std::{future::pending, time::Duration};
+    use std::future::pending;
+    use std::time::Duration;
 
     use tokio::time::sleep;
 

@@ -4,18 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
-use object_store::{
-    Error::{AlreadyExists, NotFound, PermissionDenied},
-    ObjectStore, ObjectStoreExt, PutMode,
-    path::Path,
-};
+use object_store::Error::{AlreadyExists, NotFound, PermissionDenied};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
-use super::{
-    Objects,
-    errors::{convert_at_opening, passing},
-    patience,
-};
-use crate::{Result, endpoints::Patience};
+use super::errors::{convert_at_opening, passing};
+use super::{Objects, patience};
+use crate::Result;
+use crate::endpoints::Patience;
 
 impl Objects {
     /// Writes the key itself, one attempt at a time. Some S3 servers ignore [`PutMode::Create`] under faults,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use object_store::Error::{InvalidPath, NotFound, PermissionDenied, Unauthenticated};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, error::Kind};
+use crate::Error;
+use crate::error::Kind;
 
 /// How long a bucket must deny a stored object for it to count as lost.
 const DISBELIEF: Duration = Duration::from_secs(120);

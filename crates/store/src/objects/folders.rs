@@ -1,18 +1,19 @@
 //! Listing and removing whole folders.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use percent_encoding::percent_decode_str;
 
-use super::{Objects, errors::convert};
-use crate::{
-    Result,
-    endpoints::Patience,
-    error::{At, optional},
-    files,
-};
+use super::Objects;
+use super::errors::convert;
+use crate::endpoints::Patience;
+use crate::error::{At, optional};
+use crate::{Result, files};
 
 /// A listing takes as long as the store is large.
 const LISTING: Patience =

@@ -5,30 +5,25 @@ mod descriptor;
 mod errors;
 mod folders;
 
-use std::{
-    collections::HashSet,
-    ops::Range,
-    path::PathBuf,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::collections::HashSet;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::{StreamExt, TryFutureExt};
-use object_store::{
-    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path,
-};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use self::errors::{Doubt, convert};
-use crate::{
-    Error, Result,
-    endpoints::{Endpoints, Patience, Role},
-    error::optional,
-    location::Location,
-    s3,
-    settings::Settings,
-};
+use crate::endpoints::{Endpoints, Patience, Role};
+use crate::error::optional;
+use crate::location::Location;
+use crate::settings::Settings;
+use crate::{Error, Result, s3};
 
 /// A download that has gone this long without a byte is given up.
 const SILENCE: Duration = Duration::from_secs(5);

@@ -1,13 +1,14 @@
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::time::{Instant, sleep};
 
-use super::{Fixture, noise, relay::Behaviour};
-use crate::{
-    Error,
-    endpoints::{Endpoints, Patience, Role},
-};
+use super::relay::Behaviour;
+use super::{Fixture, noise};
+use crate::Error;
+use crate::endpoints::{Endpoints, Patience, Role};
 
 #[tokio::test]
 async fn a_retry_after_a_lost_reply_finds_its_record() {

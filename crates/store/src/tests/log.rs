@@ -4,7 +4,8 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 
 use super::{Fixture, noise, on_every_back_end};
-use crate::{Log, Tail, etcd::Operation};
+use crate::etcd::Operation;
+use crate::{Log, Tail};
 
 on_every_back_end!(
     records_come_back_in_order,

@@ -8,14 +8,19 @@ mod opening;
 mod relay;
 mod replies;
 
-use std::{fmt::Debug, pin::pin, time::Duration};
+use std::fmt::Debug;
+use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use relay::Relay;
 use tempfile::TempDir;
 use tokio::time::{self, Instant};
 
-use crate::{Error, InitOptions, Result, Store, etcd, objects::Objects, settings::Settings, site::Site};
+use crate::objects::Objects;
+use crate::settings::Settings;
+use crate::site::Site;
+use crate::{Error, InitOptions, Result, Store, etcd};
 
 /// Runs each named `async fn(Fixture)` as three tests.
 macro_rules! on_every_back_end {

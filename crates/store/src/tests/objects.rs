@@ -1,4 +1,5 @@
-use std::{fs::File, time::SystemTime};
+use std::fs::File;
+use std::time::SystemTime;
 
 use super::{Fixture, noise, on_every_back_end};
 

@@ -1,13 +1,12 @@
-use std::{
-    fs,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 
 use futures_util::future::join_all;
 
 use super::{Fixture, on_every_back_end, urls};
-use crate::{InitOptions, Store, descriptor, site::Site};
+use crate::site::Site;
+use crate::{InitOptions, Store, descriptor};
 
 on_every_back_end!(initialising_again_changes_nothing);
 

@@ -1,19 +1,16 @@
 //! What S3's error replies come to, from a server that gives only one.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpListener,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
-use crate::{location::Location, objects::Objects, settings::Settings};
+use crate::location::Location;
+use crate::objects::Objects;
+use crate::settings::Settings;
 
 /// Also returns the count of requests.
 async fn bucket_that_replies(status: u16, code: &str) -> (Objects, Arc<AtomicUsize>) {

@@ -1,0 +1,170 @@
+//! What changes no output and so escapes the simulator, on one shard with a clock of its own.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use kahn_network::placement::{Host, Seat};
+use kahn_network::{Format, Graph, Network};
+use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{Change, Extent, JobOptions, Ledger, Record, Submission};
+use kahn_protocol::plan::{Beyond, Contact, ShardPlan};
+use kahn_protocol::time::{Clock, MICROSECOND, SECOND, Time};
+use kahn_shard::{Order, Report, Shard, ShardSeed, Turn};
+
+use crate::plan::Planner;
+
+const MEMORY: u64 = 1 << 30;
+
+/// Moves on a little whenever it is read.
+#[derive(Default)]
+struct Ticking(Cell<Time>);
+
+impl Clock for Ticking {
+    fn now(&self) -> Time {
+        self.0.update(|now| now + 5 * MICROSECOND);
+        self.0.get()
+    }
+}
+
+fn parse(network: &str) -> Graph {
+    Network::parse(network, Format::Toml, &kahn_kinds::registry()).unwrap().1
+}
+
+/// The plans for one worker's threads, with processes dealt to the seats in turn.
+fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
+    let submission = Submission {
+        folder: String::new(),
+        network: Extent::whole(String::new(), b""),
+        kinds: Default::default(),
+        sinks: graph.sinks().map(|id| (id, graph.process(id).name.clone())).collect(),
+        live_sources: vec![],
+        lockstep: false,
+        can_stop: true,
+    };
+    let mut ledger = Ledger::default();
+    let changes = vec![Change::Submit(graph.name.clone(), submission, JobOptions::default())];
+    ledger.apply(&Record { author: 0, time: 0.0, changes });
+    let planner = Planner {
+        job: &ledger.jobs[&graph.name],
+        graph: &graph,
+        classes: &Planner::classes(&graph),
+        stages: &vec![0; graph.processes.len()],
+        pieces: &[],
+        workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
+        hosts: &[Host { threads: 2, memory: MEMORY, speed: 1.0 }],
+        audit: false,
+    };
+    planner
+        .plan(Some(&seats.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))
+        .unwrap()
+        .1
+        .remove(0)
+        .shards
+}
+
+fn build(plan: ShardPlan) -> Shard {
+    build_in(&Arc::new(Budget::new(MEMORY, MEMORY)), plan)
+}
+
+fn build_in(budget: &Arc<Budget>, plan: ShardPlan) -> Shard {
+    let mut account = Account::new(budget);
+    assert!(account.try_reserve(plan.reserved));
+    Shard::new(ShardSeed { plan, account }, &kahn_kinds::registry())
+}
+
+/// Runs for a second of its clock, or until nothing can. Returns what the sinks saved.
+fn run(mut shard: Shard) -> Vec<u8> {
+    let (clock, mut saved) = (Ticking::default(), vec![]);
+    shard.obey(0, Order::Arm);
+    shard.obey(0, Order::Directive(Directive::Go(0)));
+    while clock.now() < SECOND {
+        match shard.run(&clock, |_| {}) {
+            Turn::Idle => break,
+            Turn::Busy => {}
+            Turn::Fire(mut firing) => {
+                firing.fire();
+                shard.complete(clock.now(), firing);
+            }
+        }
+    }
+    for report in shard.outbox().reports.drain(..) {
+        if let Report::Output(output) = report {
+            output.batch.runs().for_each(|run| saved.extend(run.bytes()));
+        }
+    }
+    saved
+}
+
+/// The one token in the loop is all the input that its fork will ever have at once.
+#[test]
+fn a_scatterer_does_not_keep_waiting_for_input_that_depends_on_it() {
+    let laps = |outputs: u32| {
+        let network = r#"
+            name = "loop"
+            channels = [
+              { from = "join", to = "split" },
+              { from = "split.0", to = "out" },
+              { from = "split.{i + 1}", to = "join.{i}", initial = [1] },
+              { from = "busy", to = "none" },
+              { from = "none", to = "idle" },
+            ]
+            [processes]
+            join = { kind = "zip" }
+            split = { kind = "fork" }
+            out = { kind = "sink" }
+            busy = { kind = "count", start = 1, step = 2, size = 16384 }
+            none = { kind = "filter", modulus = 2, high = 1 }
+            idle = { kind = "sink" }
+            [ranges]"#;
+        run(build(
+            plan(parse(&format!("{network}\ni = {}", outputs - 1)), &[Seat { worker: 0, thread: 0 }])
+                .remove(0),
+        ))
+        .len()
+            / 8
+    };
+    let (narrow, wide) = (laps(31), laps(32));
+    assert!(wide > narrow / 4, "{wide} laps against {narrow}");
+}
+
+/// Tokens in flight cannot be taken back either, so they must not eat into the half that backlogs are promised.
+#[test]
+fn a_window_comes_out_of_the_discretionary_part() {
+    let network = r#"
+        name = "pair"
+        channels = [{ from = "numbers", to = "out" }]
+        [processes]
+        numbers = { kind = "count", size = 16384 }
+        out = { kind = "sink" }"#;
+    let seats = [0, 1].map(|thread| Seat { worker: 0, thread });
+    let (writers, readers): (Vec<_>, Vec<_>) = plan(parse(network), &seats)
+        .into_iter()
+        .partition(|plan| matches!(plan.ends[0].beyond, Beyond::Reader(_)));
+    let Beyond::Writer { window, .. } = readers[0].ends[0].beyond else {
+        panic!("it is on the writer's thread")
+    };
+    let budget = Arc::new(Budget::new(MEMORY, MEMORY));
+    let _writer = build_in(&budget, writers.into_iter().next().unwrap());
+    let taken = discretionary(MEMORY) - budget.room_for(Claim::Unclaimed);
+    assert!(taken >= window - 16384, "{taken} bytes are taken for a window of {window}");
+}
+
+#[test]
+fn busy_queues_within_a_thread_leave_room_for_the_window_between_two() {
+    const STAGES: usize = 1500;
+    let mut network = String::from("name = 'line'\n[processes]\n");
+    network += "p0 = { kind = 'count', size = 16384 }\n";
+    network.extend((1..STAGES).map(|n| format!("p{n} = {{ kind = 'add' }}\n")));
+    network += &format!("p{STAGES} = {{ kind = 'sink' }}\n");
+    network.extend((0..STAGES).map(|n| format!("[[channels]]\nfrom = 'p{n}'\nto = 'p{}'\n", n + 1)));
+    let mut seats = [Seat::default(); STAGES + 1];
+    seats[0].thread = 1;
+    let mut graph = parse(&network);
+    graph.channels.iter_mut().for_each(|channel| channel.traffic = 1.6e9);
+    let windows = plan(graph, &seats)
+        .into_iter()
+        .flat_map(|shard| shard.ends)
+        .filter_map(|end| if let Beyond::Writer { window, .. } = end.beyond { Some(window) } else { None });
+    assert!(windows.min().unwrap() > 2 << 20);
+}

@@ -1,0 +1,123 @@
+//! The stored form of a checkpoint.
+//!
+//! Each worker writes its pieces back to back into objects, and then a manifest that says where they are.
+//! Every piece and manifest starts with the format's version, and has a CRC-32 in the extent that names it.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use kahn_network::{ChannelId, ProcessId};
+use kahn_process::Buffer;
+use kahn_process::engine::{Batch, Ending};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Extent, SinkPosition};
+
+/// The version of the format of pieces and manifests.
+pub const CHECKPOINT_VERSION: u8 = 1;
+
+/// A process at one of its firing boundaries.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cut {
+    /// Set if it will never fire again, in which case it has no state.
+    pub ending: Option<Ending>,
+    /// By port.
+    pub inputs: Vec<PortCut>,
+    /// By port.
+    pub outputs: Vec<PortCut>,
+    /// For a sink: how much it has written.
+    pub written: SinkPosition,
+    /// The serialized state, which is stored after the rest.
+    #[serde(skip)]
+    pub state: Bytes,
+}
+
+/// One port in a [`Cut`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PortCut {
+    /// The index of the next token to be read or written.
+    pub position: u64,
+    /// The share to which this end's queue had grown, or 0.
+    pub grown_share: u64,
+}
+
+/// A part of a checkpoint that belongs to one process.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Piece {
+    /// The process itself.
+    Cut(Cut),
+    /// Tokens that its writer had written and its reader had not read.
+    Tokens {
+        /// Their channel.
+        channel: ChannelId,
+        /// The index of the first.
+        first: u64,
+        /// The tokens. The long ones are stored after the rest.
+        batch: Batch,
+    },
+}
+
+impl Piece {
+    /// The stored bytes, which share the state and the long tokens instead of copying them.
+    pub fn encode(&self) -> Vec<Bytes> {
+        let mut chunks = vec![encode(self)];
+        match self {
+            Piece::Cut(cut) => chunks.push(cut.state.clone()),
+            Piece::Tokens { batch, .. } => {
+                chunks.extend(batch.long_tokens().iter().cloned().map(Bytes::from_owner))
+            }
+        }
+        chunks
+    }
+
+    /// Reads a stored piece.
+    pub fn decode(bytes: &Bytes) -> Result<Self> {
+        let (mut piece, mut rest) = decode::<Piece>(bytes)?;
+        match &mut piece {
+            Piece::Cut(cut) => cut.state = bytes.slice_ref(rest),
+            Piece::Tokens { batch, .. } => {
+                let long =
+                    batch.long_token_lengths().map(|len| rest.split_off(..len).map(Buffer::from_bytes));
+                let long = long.collect::<Option<_>>().context("saved tokens are cut short")?;
+                ensure!(batch.attach(long), "saved tokens do not match their lengths");
+            }
+        }
+        Ok(piece)
+    }
+}
+
+/// Which tokens a piece holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokenSpan {
+    /// Their channel.
+    pub channel: ChannelId,
+    /// Their indexes.
+    pub indexes: Range<u64>,
+    /// Their weight in a queue.
+    pub weight: u64,
+}
+
+/// One line of a manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PieceEntry {
+    /// The process that it is restored with.
+    pub process: ProcessId,
+    /// `None` for the process's cut.
+    pub tokens: Option<TokenSpan>,
+    /// Where it is. A backlog that has not moved stays where an earlier checkpoint put it.
+    pub extent: Extent,
+}
+
+/// A value as it is stored.
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![CHECKPOINT_VERSION]).expect("a vector has room").into()
+}
+
+/// A stored value, and the bytes after it.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+    let (&version, rest) = bytes.split_first().context("a part of the checkpoint is empty")?;
+    ensure!(version == CHECKPOINT_VERSION, "the checkpoint has format {version}, which needs a newer kahn");
+    Ok(postcard::take_from_bytes(rest)?)
+}

@@ -1,0 +1,86 @@
+//! What the leader and the shards of a run tell each other.
+
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
+use serde::{Deserialize, Serialize};
+
+use crate::finding::Finding;
+use crate::load::Load;
+use crate::time::Time;
+
+/// What the leader tells the shards of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Directive {
+    /// Start. The job first started this long ago.
+    Go(Time),
+    /// Take a checkpoint.
+    Checkpoint {
+        /// Its number in the run, from 1.
+        wave: u64,
+        /// The number of the last one that was committed, or 0.
+        committed: u64,
+        /// How many workers take part.
+        workers: u32,
+    },
+    /// A move waits for this checkpoint, so spend no time on a backlog that is cheap to save.
+    Urge(u64),
+    /// Give up this checkpoint.
+    Abandon(u64),
+    /// These processes are in a true deadlock, or can reach no sink that is still running.
+    Stick(Vec<ProcessId>),
+    /// Report how far the sources have come.
+    Survey {
+        /// Whether they then wait there, to be told where they end.
+        holds: bool,
+    },
+    /// These sources end at these positions, and the others go on.
+    EndSourcesAt(BTreeMap<ProcessId, u64>),
+    /// Report what each process and channel has cost.
+    ReportLoad,
+    /// Channels of a class have proved to need this capacity.
+    Predict(Prediction),
+    /// Follow the waits from this process, and report them under this number.
+    Why(ProcessId, u64),
+}
+
+/// The capacity that like queues have just proved to need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prediction {
+    /// Their class.
+    pub class: u32,
+    /// The capacity.
+    pub capacity: u64,
+    /// One of the cycles that proved it.
+    pub cycle: Vec<ProcessId>,
+}
+
+/// What a shard tells the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// A process failed, which fails the job.
+    Failed(ProcessId, String),
+    /// A sink's replayed output differs from what it has saved.
+    Diverged(ProcessId),
+    /// Seconds into the run, this sink still has this many saved bytes to get again.
+    Replaying(ProcessId, u64),
+    /// These processes will never fire again.
+    Over(Vec<ProcessId>),
+    /// This checkpoint cannot be completed.
+    Spoiled(u64),
+    /// The answer to [`Directive::ReportLoad`].
+    Load(Load),
+    /// The detector found something.
+    Finding(Finding),
+    /// The answer to [`Directive::Survey`].
+    Surveyed(Survey),
+}
+
+/// How far some sources have come.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// A position that each has not passed.
+    pub reached: Vec<(ProcessId, u64)>,
+    /// Whether a sink has yet to write again bytes that it saved in an earlier run.
+    pub is_replaying: bool,
+}

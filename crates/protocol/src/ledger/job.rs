@@ -1,0 +1,231 @@
+//! One job as the log has it, and how each change alters that.
+
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
+use kahn_process::engine::Ending;
+use serde::{Deserialize, Serialize};
+
+use super::record::*;
+use super::{Event, RunId, Strays};
+use crate::plan::Contact;
+use crate::usage::Usage;
+
+/// What is known of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// What was submitted.
+    pub submission: Submission,
+    /// How it was last asked to run.
+    pub options: JobOptions,
+    /// Where it stands.
+    pub state: JobState,
+    /// Why it is paused or has stopped.
+    pub cause: Option<String>,
+    /// Its latest run, or 0. Nothing from an earlier one is committed.
+    pub run: RunId,
+    /// The workers on which it last ran.
+    pub workers: Vec<Contact>,
+    /// The most workers that it has had since it was last submitted.
+    pub most_workers: u32,
+    /// When it first started, in Unix seconds.
+    pub origin: Option<f64>,
+    /// The least time that has passed since then, in seconds, whatever a leader's date says.
+    #[serde(default)]
+    pub least_age: f64,
+    /// When it stopped, in Unix seconds.
+    pub stopped_at: Option<f64>,
+    /// Its sinks.
+    pub sinks: BTreeMap<ProcessId, Sink>,
+    /// Its last checkpoint.
+    pub checkpoint: Option<Checkpoint>,
+    /// Its checkpoint and its ended sinks depend on no source beyond these positions.
+    #[serde(default)]
+    pub reached: BTreeMap<ProcessId, u64>,
+    /// Set once a user has asked for its sources to end.
+    #[serde(default)]
+    pub stopping: Option<Stopping>,
+    /// Set while a feeder or a capture cannot write its journal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub journal_trouble: Option<JournalTrouble>,
+    /// The runs that may have left output in the store that is not saved.
+    #[serde(default)]
+    pub strays: BTreeMap<RunId, Strays>,
+    /// Its saved output and events since the last chapter was closed.
+    pub recent: Chapter,
+    /// Its last run's counters, once it has stopped.
+    pub usage: Option<Usage>,
+}
+
+/// One sink's saved output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sink {
+    /// The process's name.
+    pub name: String,
+    /// How much is saved.
+    pub position: SinkPosition,
+    /// Set once that is all.
+    pub ending: Option<Ending>,
+}
+
+/// A stretch of a job's history. Old ones are objects in the store, each naming the one before, so that
+/// the log stays small.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chapter {
+    /// The chapter before.
+    pub previous: Option<Extent>,
+    /// Some of those before that one, newest first, so that a reader can fetch many at once.
+    #[serde(default)]
+    pub earlier: Vec<Extent>,
+    /// How many outputs the earlier chapters hold.
+    pub first_output: u64,
+    /// How many events they hold.
+    pub first_event: u64,
+    /// Saved output, in order.
+    pub outputs: Vec<SavedObject>,
+    /// Events, in order.
+    pub events: Vec<Event>,
+}
+
+impl Chapter {
+    const MOST_EARLIER: usize = 31;
+
+    /// The chapters before it that it names, newest first.
+    pub fn predecessors(&self) -> Vec<Extent> {
+        self.previous.iter().chain(&self.earlier).cloned().collect()
+    }
+}
+
+impl Job {
+    pub(super) fn new(submission: &Submission, options: JobOptions) -> Self {
+        let sink =
+            |name: &String| Sink { name: name.clone(), position: SinkPosition::default(), ending: None };
+        Self {
+            sinks: submission.sinks.iter().map(|(id, name)| (*id, sink(name))).collect(),
+            submission: Submission { sinks: vec![], ..submission.clone() },
+            options,
+            state: JobState::Waiting,
+            cause: None,
+            run: 0,
+            workers: vec![],
+            most_workers: 0,
+            origin: None,
+            least_age: 0.0,
+            strays: BTreeMap::new(),
+            stopped_at: None,
+            checkpoint: None,
+            reached: BTreeMap::new(),
+            stopping: None,
+            journal_trouble: None,
+            recent: Chapter::default(),
+            usage: None,
+        }
+    }
+
+    /// Where its sources end, once that is settled.
+    pub fn stop_positions(&self) -> Option<&BTreeMap<String, StopPosition>> {
+        self.stopping.as_ref()?.positions.as_ref()
+    }
+
+    pub(super) fn apply(&mut self, change: &JobChange, time: f64) {
+        let is_live = !self.state.has_stopped();
+        match change {
+            JobChange::Resubmit(options) if !self.state.is_final() => {
+                (self.options, self.most_workers) = (*options, 0);
+                if !is_live {
+                    (self.state, self.cause, self.stopped_at, self.run) = (JobState::Waiting, None, None, 0);
+                }
+            }
+            JobChange::Cancel if is_live => {
+                (self.state, self.cause, self.stopped_at) =
+                    (JobState::Cancelled, Some("it was cancelled".into()), Some(time));
+            }
+            JobChange::Report(event) => self.recent.events.push(event.clone()),
+            JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
+            JobChange::AskToStop { fed } if !self.state.is_final() => {
+                self.stopping.get_or_insert(Stopping { asked_at: time, fed: fed.clone(), positions: None });
+            }
+            JobChange::Begin(run) if is_live => {
+                self.run = *run;
+                self.pause();
+            }
+            JobChange::InRun(run, change) if is_live && *run == self.run => self.apply_in_run(change, time),
+            // The chapter may be that of a job which has since been removed, and whose name this one has taken.
+            JobChange::CloseChapter { extent, first_output, first_event, outputs, events }
+                if extent.object.starts_with(&format!("{}/", self.submission.folder))
+                    && (*first_output, *first_event)
+                        == (self.recent.first_output, self.recent.first_event) =>
+            {
+                let recent = &mut self.recent;
+                recent.earlier.splice(..0, recent.previous.replace(extent.clone()));
+                recent.earlier.truncate(Chapter::MOST_EARLIER);
+                recent.first_output += recent.outputs.drain(..*outputs).len() as u64;
+                recent.first_event += recent.events.drain(..*events).len() as u64;
+            }
+            _ => {}
+        }
+    }
+
+    fn pause(&mut self) {
+        if self.state == JobState::Running {
+            self.state = JobState::Paused;
+        }
+    }
+
+    fn apply_in_run(&mut self, change: &RunChange, time: f64) {
+        match change {
+            RunChange::Running { workers, origin } => {
+                (self.state, self.cause, self.origin) = (JobState::Running, None, Some(*origin));
+                self.most_workers = self.most_workers.max(workers.len() as u32);
+                self.workers = workers.clone();
+                self.strays.entry(self.run).or_default();
+            }
+            RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
+            RunChange::Swept(run) => drop(self.strays.remove(run)),
+            RunChange::Hold(cause) => {
+                self.cause = Some(cause.clone());
+                self.pause();
+            }
+            RunChange::Save(output) => {
+                let follows = |segment: &Segment| {
+                    self.sinks.get(&segment.sink).is_some_and(|sink| sink.position == segment.from)
+                };
+                if output.segments.iter().all(follows) {
+                    for segment in &output.segments {
+                        self.sinks.entry(segment.sink).and_modify(|sink| sink.position = segment.to);
+                    }
+                    self.strays.entry(self.run).or_default().note_saved(&output.object);
+                    self.recent.outputs.push(output.clone());
+                }
+            }
+            RunChange::EndSink { sink, at, ending } => {
+                if let Some(sink) = self.sinks.get_mut(sink).filter(|sink| sink.position == *at) {
+                    sink.ending.get_or_insert(*ending);
+                }
+            }
+            RunChange::Checkpoint(checkpoint) => {
+                self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.wave);
+                self.checkpoint = Some(checkpoint.clone());
+            }
+            RunChange::Reached(reached) => {
+                for &(source, position) in reached {
+                    let furthest = self.reached.entry(source).or_default();
+                    *furthest = position.max(*furthest);
+                }
+            }
+            RunChange::EndSourcesAt(positions) => {
+                if let Some(stopping) = &mut self.stopping {
+                    stopping.positions.get_or_insert_with(|| positions.clone());
+                }
+            }
+            RunChange::Event(event) => self.recent.events.push(event.clone()),
+            RunChange::Stop { state, cause, usage } => {
+                (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
+                self.usage = Some(usage.clone());
+                if state.is_final() {
+                    (self.checkpoint, self.reached) = (None, BTreeMap::new());
+                }
+            }
+        }
+    }
+}

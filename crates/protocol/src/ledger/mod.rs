@@ -1,0 +1,118 @@
+//! What the log means: its records, and the state that they add up to.
+//!
+//! Records, snapshots and chapters are JSON, each with the version of the format.
+
+mod event;
+mod job;
+mod record;
+mod strays;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::event::*;
+pub use self::job::{Chapter, Job, Sink};
+pub use self::record::*;
+pub use self::strays::{Strays, output_folder, output_object};
+use crate::plan::Contact;
+
+/// The version of the format of records, snapshots and chapters.
+pub const LEDGER_VERSION: u32 = 3;
+
+/// Drawn at random at each start of a worker or a client.
+pub type WorkerId = u64;
+
+/// A job's life from one start or recovery to the next. No two in a store have the same number.
+pub type RunId = u64;
+
+/// The end of the log, as read from some index on.
+#[derive(Clone, Debug, Default)]
+pub struct LogTail {
+    /// If that index was trimmed: a later one, and the state after it.
+    pub snapshot: Option<(u64, Bytes)>,
+    /// The records that follow.
+    pub records: Vec<Bytes>,
+}
+
+/// The state of the cluster after some record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The index of that record.
+    pub index: u64,
+    /// The worker that last took the lead.
+    pub leader: Option<Contact>,
+    /// When the leader last wrote, in Unix seconds.
+    pub beat: f64,
+    /// The highest run number used.
+    pub last_run: RunId,
+    /// By name.
+    pub jobs: BTreeMap<String, Job>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    body: T,
+}
+
+/// The stored form of a record, a snapshot or a chapter.
+pub fn encode(body: &impl Serialize) -> Bytes {
+    serde_json::to_vec(&Versioned { version: LEDGER_VERSION, body })
+        .expect("the ledger's types are JSON")
+        .into()
+}
+
+/// Reads what [`encode`] wrote.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let Versioned::<&serde_json::value::RawValue> { version, body } = serde_json::from_slice(bytes)?;
+    ensure!(version <= LEDGER_VERSION, "it has format {version}, which needs a newer kahn");
+    Ok(serde_json::from_str(body.get())?)
+}
+
+impl Ledger {
+    /// Applies what was read from index `self.index + 1` on.
+    pub fn catch_up(&mut self, tail: &LogTail) -> Result<()> {
+        if let Some((index, snapshot)) = &tail.snapshot {
+            *self =
+                decode(snapshot).with_context(|| format!("the log's snapshot at {index} cannot be read"))?;
+        }
+        for record in &tail.records {
+            self.apply(
+                &decode(record)
+                    .with_context(|| format!("record {} of the log cannot be read", self.index + 1))?,
+            );
+        }
+        Ok(())
+    }
+
+    /// Applies the next record. A change that no longer makes sense, such as output from a run that has
+    /// been replaced, does nothing.
+    pub fn apply(&mut self, record: &Record) {
+        self.index += 1;
+        for change in &record.changes {
+            match change {
+                Change::Lead(leader) => self.leader = Some(*leader),
+                Change::Submit(name, submission, options) => {
+                    self.jobs.entry(name.clone()).or_insert_with(|| Job::new(submission, *options));
+                }
+                Change::Remove(name) if self.jobs.get(name).is_some_and(|job| job.state.has_stopped()) => {
+                    self.jobs.remove(name);
+                }
+                Change::Remove(_) => {}
+                Change::Job(name, change) => {
+                    if let JobChange::Begin(run) = change {
+                        self.last_run = self.last_run.max(*run);
+                    }
+                    self.jobs.get_mut(name).into_iter().for_each(|job| job.apply(change, record.time));
+                }
+            }
+        }
+        if self.leader.is_some_and(|leader| leader.id == record.author) {
+            self.beat = record.time;
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! The records of the log.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use kahn_network::{Graph, Network, ProcessId};
+use kahn_process::engine::Ending;
+use kahn_process::{Registry, Role};
+use serde::{Deserialize, Serialize};
+
+use super::{Event, RunId, WorkerId};
+use crate::plan::Contact;
+use crate::usage::Usage;
+
+/// One entry of the log. A record with no changes shows that the leader is alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// Who wrote it, which also keeps two writers' records for one index from being equal.
+    pub author: WorkerId,
+    /// When, in Unix seconds.
+    pub time: f64,
+    /// What changes, in order.
+    pub changes: Vec<Change>,
+}
+
+/// A change to the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// This worker leads. The last leader must read this before it can append again, and then stops.
+    Lead(Contact),
+    /// A new job with this name.
+    Submit(String, Submission, JobOptions),
+    /// Forget this job, if it has stopped.
+    Remove(String),
+    /// A change to the job with this name.
+    Job(String, JobChange),
+}
+
+/// A change to a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobChange {
+    /// It is submitted again, which resumes it if it was stopped before its end.
+    Resubmit(JobOptions),
+    /// A user stops it.
+    Cancel,
+    /// Something happened outside its runs.
+    Report(Event),
+    /// Its journal cannot be written, or with `None`, nobody says so any more.
+    JournalTrouble(Option<JournalTrouble>),
+    /// A user asks for its sources to end, so that it finishes.
+    AskToStop {
+        /// As in [`Stopping`].
+        fed: BTreeMap<ProcessId, u64>,
+    },
+    /// A new run begins, and the last can commit no more.
+    Begin(RunId),
+    /// Something that counts only if this run is the latest.
+    InRun(RunId, RunChange),
+    /// The oldest of its recent history has moved to the store.
+    CloseChapter {
+        /// The chapter.
+        extent: Extent,
+        /// As in the chapter.
+        first_output: u64,
+        /// As in the chapter.
+        first_event: u64,
+        /// How many outputs it holds.
+        outputs: usize,
+        /// How many events it holds.
+        events: usize,
+    },
+}
+
+/// Something that a run commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RunChange {
+    /// Its processes are running.
+    Running {
+        /// Where.
+        workers: Vec<Contact>,
+        /// When the job first started, in Unix seconds.
+        origin: f64,
+    },
+    /// It cannot start yet, or cannot go on, for this reason.
+    Hold(String),
+    /// The job is at least this many seconds old.
+    Aged(f64),
+    /// The output that this earlier run never committed is deleted.
+    Swept(RunId),
+    /// More output is saved.
+    Save(SavedObject),
+    /// A sink has saved all that it ever will.
+    EndSink {
+        /// The sink.
+        sink: ProcessId,
+        /// How much that is.
+        at: SinkPosition,
+        /// Whether it ended or is stuck.
+        ending: Ending,
+    },
+    /// A checkpoint is complete.
+    Checkpoint(Checkpoint),
+    /// Nothing that is about to be committed depends on these sources beyond these positions.
+    Reached(Vec<(ProcessId, u64)>),
+    /// The sources with these names end here.
+    EndSourcesAt(BTreeMap<String, StopPosition>),
+    /// Something happened.
+    Event(Event),
+    /// The job stops.
+    Stop {
+        /// How.
+        state: JobState,
+        /// Why, unless it finished.
+        cause: Option<String>,
+        /// The run's counters.
+        usage: Usage,
+    },
+}
+
+/// A job as it was submitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// The prefix of its objects in the store, which no other job has had.
+    pub folder: String,
+    /// Its network, as canonical JSON.
+    pub network: Extent,
+    /// The kinds that it uses, with their versions.
+    pub kinds: BTreeMap<String, u32>,
+    /// Its sinks and their names. A job keeps these in [`Job::sinks`](super::Job::sinks) instead.
+    pub sinks: Vec<(ProcessId, String)>,
+    /// Its live sources and their names.
+    pub live_sources: Vec<(ProcessId, String)>,
+    /// As in its network.
+    #[serde(default)]
+    pub lockstep: bool,
+    /// Whether the log has known from the start how far its sources have come, which a stop needs.
+    #[serde(default)]
+    pub can_stop: bool,
+}
+
+impl Submission {
+    /// Describes a network whose canonical form, `json`, is or will be the object `FOLDER/network`.
+    pub fn new(folder: String, network: &Network, json: &[u8], graph: &Graph, registry: &Registry) -> Self {
+        let having = |is_wanted: fn(Role) -> bool| {
+            let wanted = (0..).zip(&graph.processes).filter(|(_, process)| is_wanted(process.role));
+            wanted.map(|(id, process)| (id, process.name.clone())).collect()
+        };
+        let kinds = graph.processes.iter().filter_map(|process| registry.get(&process.kind));
+        Self {
+            network: Extent::whole(format!("{folder}/network"), json),
+            folder,
+            kinds: kinds.map(|kind| (kind.name.to_owned(), kind.version)).collect(),
+            sinks: having(|role| role == Role::Sink),
+            live_sources: having(|role| matches!(role, Role::Live { .. })),
+            lockstep: network.lockstep,
+            can_stop: true,
+        }
+    }
+}
+
+/// Why a live source's input is not being journalled. Its writer repeats this while it lasts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JournalTrouble {
+    /// The source's name.
+    pub source: String,
+    /// Why.
+    pub cause: String,
+    /// When it was last said, by the writer's date.
+    pub time: f64,
+}
+
+/// A user's request that a job's sources end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stopping {
+    /// When, in Unix seconds.
+    pub asked_at: f64,
+    /// The bytes that each live source had acknowledged by then. It ends no sooner.
+    pub fed: BTreeMap<ProcessId, u64>,
+    /// Where the sources end, by name, once the leader has chosen that. It never changes.
+    pub positions: Option<BTreeMap<String, StopPosition>>,
+}
+
+/// Where a source ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopPosition {
+    /// It fires no more once it has written this many tokens, or read them if it is live.
+    pub tokens: u64,
+    /// For a live source: the offset in its stream.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<u64>,
+}
+
+/// How a job is to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct JobOptions {
+    /// It starts once this many workers are up, and leaves any more as spares. `None` uses all that are up.
+    pub workers: Option<u32>,
+    /// Whether to look for deadlocks. Off is for measuring what that costs.
+    pub detect: bool,
+    /// Whether to measure costs and move processes. Off is for measuring what that gains.
+    pub balance: bool,
+}
+
+impl Default for JobOptions {
+    fn default() -> Self {
+        Self { workers: None, detect: true, balance: true }
+    }
+}
+
+/// Where a job stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// It has not started since it was submitted.
+    Waiting,
+    /// It runs.
+    Running,
+    /// It is between a failure and its recovery, or the store holds it up.
+    Paused,
+    /// Every sink has ended.
+    Finished,
+    /// Every sink has ended or is stuck, and one is stuck.
+    Deadlocked,
+    /// No sink can get further without more memory.
+    OutOfMemory,
+    /// A process failed.
+    Failed,
+    /// A user stopped it.
+    Cancelled,
+}
+
+impl JobState {
+    /// Whether nothing more happens unless it is submitted again.
+    pub fn has_stopped(self) -> bool {
+        !matches!(self, Self::Waiting | Self::Running | Self::Paused)
+    }
+
+    /// Whether its output is complete, so that submitting it again does nothing.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Finished | Self::Deadlocked)
+    }
+}
+
+/// Checksummed bytes within an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The object's name.
+    pub object: String,
+    /// Which of its bytes.
+    pub range: Range<u64>,
+    /// Their CRC-32.
+    pub crc: u32,
+}
+
+impl Extent {
+    /// The whole of an object that holds `bytes`.
+    pub fn whole(object: String, bytes: &[u8]) -> Self {
+        Self { object, range: 0..bytes.len() as u64, crc: crc32fast::hash(bytes) }
+    }
+
+    /// Checks what was read from the store.
+    pub fn verify(&self, bytes: &[u8]) -> Result<()> {
+        let is_right =
+            bytes.len() as u64 == self.range.end - self.range.start && crc32fast::hash(bytes) == self.crc;
+        ensure!(is_right, "bytes {:?} of the object {} are corrupt", self.range, self.object);
+        Ok(())
+    }
+}
+
+/// The length and CRC-32 of the start of a sink's output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinkPosition {
+    /// The length.
+    pub bytes: u64,
+    /// The checksum.
+    pub crc: u32,
+}
+
+impl SinkPosition {
+    /// Moves past some more of the output.
+    pub fn advance(&mut self, bytes: &[u8]) {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.crc);
+        hasher.update(bytes);
+        *self = Self { bytes: self.bytes + bytes.len() as u64, crc: hasher.finalize() };
+    }
+}
+
+/// An object that holds output, back to back from its start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedObject {
+    /// Its name.
+    pub object: String,
+    /// At most one for each sink.
+    pub segments: Vec<Segment>,
+}
+
+impl SavedObject {
+    /// The segments, each with its bytes' place in the object.
+    pub fn ranges(&self) -> impl Iterator<Item = (&Segment, Range<u64>)> {
+        self.segments.iter().scan(0, |end, segment| {
+            let start = std::mem::replace(end, *end + segment.to.bytes - segment.from.bytes);
+            Some((segment, start..*end))
+        })
+    }
+}
+
+/// A stretch of one sink's output.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredSegment", into = "StoredSegment")]
+pub struct Segment {
+    /// The sink.
+    pub sink: ProcessId,
+    /// Where it starts.
+    pub from: SinkPosition,
+    /// Where it ends.
+    pub to: SinkPosition,
+}
+
+/// Segments are most of the log, so they are stored without field names.
+type StoredSegment = (ProcessId, u64, u32, u64, u32);
+
+impl From<StoredSegment> for Segment {
+    fn from((sink, bytes, crc, length, last_crc): StoredSegment) -> Self {
+        Self {
+            sink,
+            from: SinkPosition { bytes, crc },
+            to: SinkPosition { bytes: bytes + length, crc: last_crc },
+        }
+    }
+}
+
+impl From<Segment> for StoredSegment {
+    fn from(Segment { sink, from, to }: Segment) -> Self {
+        (sink, from.bytes, from.crc, to.bytes - from.bytes, to.crc)
+    }
+}
+
+/// A complete checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The run that took it.
+    pub run: RunId,
+    /// Its number in that run.
+    pub wave: u64,
+    /// Each worker's manifest, or one that has them all.
+    pub manifests: Vec<Extent>,
+    /// The offset from which each live source reads after a restore. Earlier bytes are no longer needed.
+    pub fed: Vec<(ProcessId, u64)>,
+}

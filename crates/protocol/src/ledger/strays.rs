@@ -1,0 +1,61 @@
+//! Finding output that a run put in the store, but died before committing.
+//!
+//! Output is filed by run and by the last checkpoint that its worker knew of. A checkpoint commits after all
+//! the output sent before it began, so only two folders can hold strays, and no night's worth need be listed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::RunId;
+
+/// Where one run may have left strays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Strays {
+    /// The checkpoints whose folders may hold some.
+    pub waves: Vec<u64>,
+    /// By worker, the number of its last saved object. A worker's objects are committed in order.
+    last_saved: BTreeMap<u32, u64>,
+}
+
+impl Default for Strays {
+    fn default() -> Self {
+        Self { waves: vec![0], last_saved: BTreeMap::new() }
+    }
+}
+
+impl Strays {
+    pub(super) fn note_saved(&mut self, object: &str) {
+        if let Some((worker, number)) = maker(object) {
+            let last = self.last_saved.entry(worker).or_default();
+            *last = number.max(*last);
+        }
+    }
+
+    pub(super) fn note_checkpoint(&mut self, wave: u64) {
+        if self.waves.last() != Some(&wave) {
+            self.waves = self.waves.last().copied().into_iter().chain([wave]).collect();
+        }
+    }
+
+    /// Whether an object in one of the folders was never saved. It is final once a later run has begun.
+    pub fn includes(&self, object: &str) -> bool {
+        maker(object)
+            .is_some_and(|(worker, number)| self.last_saved.get(&worker).is_none_or(|&last| number > last))
+    }
+}
+
+/// The folder for output that a run puts after a checkpoint has begun.
+pub fn output_folder(job_folder: &str, run: RunId, wave: u64) -> String {
+    format!("{job_folder}/output/{run}-{wave}")
+}
+
+/// The name of one of a worker's objects there.
+pub fn output_object(folder: &str, worker: u32, number: u64) -> String {
+    format!("{folder}/{worker}-{number}")
+}
+
+fn maker(object: &str) -> Option<(u32, u64)> {
+    let (worker, number) = object.rsplit_once('/')?.1.split_once('-')?;
+    Some((worker.parse().ok()?, number.parse().ok()?))
+}

@@ -1,0 +1,16 @@
+//! What the parts of kahn tell each other and store: messages, plans, checkpoints and the log's records.
+//!
+//! The [`ledger`] is what the log's records add up to. Only what is in the log has happened.
+
+#![forbid(unsafe_code)]
+
+pub mod budget;
+pub mod checkpoint;
+pub mod control;
+pub mod directive;
+pub mod finding;
+pub mod ledger;
+pub mod load;
+pub mod plan;
+pub mod time;
+pub mod usage;

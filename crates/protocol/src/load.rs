@@ -1,0 +1,35 @@
+//! What each process and channel of a shard has cost, which the leader asks for to balance the job.
+
+use kahn_network::placement::Seat;
+use kahn_network::{ChannelId, ProcessId};
+use serde::{Deserialize, Serialize};
+
+use crate::time::Time;
+
+/// A shard's counters since the start of its run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Load {
+    /// The shard.
+    pub seat: Seat,
+    /// How long it has run.
+    pub elapsed: Time,
+    /// For how much of that it has had something to fire.
+    pub busy: Time,
+    /// Whether a paced or live source is held up now, if it has any.
+    pub is_late: Option<bool>,
+    /// Its processes.
+    pub processes: Vec<(ProcessId, ProcessLoad)>,
+    /// The weight written to each channel that it writes.
+    pub written: Vec<(ChannelId, u64)>,
+}
+
+/// One process's counters.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessLoad {
+    /// Firings.
+    pub firings: u64,
+    /// Time spent in them, by the clock.
+    pub nanoseconds: Time,
+    /// The weight now in its inputs, and in its own ends of channels to other shards.
+    pub queued: u64,
+}

@@ -1,0 +1,147 @@
+//! The part of a job that one worker is sent.
+
+mod footprint;
+
+use std::net::SocketAddr;
+
+pub use footprint::{Footprint, largest_where};
+use kahn_network::placement::Seat;
+use kahn_network::{ChannelId, ProcessId};
+use kahn_process::engine::Ending;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::PieceEntry;
+use crate::ledger::{RunId, SinkPosition, WorkerId};
+use crate::usage::StageId;
+
+/// An end or a process of some shard, by its index there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The shard.
+    pub seat: Seat,
+    /// The index in that shard.
+    pub index: u32,
+}
+
+/// How to reach a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Contact {
+    /// Each start of a worker has a new id, so a reused address is never mistaken for it.
+    pub id: WorkerId,
+    /// Where it listens.
+    pub address: SocketAddr,
+}
+
+/// One worker's part of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerPlan {
+    /// The prefix of the job's objects.
+    pub folder: String,
+    /// The run.
+    pub run: RunId,
+    /// This worker's index in `workers`, as in a [`Seat`].
+    pub index: u32,
+    /// The run's workers.
+    pub workers: Vec<Contact>,
+    /// Its threads that have processes.
+    pub shards: Vec<ShardPlan>,
+    /// Memory that it needs besides the shards', such as for connections.
+    pub overhead: u64,
+    /// What to read from the checkpoint, with the thread and process index that each piece goes to.
+    pub restore: Vec<(u32, u32, PieceEntry)>,
+}
+
+/// One thread's part of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardPlan {
+    /// Which thread.
+    pub seat: Seat,
+    /// Its processes.
+    pub processes: Vec<ProcessPlan>,
+    /// Its queues.
+    pub ends: Vec<EndPlan>,
+    /// Memory for its processes, for its queues at their least, and for the tokens that it restores.
+    pub reserved: u64,
+    /// The part of `reserved` that is for restored tokens.
+    pub restored: u64,
+    /// The part that is for windows, beyond one token each.
+    pub windows: u64,
+    /// Whether it looks for deadlocks.
+    pub detect: bool,
+    /// Whether it tries every firing twice, to find a process that is not deterministic.
+    pub audit: bool,
+}
+
+/// One process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessPlan {
+    /// Its index in the graph.
+    pub id: ProcessId,
+    /// Its kind.
+    pub kind: String,
+    /// The stage under which it is counted.
+    pub stage: StageId,
+    /// Its parameters, as JSON.
+    pub params: String,
+    /// The most that its serialized state may take.
+    pub state_bytes: u64,
+    /// Indexes of ends, by port.
+    pub inputs: Vec<u32>,
+    /// Indexes of ends, by port.
+    pub outputs: Vec<u32>,
+}
+
+/// What lies beyond a queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Beyond {
+    /// Nothing: the writer and the reader are both in this shard.
+    Nothing,
+    /// The writer's end, in another shard.
+    Writer {
+        /// That end.
+        end: Place,
+        /// The most weight that may be in flight.
+        window: u64,
+    },
+    /// The reader's end, in another shard.
+    Reader(Place),
+    /// The store: this is a sink's output.
+    Store {
+        /// How much of it is saved already.
+        saved: SinkPosition,
+        /// Set if that is all of it.
+        ending: Option<Ending>,
+    },
+    /// The journal: this is a live source's input.
+    Journal {
+        /// The source's name.
+        source: String,
+    },
+}
+
+/// One queue: a whole channel, or one end of a channel between shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndPlan {
+    /// The channel. It means nothing for the store or the journal.
+    pub channel: ChannelId,
+    /// What lies beyond.
+    pub beyond: Beyond,
+    /// What it costs in memory.
+    pub footprint: Footprint,
+    /// The part of the channel's capacity that this end starts with.
+    pub share: u64,
+    /// The capacity that the network states for the channel, or 0.
+    pub stated: u64,
+    /// Tokens that are in it at the start of the job.
+    pub initial: Vec<u64>,
+    /// As in the graph.
+    pub feedback: bool,
+    /// As in the graph. Only such a channel can be part of a deadlock.
+    pub on_cycle: bool,
+    /// Channels between the same kinds and ports have the same class.
+    pub class: u32,
+    /// How many channels of its class are written on this worker.
+    pub alike: u32,
+    /// The stages of its writer and its reader.
+    pub stages: (StageId, StageId),
+}

@@ -1,0 +1,156 @@
+//! The counters that a shard reports once a second, summed by stage.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::Time;
+
+/// A stage's index in [`Stages::readable`](kahn_network::Stages::readable).
+pub type StageId = u32;
+
+/// Counters since the start of a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Usage {
+    /// By kind.
+    pub kinds: BTreeMap<String, KindUsage>,
+    /// By stage.
+    pub stages: BTreeMap<StageId, StageUsage>,
+    /// How many shards have counted.
+    pub shards: u32,
+    /// The sum of the times for which they had run. Rates need it, as shards report at different moments.
+    pub shard_nanoseconds: Time,
+    /// Time spent looking for deadlocks.
+    pub detector_nanoseconds: Time,
+    /// Bytes of the detector's messages to other workers.
+    pub detector_bytes: u64,
+    /// Bytes of tokens sent to other workers.
+    pub token_bytes: u64,
+}
+
+/// Counters for the processes of one kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KindUsage {
+    /// Firings.
+    pub firings: u64,
+    /// Time spent in them, by the clock.
+    pub nanoseconds: Time,
+    /// Weight written.
+    pub written_bytes: u64,
+    /// Weight now in the queues that they write, on their own workers.
+    pub queued_bytes: u64,
+    /// The capacity of those queues.
+    pub capacity_bytes: u64,
+    /// How far the latest of them, if paced, is behind its clock.
+    pub lag_nanoseconds: Time,
+}
+
+/// Counters for the processes of one stage.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StageUsage {
+    /// Firings.
+    pub firings: u64,
+    /// Time spent in them, by the clock.
+    pub nanoseconds: Time,
+    /// How many wait for a token.
+    pub reading: u32,
+    /// How many wait for room in a queue.
+    pub writing: u32,
+    /// How many wait for the store.
+    pub saving: u32,
+    /// How many will never fire again.
+    pub ended: u32,
+    /// How far the latest of them is behind its clock, if any is paced.
+    pub lag_nanoseconds: Option<Time>,
+    /// How much of their journals they have read since the job first started, if they are live sources.
+    pub fed_bytes: Option<u64>,
+    /// The channels that they write, by the readers' stage.
+    pub outputs: BTreeMap<StageId, QueueUsage>,
+}
+
+/// Counters for the channels from one stage to another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct QueueUsage {
+    /// Weight written.
+    pub written_bytes: u64,
+    /// Weight now queued, at either end.
+    pub queued_bytes: u64,
+    /// Their capacity.
+    pub capacity_bytes: u64,
+    /// How many have their writer waiting.
+    pub full: u32,
+}
+
+impl Usage {
+    /// Adds another shard's or worker's counters.
+    pub fn add(&mut self, other: &Usage) {
+        other.kinds.iter().for_each(|(kind, usage)| self.kinds.entry(kind.clone()).or_default().add(usage));
+        other.stages.iter().for_each(|(&stage, usage)| self.stages.entry(stage).or_default().add(usage));
+        self.shards += other.shards;
+        self.shard_nanoseconds += other.shard_nanoseconds;
+        self.detector_nanoseconds += other.detector_nanoseconds;
+        self.detector_bytes += other.detector_bytes;
+        self.token_bytes += other.token_bytes;
+    }
+
+    /// For how long the counters have been counting, on average.
+    pub fn mean_nanoseconds(&self) -> Time {
+        self.shard_nanoseconds / Time::from(self.shards.max(1))
+    }
+
+    /// How far the latest paced source is behind its clock, if one still runs.
+    pub fn lag_nanoseconds(&self) -> Option<Time> {
+        self.stages.values().filter_map(|stage| stage.lag_nanoseconds).max()
+    }
+
+    /// How much of their journals the live sources have read, if there are any.
+    pub fn fed_bytes(&self) -> Option<u64> {
+        self.stages.values().filter_map(|stage| stage.fed_bytes).reduce(u64::saturating_add)
+    }
+}
+
+impl<'a> std::iter::Sum<&'a Usage> for Usage {
+    fn sum<I: Iterator<Item = &'a Usage>>(parts: I) -> Self {
+        let mut total = Self::default();
+        parts.for_each(|part| total.add(part));
+        total
+    }
+}
+
+impl KindUsage {
+    /// Adds the counters of more processes.
+    pub fn add(&mut self, other: &Self) {
+        self.firings += other.firings;
+        self.nanoseconds += other.nanoseconds;
+        self.written_bytes += other.written_bytes;
+        self.queued_bytes += other.queued_bytes;
+        self.capacity_bytes += other.capacity_bytes;
+        self.lag_nanoseconds = self.lag_nanoseconds.max(other.lag_nanoseconds);
+    }
+}
+
+impl StageUsage {
+    fn add(&mut self, other: &Self) {
+        self.firings += other.firings;
+        self.nanoseconds += other.nanoseconds;
+        self.reading += other.reading;
+        self.writing += other.writing;
+        self.saving += other.saving;
+        self.ended += other.ended;
+        self.lag_nanoseconds = self.lag_nanoseconds.max(other.lag_nanoseconds);
+        if let Some(bytes) = other.fed_bytes {
+            *self.fed_bytes.get_or_insert(0) += bytes;
+        }
+        for (&reader, queues) in &other.outputs {
+            let sum = self.outputs.entry(reader).or_default();
+            sum.written_bytes += queues.written_bytes;
+            sum.queued_bytes += queues.queued_bytes;
+            sum.capacity_bytes += queues.capacity_bytes;
+            sum.full += queues.full;
+        }
+    }
+}

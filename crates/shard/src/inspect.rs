@@ -1,0 +1,83 @@
+//! Read-only views of a shard, for the simulator's checker.
+
+use kahn_network::{ChannelId, ProcessId};
+use kahn_process::engine::{Ending, Queue};
+use kahn_protocol::plan::Footprint;
+
+use super::{Shard, Wait};
+
+/// What a process is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitView {
+    /// It runs, or waits on something other than a channel.
+    Free,
+    /// It waits for a token.
+    Read(ChannelId),
+    /// It waits for room.
+    Write(ChannelId),
+    /// It waits for the store to take its part of a checkpoint.
+    Saving,
+    /// It will never fire again.
+    Over(Ending),
+}
+
+/// One process.
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessView {
+    /// Its index in the graph.
+    pub id: ProcessId,
+    /// What it is doing.
+    pub wait: WaitView,
+}
+
+/// One queue.
+#[derive(Clone, Copy, Debug)]
+pub struct QueueView<'a> {
+    /// `None` for a sink's queue to the store, or a live source's from the journal.
+    pub channel: Option<ChannelId>,
+    /// Its writer, if that is in this shard.
+    pub writer: Option<ProcessId>,
+    /// Its reader, if that is in this shard.
+    pub reader: Option<ProcessId>,
+    /// The tokens.
+    pub queue: &'a Queue,
+    /// This end's share of the capacity.
+    pub share: u64,
+    /// What its tokens cost.
+    pub footprint: Footprint,
+    /// The memory that is reserved for it.
+    pub reserved: u64,
+    /// Whether its tokens must wait for a checkpoint to save them.
+    pub is_being_saved: bool,
+}
+
+impl Shard {
+    /// Its processes.
+    pub fn processes(&self) -> impl Iterator<Item = ProcessView> {
+        self.slots.iter().map(|slot| {
+            let wait = match slot.wait {
+                Wait::Read(end) if self.ends[end].is_channel() => WaitView::Read(self.ends[end].channel),
+                Wait::Write(end) if self.ends[end].is_channel() => WaitView::Write(self.ends[end].channel),
+                Wait::Over(ending) => WaitView::Over(ending),
+                Wait::Saving => WaitView::Saving,
+                _ => WaitView::Free,
+            };
+            ProcessView { id: slot.id, wait }
+        })
+    }
+
+    /// Its queues.
+    pub fn queues(&self) -> impl Iterator<Item = QueueView<'_>> {
+        self.ends.iter().zip(&self.queues).map(|(end, queue)| QueueView {
+            channel: end.is_channel().then_some(end.channel),
+            writer: end.writer.map(|slot| self.slots[slot].id),
+            reader: end.reader.map(|slot| self.slots[slot].id),
+            queue,
+            share: end.share.limit,
+            footprint: end.footprint,
+            is_being_saved: end.cut.has_unsaved(queue),
+            reserved: if end.share.is_retired { 0 } else { end.footprint.least() }
+                + end.footprint.grant(end.share.granted),
+        })
+    }
+}

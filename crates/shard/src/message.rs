@@ -1,0 +1,188 @@
+//! What a shard hears and says.
+
+use kahn_network::placement::Seat;
+use kahn_network::{ChannelId, ProcessId};
+use kahn_process::engine::{Batch, Ending};
+use kahn_protocol::budget::Staged;
+use kahn_protocol::checkpoint::{Piece, TokenSpan};
+use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::ledger::SinkPosition;
+use kahn_protocol::usage::Usage;
+use serde::{Deserialize, Serialize};
+
+use super::detector::DetectorMessage;
+
+/// A message from one shard of a run to another. Those between two shards must arrive in order, and none
+/// may be lost: a broken connection ends the run.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// About the channel whose end in the receiving shard has this index.
+    Channel(u32, ChannelMessage),
+    /// About waits.
+    Detector(Box<DetectorMessage>),
+}
+
+impl Message {
+    /// The tokens that it carries, whose long ones a connection must send apart.
+    pub fn batch_mut(&mut self) -> Option<&mut Batch> {
+        match self {
+            Message::Channel(_, ChannelMessage::Tokens(batch)) => Some(batch),
+            _ => None,
+        }
+    }
+}
+
+/// What a reader allows its writer to send. Every figure only ever rises, but for `share`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    /// The reader has, or has had, every token below this index.
+    pub received: u64,
+    /// The total weight that may be sent in this run.
+    pub weight_limit: u64,
+    /// Tokens below this index may be sent whatever they weigh.
+    pub token_limit: u64,
+    /// The reader's share of the capacity.
+    pub share: u64,
+}
+
+/// A message between the two ends of a channel.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ChannelMessage {
+    /// To the reader: the next tokens.
+    Tokens(Batch),
+    /// To the reader: no more will come.
+    End(Ending),
+    /// To the writer: room for more.
+    Credit(Credit),
+    /// To the writer: no more will be read.
+    Close,
+    /// Part of the checkpoint with this number. It needs no credit.
+    Wave(u64, WaveMessage),
+}
+
+/// How the two ends of a channel agree on what a checkpoint saves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum WaveMessage {
+    /// To the reader: the writer was cut at this position.
+    Marker(u64),
+    /// To the writer: the reader has cut and cannot go on without the marker.
+    Hurry,
+    /// To the writer: the reader has cut, so save what has not been sent.
+    SaveRest,
+    /// To the reader: the writer saves the tokens from this index on.
+    Handoff(u64),
+}
+
+/// What a worker tells one of its shards.
+#[derive(Debug)]
+pub enum Order {
+    /// A piece of the checkpoint, for the process with this index.
+    Restore(u32, Piece, Staged),
+    /// There are no more pieces.
+    Arm,
+    /// Something that the leader tells every shard.
+    Directive(Directive),
+    /// There is room again for bytes going to the store.
+    StagingRoom,
+    /// Give back unused grants; with `squeeze`, also let full queues drain to their starting size.
+    Reclaim {
+        /// Whether to squeeze.
+        squeeze: bool,
+    },
+    /// Tokens from the journal for the end with this index, and whether they are the last.
+    Fed(u32, Batch, bool),
+}
+
+/// What a shard tells its worker.
+#[derive(Debug)]
+pub enum Report {
+    /// It is restored and can take messages.
+    Ready,
+    /// A sink's next bytes.
+    Output(Output),
+    /// A piece of a checkpoint.
+    Piece {
+        /// The checkpoint.
+        wave: u64,
+        /// Whose piece it is.
+        process: ProcessId,
+        /// Which tokens it holds.
+        tokens: Option<TokenSpan>,
+        /// The piece.
+        piece: Piece,
+        /// Its charge.
+        staged: Staged,
+    },
+    /// This checkpoint keeps the last one's pieces of a channel, from a token index on.
+    Keep {
+        /// The checkpoint.
+        wave: u64,
+        /// The process that saved them.
+        process: ProcessId,
+        /// The channel.
+        channel: ChannelId,
+        /// The first token needed.
+        first: u64,
+    },
+    /// It has reported all its pieces of this checkpoint.
+    WaveDone {
+        /// The checkpoint.
+        wave: u64,
+        /// The byte offset at which each of its live sources was cut.
+        fed: Vec<(ProcessId, u64)>,
+    },
+    /// A live source has room for more of its journal.
+    Hungry(Hunger),
+    /// The other shards should give memory back.
+    ShortOfMemory {
+        /// As in [`Order::Reclaim`].
+        squeeze: bool,
+    },
+    /// Its counters so far.
+    Usage(Usage),
+    /// Something for the leader.
+    Notice(Notice),
+}
+
+/// A sink's next bytes.
+#[derive(Debug)]
+pub struct Output {
+    /// The sink.
+    pub sink: ProcessId,
+    /// Where they start.
+    pub from: SinkPosition,
+    /// Where they end.
+    pub to: SinkPosition,
+    /// The bytes are the last `to.bytes - from.bytes` of these tokens.
+    pub batch: Batch,
+    /// Set if they are its last.
+    pub ending: Option<Ending>,
+    /// Their charge.
+    pub staged: Staged,
+}
+
+/// A live source's request for tokens.
+#[derive(Clone, Debug)]
+pub struct Hunger {
+    /// The index of the end that they go to.
+    pub end: u32,
+    /// The source.
+    pub process: ProcessId,
+    /// Its name.
+    pub source: String,
+    /// The offset of the first byte.
+    pub offset: u64,
+    /// Bytes in a token.
+    pub token_bytes: u64,
+    /// The most tokens.
+    pub tokens: u64,
+}
+
+/// What a shard has to say, for its driver to deliver in order.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// To other shards.
+    pub messages: Vec<(Seat, Message)>,
+    /// To its worker.
+    pub reports: Vec<Report>,
+}
