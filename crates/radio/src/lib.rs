@@ -17,6 +17,7 @@
 #![forbid(unsafe_code)]
 
 mod antenna;
+mod band;
 mod channel;
 pub mod elements;
 mod observation;
@@ -26,10 +27,11 @@ mod spares;
 pub mod units;
 mod yardstick;
 
+pub use band::{Band, Sideband};
 use kahn_dsp::{Ci8, Isa};
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
-pub use observation::{Manifest, Observation, RecordingFormat, Site, StormTruth, Truth};
+pub use observation::{Instrument, Manifest, Observation, RecordingFormat, Site, StormTruth, Truth};
 
 /// Adds the observation's own kinds. It also uses the general-purpose ones, and `recording`.
 pub fn register(registry: &mut Registry) {

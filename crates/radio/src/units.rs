@@ -1,19 +1,6 @@
-//! The instrument's fixed figures.
+//! The figures that are the same in every band.
 
-use kahn_dsp::beamform::POWERS;
-use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, SPECTRA};
-
-/// Complex samples a second, for each antenna.
-pub const SAMPLE_RATE: f64 = kahn_recordings::SAMPLE_RATE as f64;
-
-/// The frequency of channel 128, in hertz.
-pub const CENTRE_FREQUENCY: f64 = 150e6;
-
-/// The length of a block.
-pub const BLOCK_SECONDS: f64 = BLOCK_SAMPLES as f64 / SAMPLE_RATE;
-
-/// The time that one value of a beam covers.
-pub const POWER_SECONDS: f64 = BLOCK_SECONDS / POWERS as f64;
+use kahn_dsp::SPECTRA;
 
 /// The longest integration, in blocks, and the one used at full size.
 pub const FULL_INTEGRATION: u64 = 96;
@@ -36,24 +23,3 @@ pub const BLOCK_FLUX: f32 = 2.0 * CALIBRATED_DEVIATION * CALIBRATED_DEVIATION * 
 
 /// A pulse reaches frequency `f` (in hertz) this times its dispersion measure over `f^2` seconds late.
 pub const DISPERSION: f64 = 4.148808e15;
-
-/// The centre of a channel, in hertz.
-pub fn channel_frequency(channel: usize) -> f64 {
-    CENTRE_FREQUENCY + (channel as f64 - (CHANNELS / 2) as f64) * SAMPLE_RATE / CHANNELS as f64
-}
-
-/// How many seconds after the top channel a pulse reaches `channel`.
-pub fn dispersion_delay(measure: f64, channel: usize) -> f64 {
-    let [frequency, top] = [channel, CHANNELS - 1].map(channel_frequency);
-    DISPERSION * measure * (1.0 / (frequency * frequency) - 1.0 / (top * top))
-}
-
-/// Turns an amount for each block into one for each second of sky.
-pub(crate) fn per_second(per_block: usize) -> f64 {
-    per_block as f64 / BLOCK_SECONDS
-}
-
-/// A process's cost, from the time that it takes over each block.
-pub(crate) fn cost(microseconds_per_block: f64) -> Option<f64> {
-    Some(microseconds_per_block * 1e-6 / BLOCK_SECONDS)
-}

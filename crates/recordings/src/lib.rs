@@ -29,6 +29,8 @@ use bytemuck::{Pod, Zeroable};
 use kahn_process::{Element, Registry};
 pub use reader::{Description, Position, Reader, Selection};
 pub use recording::Recording;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
 pub use writer::Writer;
 
 /// The samples in one of an antenna's blocks.
@@ -45,6 +47,25 @@ pub struct Sample {
     pub re: i8,
     /// The imaginary part.
     pub im: i8,
+}
+
+impl Sample {
+    /// Turns a stream's spectrum round. Swapping the parts conjugates the sample and turns it by a right angle,
+    /// and unlike negating one it is exact for -128.
+    pub fn mirror(&mut self) {
+        *self = Self { re: self.im, im: self.re };
+    }
+}
+
+/// Which way the spectrum of a stream runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Sideband {
+    /// Higher frequencies in the samples are higher on the sky.
+    #[default]
+    Upper,
+    /// Higher frequencies in the samples are lower on the sky.
+    Lower,
 }
 
 impl Element for Sample {

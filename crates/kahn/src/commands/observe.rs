@@ -9,8 +9,8 @@ use kahn_client::{Client, Cursor, Selection, bad_input};
 use kahn_network::{Network, ProcessSpec};
 use kahn_process::Registry;
 use kahn_radio::elements::{BLOCK_BYTES, Candidate};
-use kahn_radio::units::BLOCK_SECONDS;
-use kahn_radio::{Observation, RecordingFormat};
+use kahn_radio::{Band, Instrument, Observation, RecordingFormat};
+use serde::Deserialize;
 
 use super::local_cluster::LocalCluster;
 use super::reference::export_meaning;
@@ -60,7 +60,8 @@ impl Observe {
             let outcome = self.cluster.run(&network, &graph, registry).await?;
             if outcome.exit == Exit::Success {
                 let cores = (!outcome.was_resumed).then(|| self.cluster.cores());
-                summarize(&outcome.client, &network.name, cores).await?;
+                summarize(&outcome.client, &network.name, band_of(&network).unwrap_or_default(), cores)
+                    .await?;
             }
             return Ok(outcome.exit);
         }
@@ -73,8 +74,13 @@ pub fn instrument_of(network: &Network) -> Option<&ProcessSpec> {
     network.processes.iter().find(|process| process.kind == "instrument")
 }
 
+/// What an observation's antennas sample, or `None` for any other network.
+pub fn band_of(network: &Network) -> Option<Band> {
+    Instrument::deserialize(&instrument_of(network)?.params).ok().map(|instrument| instrument.band)
+}
+
 /// Tells of the pulses and, if the whole observation ran at one go on `cores`, of its speed.
-async fn summarize(client: &Client, name: &str, cores: Option<u32>) -> Result<()> {
+async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) -> Result<()> {
     let (job, mut bytes) = (client.job(name)?, Vec::new());
     let collect = |_, saved: &[u8]| {
         bytes.extend_from_slice(saved);
@@ -95,7 +101,7 @@ async fn summarize(client: &Client, name: &str, cores: Option<u32>) -> Result<()
     let (Some(cores), Some(start), Some(stop)) = (cores, job.origin, job.stopped_at) else { return Ok(()) };
     let blocks = client.status(name)?.sinks["verdicts"].saved_bytes as f64;
     let antennas = Selection::named(job, &["dump_*"])?.sinks.len();
-    let (sky, elapsed) = (blocks * BLOCK_SECONDS, stop - start);
+    let (sky, elapsed) = (blocks * band.block_seconds(), stop - start);
     let rate = blocks * (antennas * BLOCK_BYTES) as f64 / elapsed / 1e6;
     print(format!(
         "{sky:.1} s of sky from {antennas} antennas in {elapsed:.1} s: {rate:.0} MB/s on {cores} cores, {:.1} MB/s per core",

@@ -3,9 +3,10 @@ use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, NOISE_GAIN, calibrate};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
+use crate::band::Band;
 use crate::elements::{BLOCK_BYTES, Cf32, Sample, Voltage};
 use crate::spares::{self, SPARE_BYTES};
-use crate::units::{CALIBRATED_DEVIATION, RAW_DEVIATION, SOLUTION_DELAY, cost, per_second};
+use crate::units::{CALIBRATED_DEVIATION, RAW_DEVIATION, SOLUTION_DELAY};
 use crate::{check_integration, selected_isa};
 
 /// Brings a channel of an antenna whose gain is 1 to [`CALIBRATED_DEVIATION`].
@@ -16,6 +17,9 @@ const SCALE: f32 = CALIBRATED_DEVIATION / (RAW_DEVIATION * NOISE_GAIN);
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Calibrator {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// Blocks in an integration.
     pub integration: u64,
 }
@@ -47,10 +51,10 @@ impl Kind for Calibrator {
         declare.input(VOLTAGES);
         declare.input(WEIGHTS);
         declare.input(GAINS);
-        declare.output(CALIBRATED, Size::Exactly(BLOCK_BYTES)).traffic(per_second(BLOCK_BYTES));
+        declare.output(CALIBRATED, Size::Exactly(BLOCK_BYTES)).traffic(self.band.per_second(BLOCK_BYTES));
         declare.state_bytes = CHANNELS * size_of::<Cf32>() + 16;
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = cost(60.0);
+        declare.cost = self.band.cost(60.0);
         Ok(())
     }
 

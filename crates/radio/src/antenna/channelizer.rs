@@ -3,16 +3,20 @@ use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, Ci8, HISTORY, channelize};
 use kahn_process::prelude::*;
 
 use super::VOLTAGE_BYTES;
+use crate::band::{Band, Sideband};
 use crate::elements::{Sample, Voltage};
 use crate::selected_isa;
 use crate::spares::{self, SPARE_BYTES};
-use crate::units::{cost, per_second};
 
-/// Splits each raw block into 256 channels, as `[channel][spectrum]`. A block with a gap, which is a
-/// spectrum's worth of zero samples, gives only zeros.
+/// Splits each raw block into 256 channels of ascending frequency, as `[channel][spectrum]`. A block with a
+/// gap, which is a spectrum's worth of zero samples, gives only zeros.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Channelizer {}
+pub struct Channelizer {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const RAW: In<Sample> = In::new(0, "raw");
 pub const VOLTAGES: Out<Voltage> = Out::new(0, "voltages");
@@ -34,10 +38,10 @@ impl Kind for Channelizer {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input(RAW);
-        declare.output(VOLTAGES, Size::Exactly(VOLTAGE_BYTES)).traffic(per_second(VOLTAGE_BYTES));
+        declare.output(VOLTAGES, Size::Exactly(VOLTAGE_BYTES)).traffic(self.band.per_second(VOLTAGE_BYTES));
         declare.state_bytes = HISTORY * size_of::<Sample>() + 8;
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = cost(130.0);
+        declare.cost = self.band.cost(130.0);
         Ok(())
     }
 
@@ -56,6 +60,9 @@ impl Kind for Channelizer {
             // A live feed may stop part of the way through a block.
             let short = std::mem::replace(&mut raw, Token::zeroed(BLOCK_SAMPLES));
             raw.make_mut()[..short.len()].copy_from_slice(&short);
+        }
+        if self.band.sideband == Sideband::Lower {
+            raw.make_mut().iter_mut().for_each(Sample::mirror);
         }
         let samples: &[Ci8] = cast_slice(&raw);
         let mut voltages = spares::take(BLOCK_SAMPLES);

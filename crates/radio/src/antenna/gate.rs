@@ -1,13 +1,17 @@
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::elements::{BLOCK_BYTES, Sample};
 use crate::spares::{self, SPARE_BYTES};
-use crate::units::cost;
 
 /// Waits for the verdict on each raw block, and passes the block on if that is not 0.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct DumpGate {}
+pub struct DumpGate {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const VERDICTS: In = In::new(0, "verdicts");
 pub const RAW: In<Sample> = In::new(1, "raw");
@@ -24,7 +28,7 @@ impl Kind for DumpGate {
         // Two blocks in about 20 s.
         declare.output(DUMPED, Size::Exactly(BLOCK_BYTES)).traffic(BLOCK_BYTES as f64 / 10.0);
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = cost(1.0);
+        declare.cost = self.band.cost(1.0);
         Ok(())
     }
 

@@ -6,7 +6,6 @@ use crate::elements::{BLOCK_BYTES, Sample};
 use crate::selected_isa;
 use crate::sky::{Catalogue, Field, MEMO_BYTES, SimulatedAntenna};
 use crate::spares::SPARE_BYTES;
-use crate::units::{BLOCK_SECONDS, cost, per_second};
 
 /// Writes a simulated antenna's blocks of raw samples.
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -38,9 +37,11 @@ impl Kind for Generator {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         ensure!(self.pace.is_none_or(|pace| pace > 0.0), "`pace` must be above 0");
         ensure!(self.field.beams() > 0, "`field` needs a beam");
-        declare.output(RAW, Size::Exactly(BLOCK_BYTES)).traffic(per_second(BLOCK_BYTES));
+        declare
+            .output(RAW, Size::Exactly(BLOCK_BYTES))
+            .traffic(self.antenna.simulation.band.per_second(BLOCK_BYTES));
         declare.scratch_bytes = MEMO_BYTES + SPARE_BYTES;
-        declare.cost = cost(130.0);
+        declare.cost = self.antenna.simulation.band.cost(130.0);
         Ok(())
     }
 
@@ -60,7 +61,7 @@ impl Kind for Generator {
     }
 
     fn due(&self, &block: &u64) -> Option<Duration> {
-        let seconds = (block + 1) as f64 * BLOCK_SECONDS / self.pace?;
+        let seconds = (block + 1) as f64 * self.antenna.simulation.band.block_seconds() / self.pace?;
         Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
     }
 

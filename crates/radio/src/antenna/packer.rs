@@ -3,15 +3,19 @@ use kahn_dsp::{CHANNELS, SPECTRA, gather_channel};
 use kahn_process::Filling;
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::elements::Sample;
 use crate::spares::{self, SPARE_BYTES};
-use crate::units::{cost, per_second};
 
 /// The first half of the corner turn: reads a block from each of a station's antennas, and writes to each
 /// channel a packet of `[antenna][spectrum]`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Packer {}
+pub struct Packer {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const ANTENNAS: In<Sample> = In::new(0, "antenna");
 pub const PACKETS: Out<Sample> = Out::new(0, "channel");
@@ -25,9 +29,9 @@ impl Kind for Packer {
         let antennas = declare.connected.inputs.max(1);
         let bytes = antennas * SPECTRA * size_of::<Sample>();
         declare.input_row(ANTENNAS, antennas);
-        declare.output_row(PACKETS, CHANNELS, Size::Exactly(bytes)).traffic(per_second(bytes));
+        declare.output_row(PACKETS, CHANNELS, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = cost(90.0 * antennas as f64);
+        declare.cost = self.band.cost(90.0 * antennas as f64);
         Ok(())
     }
 

@@ -5,9 +5,9 @@ use kahn_dsp::{CHANNELS, power_sums};
 use kahn_process::prelude::*;
 
 use super::VOLTAGE_BYTES;
+use crate::band::Band;
 use crate::elements::Voltage;
 use crate::selected_isa;
-use crate::units::{cost, per_second};
 
 /// Gaussian noise falls outside these limits about once in 50,000 times.
 const CLEAN_KURTOSIS: RangeInclusive<f64> = 0.75..=1.35;
@@ -16,7 +16,11 @@ const CLEAN_KURTOSIS: RangeInclusive<f64> = 0.75..=1.35;
 /// calibrator zeroes those of weight 0.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct RfiFilter {}
+pub struct RfiFilter {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
 pub const PASSED: Out<Voltage> = Out::new(0, "voltages");
@@ -31,10 +35,10 @@ impl Kind for RfiFilter {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input(VOLTAGES);
-        declare.output(PASSED, Size::Exactly(VOLTAGE_BYTES)).traffic(per_second(VOLTAGE_BYTES));
-        declare.output(WEIGHTS, Size::Exactly(CHANNELS)).traffic(per_second(CHANNELS));
-        declare.output(FLAGS, Size::Exactly(CHANNELS)).traffic(per_second(CHANNELS));
-        declare.cost = cost(30.0);
+        declare.output(PASSED, Size::Exactly(VOLTAGE_BYTES)).traffic(self.band.per_second(VOLTAGE_BYTES));
+        declare.output(WEIGHTS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
+        declare.output(FLAGS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
+        declare.cost = self.band.cost(30.0);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::elements::{RfiEvent, single};
-use crate::units::{cost, per_second};
 
 /// The most blocks that one report covers: just under 10 s.
 const LONGEST_REPORT: u16 = 95;
@@ -12,6 +12,9 @@ const LONGEST_REPORT: u16 = 95;
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RfiReporter {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// The antenna's number.
     pub antenna: u16,
 }
@@ -51,8 +54,8 @@ impl Kind for RfiReporter {
         declare
             .output(EVENTS, Size::Exactly(size))
             .tokens(CHANNELS as u32 / 4)
-            .traffic(per_second(size) / 3.0);
-        declare.cost = cost(4.0);
+            .traffic(self.band.per_second(size) / 3.0);
+        declare.cost = self.band.cost(4.0);
         Ok(())
     }
 

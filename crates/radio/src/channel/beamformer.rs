@@ -3,10 +3,11 @@ use kahn_dsp::{Ci8, SPECTRA};
 use kahn_process::prelude::*;
 
 use super::antenna_rows;
+use crate::band::Band;
 use crate::elements::Sample;
 use crate::selected_isa;
 use crate::sky::{Field, Layout, steering};
-use crate::units::{BLOCK_SECONDS, STATION_ANTENNAS, cost, per_second};
+use crate::units::STATION_ANTENNAS;
 
 /// Under a turning sky, the beams are steered afresh after this many blocks.
 const STEERING_BLOCKS: u64 = 8;
@@ -16,6 +17,9 @@ const STEERING_BLOCKS: u64 = 8;
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Beamformer {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// The frequency channel.
     pub channel: usize,
     /// The antennas.
@@ -38,8 +42,8 @@ impl Beamformer {
         self.steered.take_if(|(steered, _)| *steered != run);
         let (_, weights) = self.steered.get_or_insert_with(|| {
             let (catalogue, positions) = (self.field.catalogue(), self.layout.positions());
-            let seconds = (run as f64 + 0.5) * STEERING_BLOCKS as f64 * BLOCK_SECONDS;
-            let frequency = catalogue.phase_frequency(self.channel);
+            let seconds = (run as f64 + 0.5) * STEERING_BLOCKS as f64 * self.band.block_seconds();
+            let frequency = catalogue.phase_frequency(self.band, self.channel);
             let mut weights = Vec::with_capacity(catalogue.beams.len() * positions.len());
             for &beam in &catalogue.beams {
                 let direction = catalogue.turned(beam, seconds);
@@ -65,11 +69,11 @@ impl Kind for Beamformer {
         declare.input_row(STATIONS, stations);
         (declare.output(PACKETS, Size::Exactly(antennas.min(STATION_ANTENNAS) * row_bytes)))
             .tokens(stations as u32)
-            .traffic(per_second(antennas * row_bytes));
-        declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(per_second(power_bytes));
+            .traffic(self.band.per_second(antennas * row_bytes));
+        declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(self.band.per_second(power_bytes));
         declare.table_bytes = beams * antennas * size_of::<Ci8>();
         declare.scratch_bytes = scratch_bytes(antennas, beams);
-        declare.cost = cost(2.0 + antennas as f64 * (0.5 + 0.02 * beams as f64));
+        declare.cost = self.band.cost(2.0 + antennas as f64 * (0.5 + 0.02 * beams as f64));
         Ok(())
     }
 

@@ -3,8 +3,9 @@ use kahn_dsp::correlate::{accumulate, baseline_count, carries_len, read_out, scr
 use kahn_process::prelude::*;
 
 use super::antenna_rows;
+use crate::band::Band;
 use crate::elements::{Cf32, Presence, Sample};
-use crate::units::{STATION_ANTENNAS, cost, per_second};
+use crate::units::STATION_ANTENNAS;
 use crate::{check_integration, is_silent, selected_isa};
 
 /// Sums every baseline of one channel over an integration, exactly. It reads one packet for each station from
@@ -12,6 +13,9 @@ use crate::{check_integration, is_silent, selected_isa};
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Correlator {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// How many antennas there are.
     pub antennas: usize,
     /// Blocks in an integration.
@@ -68,7 +72,7 @@ impl Kind for Correlator {
         declare.input(PACKETS).tokens(self.stations() as u32);
         let baselines = baseline_count(self.antennas);
         let (bytes, presence_bytes) = (baselines * size_of::<Cf32>(), self.antennas * size_of::<Presence>());
-        let traffic = |bytes| per_second(bytes) / self.integration as f64;
+        let traffic = |bytes| self.band.per_second(bytes) / self.integration as f64;
         declare.output(VISIBILITIES, Size::Exactly(bytes)).traffic(traffic(bytes));
         declare.output(MEASURED, Size::Exactly(bytes)).traffic(traffic(bytes));
         declare.output(PRESENCE, Size::Exactly(presence_bytes)).traffic(traffic(presence_bytes));
@@ -76,7 +80,7 @@ impl Kind for Correlator {
         declare.state_bytes =
             4 * sums_len(self.antennas) + 2 * carries_len(self.antennas) + presence_bytes + 32;
         declare.scratch_bytes = scratch_bytes(self.antennas);
-        declare.cost = cost(2.0 + 0.4 * self.antennas as f64 + 0.0113 * baselines as f64);
+        declare.cost = self.band.cost(2.0 + 0.4 * self.antennas as f64 + 0.0113 * baselines as f64);
         Ok(())
     }
 

@@ -1,15 +1,19 @@
 use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::check_integration;
 use crate::elements::{Cf32, gathered};
-use crate::units::{STATION_ANTENNAS, cost, per_second};
+use crate::units::STATION_ANTENNAS;
 
 /// Turns each integration's solutions from channel order to antenna order. It writes the whole table, and to
 /// each station a token for each of its antennas.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GainTable {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// How many antennas there are.
     pub antennas: usize,
     /// Blocks in an integration.
@@ -30,11 +34,11 @@ impl Kind for GainTable {
         let (bytes, blocks) = (CHANNELS * size_of::<Cf32>(), self.integration as f64);
         declare.input_row(SOLUTIONS, CHANNELS);
         let table_bytes = self.antennas * bytes;
-        declare.output(TABLE, Size::Exactly(table_bytes)).traffic(per_second(table_bytes) / blocks);
+        declare.output(TABLE, Size::Exactly(table_bytes)).traffic(self.band.per_second(table_bytes) / blocks);
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
-            .traffic(per_second(STATION_ANTENNAS * bytes) / blocks);
-        declare.cost = cost(5.0 * self.antennas as f64 / blocks);
+            .traffic(self.band.per_second(STATION_ANTENNAS * bytes) / blocks);
+        declare.cost = self.band.cost(5.0 * self.antennas as f64 / blocks);
         Ok(())
     }
 

@@ -7,10 +7,11 @@ use kahn_process::prelude::*;
 use num_complex::Complex32;
 
 use super::least_squares::{self, ModelSource};
+use crate::band::Band;
 use crate::check_integration;
 use crate::elements::{Cf32, Presence};
 use crate::sky::{Field, Layout, steering};
-use crate::units::{BLOCK_FLUX, BLOCK_SECONDS, SOLUTION_DELAY, cost, per_second};
+use crate::units::{BLOCK_FLUX, SOLUTION_DELAY};
 
 /// A gain whose power is outside these limits is taken for a failed solution.
 const CREDIBLE_POWER: RangeInclusive<f32> = 1.0 / 256.0..=256.0;
@@ -20,6 +21,9 @@ const CREDIBLE_POWER: RangeInclusive<f32> = 1.0 / 256.0..=256.0;
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Solver {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// The frequency channel.
     pub channel: usize,
     /// The antennas.
@@ -45,8 +49,8 @@ impl Solver {
     /// The sources that are up in the middle of an integration.
     fn model(&self, integration: u64) -> Vec<ModelSource> {
         let (catalogue, positions) = (self.field.catalogue(), self.layout.positions());
-        let seconds = (integration as f64 + 0.5) * self.integration as f64 * BLOCK_SECONDS;
-        let frequency = catalogue.phase_frequency(self.channel);
+        let seconds = (integration as f64 + 0.5) * self.integration as f64 * self.band.block_seconds();
+        let frequency = catalogue.phase_frequency(self.band, self.channel);
         let sources =
             catalogue.sources.iter().map(|source| (catalogue.turned(source.direction, seconds), source.flux));
         let model = sources.filter(|(direction, _)| direction[2] > 0.0).map(|(direction, flux)| {
@@ -70,10 +74,10 @@ impl Kind for Solver {
         let bytes = antennas * size_of::<Cf32>();
         declare.input(MEASURED);
         declare.input(PRESENCE);
-        declare.output(GAINS, Size::Exactly(bytes)).traffic(per_second(bytes) / blocks);
+        declare.output(GAINS, Size::Exactly(bytes)).traffic(self.band.per_second(bytes) / blocks);
         declare.state_bytes = SOLUTION_DELAY as usize * (bytes + 16);
         declare.scratch_bytes = least_squares::scratch_bytes(antennas);
-        declare.cost = cost((10.0 + 0.015 * baseline_count(antennas) as f64) / blocks);
+        declare.cost = self.band.cost((10.0 + 0.015 * baseline_count(antennas) as f64) / blocks);
         Ok(())
     }
 

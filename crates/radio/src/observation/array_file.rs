@@ -8,6 +8,7 @@ use kahn_process::prelude::*;
 
 use super::inputs::Input;
 use super::{Instrument, Site, check_size};
+use crate::band::{Band, Sideband};
 use crate::sky::{Catalogue, Field, Layout, Position, Source};
 
 const VERSION: u32 = 1;
@@ -25,6 +26,9 @@ pub struct ArrayFile {
     height: f64,
     /// A TOML date and time, or a string that holds one.
     start: Option<toml::Value>,
+    sample_rate: Option<f64>,
+    centre_frequency: Option<f64>,
+    sideband: Option<Sideband>,
     wideband: Option<bool>,
     antennas: Vec<Antenna>,
     #[serde(default)]
@@ -80,6 +84,7 @@ impl ArrayFile {
 
         let site = file.site(start)?;
         let instrument = Instrument {
+            band: Band::new(file.sample_rate, file.centre_frequency, file.sideband)?,
             layout: Layout::Listed(file.antennas.iter().map(|antenna| antenna.position).collect()),
             field: Field::Listed(file.catalogue(site, wideband)?),
             integration,

@@ -5,9 +5,10 @@ use kahn_dsp::{CHANNELS, SPECTRA};
 use kahn_process::prelude::*;
 
 use super::Site;
+use crate::band::{Band, Sideband};
 use crate::search::dedisperser::{TRIALS, trial_measure};
 use crate::sky::{Catalogue, Field, Layout, Position};
-use crate::units::{BLOCK_FLUX, CENTRE_FREQUENCY, SAMPLE_RATE, STATION_ANTENNAS};
+use crate::units::{BLOCK_FLUX, STATION_ANTENNAS};
 
 /// The contents of the `manifest` sink.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,9 @@ pub struct Manifest {
     pub sample_rate: f64,
     /// The frequency of channel 128, in hertz.
     pub centre_frequency: f64,
+    /// Which way the spectrum of the raw samples in the dumps runs. Channels always ascend in frequency.
+    #[serde(default)]
+    pub sideband: Sideband,
     /// Frequency channels.
     pub channels: usize,
     /// Spectra in a block.
@@ -45,6 +49,9 @@ pub struct Manifest {
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Instrument {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// The antennas.
     pub layout: Layout,
     /// The sky model and the beams.
@@ -58,11 +65,13 @@ pub struct Instrument {
 pub const TEXT: Out = Out::new(0, "manifest");
 
 impl Instrument {
+    /// What it writes.
     pub fn manifest(&self) -> Manifest {
         Manifest {
             version: 1,
-            sample_rate: SAMPLE_RATE,
-            centre_frequency: CENTRE_FREQUENCY,
+            sample_rate: self.band.sample_rate,
+            centre_frequency: self.band.centre_frequency,
+            sideband: self.band.sideband,
             channels: CHANNELS,
             block_spectra: SPECTRA,
             beam_spectra: SPECTRA_PER_POWER,

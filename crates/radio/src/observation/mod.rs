@@ -12,15 +12,16 @@ use std::path::{Path, PathBuf};
 
 use kahn_network::Network;
 use kahn_process::prelude::*;
-use kahn_recordings::{Recording, SAMPLE_RATE, Writer};
+use kahn_recordings::{Recording, Writer};
 
 use self::array_file::ArrayFile;
 use self::inputs::Input;
 pub use self::manifest::{Instrument, Manifest};
 pub use self::site::Site;
 pub use self::truth::{StormTruth, Truth};
+use crate::band::Band;
 use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius};
-use crate::units::{BLOCK_SECONDS, FULL_INTEGRATION};
+use crate::units::FULL_INTEGRATION;
 use crate::{check_integration, selected_isa};
 
 const DEFAULT_NAME: &str = "observation";
@@ -146,7 +147,10 @@ impl Observation {
             .with_context(|| format!("cannot create {}", directory.display()))?;
         for antennas in plan.simulated.chunks(OPEN_FILES) {
             let create = |antenna: &SimulatedAntenna| {
-                Writer::create(&format.path(directory, antenna.number), SAMPLE_RATE)
+                Writer::create(
+                    &format.path(directory, antenna.number),
+                    plan.instrument.band.sample_rate as u32,
+                )
             };
             let mut writers = antennas.iter().map(create).collect::<Result<Vec<_>>>()?;
             for block in 0..plan.simulated_blocks() {
@@ -165,10 +169,6 @@ impl Observation {
             self.pace.is_none_or(|pace| pace > 0.0 && pace.is_finite()),
             "--pace must be a number above 0"
         );
-        let blocks = self.seconds.map(|seconds| {
-            ensure!(seconds > 0.0 && seconds <= MOST_SECONDS, "--seconds must be above 0 and at most a year");
-            Ok(((seconds / BLOCK_SECONDS).round() as u64).max(1))
-        });
         let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
         let (instrument, inputs) = match &self.array {
             Some(path) => ArrayFile::load(path, self.integration, self.start)
@@ -180,8 +180,13 @@ impl Observation {
         ensure!(inputs.len() == antennas, "--input has {} recordings, for {antennas} antennas", inputs.len());
         Recording::check_in_step(inputs.iter().filter_map(Input::recording))?;
 
+        let band = instrument.band;
+        let blocks = self.seconds.map(|seconds| {
+            ensure!(seconds > 0.0 && seconds <= MOST_SECONDS, "--seconds must be above 0 and at most a year");
+            Ok(((seconds / band.block_seconds()).round() as u64).max(1))
+        });
         let positions = instrument.layout.positions();
-        let simulation = Simulation { seed: self.seed, antennas, radius: array_radius(&positions) };
+        let simulation = Simulation { seed: self.seed, antennas, radius: array_radius(&positions), band };
         let simulated = (positions.into_iter().enumerate())
             .map(|(number, position)| SimulatedAntenna { simulation, number, position })
             .collect();
@@ -193,6 +198,7 @@ impl Observation {
         let beams = self.beams.unwrap_or(antennas.div_ceil(8).min(FULL_BEAMS));
         check_size(antennas, beams)?;
         let instrument = Instrument {
+            band: Band::SEEDED,
             layout: Layout::Seeded { seed: self.seed, antennas },
             field: Field::Seeded { seed: self.seed, beams },
             integration: self.integration,

@@ -47,7 +47,8 @@ impl Truth {
             |block| simulation.tones(block).into_iter().filter(move |tone| tone.blocks.start == block);
         let gains_from = |first: u64| {
             let middle = first.midpoint(blocks.min(first + integration));
-            let gains = (0..simulation.antennas).map(|antenna| simulation.gain(antenna).at(middle));
+            let gains =
+                (0..simulation.antennas).map(|antenna| simulation.gain(antenna).at(simulation.band, middle));
             gains.map(|gain| [gain.re, gain.im]).collect()
         };
         Self {

@@ -45,16 +45,17 @@ struct Station {
 
 pub fn network(name: &str, plan: &Plan) -> Network {
     let (antennas, integration) = (plan.inputs.len(), plan.instrument.integration);
+    let band = plan.instrument.band;
     let mut network = Network::new(name);
     network.lockstep = true;
     let mut wiring = Wiring {
         plan,
-        gain_table: network.add("gain_table", GainTable { antennas, integration }),
+        gain_table: network.add("gain_table", GainTable { band, antennas, integration }),
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
-        strongest: network.add("strongest", Strongest {}),
+        strongest: network.add("strongest", Strongest { band }),
         subbands: (0..CHANNELS / SUBBAND_CHANNELS)
-            .map(|n| network.add(format!("subband_{n}"), Subband {}))
+            .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
         network,
     };
@@ -79,9 +80,10 @@ impl Wiring<'_> {
     }
 
     fn station(&mut self, number: usize) -> Station {
+        let band = self.plan.instrument.band;
         let network = &mut self.network;
         let station = Station {
-            packer: network.add(format!("packer_{number}"), Packer {}),
+            packer: network.add(format!("packer_{number}"), Packer { band }),
             gains: network.add(format!("station_gains_{number}"), Deal::default()),
             verdicts: network.add(format!("station_verdicts_{number}"), Fork {}),
             weights: network.add(format!("station_weights_{number}"), Gather::default()),
@@ -97,14 +99,15 @@ impl Wiring<'_> {
     }
 
     fn antenna(&mut self, number: usize, station: &Station) {
+        let band = self.plan.instrument.band;
         let (member, integration) = (number % STATION_ANTENNAS, self.plan.instrument.integration);
         let source = self.plan.inputs[number].add_to(&mut self.network, self.plan, number);
-        let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer {});
-        let filter = self.network.add(format!("rfi_filter_{number}"), RfiFilter {});
+        let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer { band });
+        let filter = self.network.add(format!("rfi_filter_{number}"), RfiFilter { band });
         let reporter =
-            self.network.add(format!("rfi_reporter_{number}"), RfiReporter { antenna: number as u16 });
-        let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { integration });
-        let gate = self.network.add(format!("gate_{number}"), DumpGate {});
+            self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
+        let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band, integration });
+        let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
         let weights = self.fork(format!("weight_fork_{number}"), filter.output(rfi_filter::WEIGHTS));
 
@@ -129,11 +132,11 @@ impl Wiring<'_> {
     }
 
     fn channel(&mut self, channel: usize, stations: &[Station]) {
-        let Instrument { layout, field, integration, .. } = self.plan.instrument.clone();
+        let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
         let network = &mut self.network;
-        let correlator = Correlator { antennas: layout.antennas(), integration };
-        let solver = Solver { channel, layout: layout.clone(), field: field.clone(), integration };
-        let beamformer = Beamformer { channel, layout, field, steered: None };
+        let correlator = Correlator { band, antennas: layout.antennas(), integration };
+        let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
+        let beamformer = Beamformer { band, channel, layout, field, steered: None };
         let beamformer = network.add(format!("beamformer_{channel}"), beamformer);
         let correlator = network.add(format!("correlator_{channel}"), correlator);
         let solver = network.add(format!("solver_{channel}"), solver);
@@ -153,8 +156,9 @@ impl Wiring<'_> {
     }
 
     fn beam(&mut self, number: usize) {
-        let assembler = self.network.add(format!("assembler_{number}"), BeamAssembler {});
-        let best = self.network.add(format!("beam_peak_{number}"), Strongest {});
+        let band = self.plan.instrument.band;
+        let assembler = self.network.add(format!("assembler_{number}"), BeamAssembler { band });
+        let best = self.network.add(format!("beam_peak_{number}"), Strongest { band });
         let deviations = self.fork(format!("beam_fork_{number}"), assembler.output(beam::DEVIATIONS));
         self.save(format!("beam_{number}"), assembler.output(beam::SPECTRA));
 
@@ -166,7 +170,7 @@ impl Wiring<'_> {
             );
         }
         for trial in 0..TRIALS {
-            let dedisperser = Dedisperser { beam: number as u16, trial, delays: Vec::new() };
+            let dedisperser = Dedisperser { band, beam: number as u16, trial, delays: Vec::new() };
             let dedisperser = network.add(format!("dedisperser_{number}_{trial}"), dedisperser);
             network.connect(deviations(trial.into()), dedisperser.input(dedisperser::DEVIATIONS));
             network.connect(
@@ -180,7 +184,8 @@ impl Wiring<'_> {
 
     /// Adds the sifter, and the sinks of the shared processes.
     fn finish(mut self) -> Network {
-        let sifter = self.network.add("sifter", Sifter {});
+        let band = self.plan.instrument.band;
+        let sifter = self.network.add("sifter", Sifter { band });
         let instrument = self.network.add("instrument", self.plan.instrument.clone());
         self.network.connect(self.strongest.output(strongest::STRONGEST), sifter.input(sifter::PEAKS));
         self.network.connect(sifter.output(sifter::VERDICTS), self.verdict_fork.input(Fork::IN));

@@ -3,7 +3,7 @@ use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
 use kahn_process::prelude::*;
 
 use super::subband::SUBBAND_CHANNELS;
-use crate::units::{cost, per_second};
+use crate::band::Band;
 
 const SUBBAND_COUNT: usize = CHANNELS / SUBBAND_CHANNELS;
 
@@ -15,7 +15,11 @@ const CLIP: f32 = 12.0;
 /// between blocks, so neither shows in those.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct BeamAssembler {}
+pub struct BeamAssembler {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const SUBBANDS: In<f32> = In::new(0, "subband");
 pub const SPECTRA: Out<f32> = Out::new(0, "powers");
@@ -30,9 +34,9 @@ impl Kind for BeamAssembler {
         let bytes = CHANNELS * POWERS * size_of::<f32>();
         declare.input_row(SUBBANDS, SUBBAND_COUNT);
         for port in [SPECTRA, DEVIATIONS] {
-            declare.output(port, Size::Exactly(bytes)).traffic(per_second(bytes));
+            declare.output(port, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         }
-        declare.cost = cost(55.0);
+        declare.cost = self.band.cost(55.0);
         Ok(())
     }
 

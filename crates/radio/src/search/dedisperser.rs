@@ -2,8 +2,8 @@ use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::elements::{Peak, single};
-use crate::units::{POWER_SECONDS, cost, dispersion_delay, per_second};
 
 /// Trial dispersion measures for each beam, evenly spaced from 0 to 300.
 pub const TRIALS: u8 = 48;
@@ -16,13 +16,13 @@ pub fn trial_measure(trial: u8) -> f64 {
     300.0 * f64::from(trial) / f64::from(TRIALS - 1)
 }
 
-fn delay(trial: u8, channel: usize) -> usize {
-    (dispersion_delay(trial_measure(trial), channel) / POWER_SECONDS).round() as usize
+fn delay(band: Band, trial: u8, channel: usize) -> usize {
+    (band.dispersion_delay(trial_measure(trial), channel) / band.power_seconds()).round() as usize
 }
 
 /// How many later blocks a trial must read before it has searched a block.
-pub fn lag_blocks(trial: u8) -> usize {
-    (delay(trial, 0) + WIDEST - 1).div_ceil(POWERS)
+pub fn lag_blocks(band: Band, trial: u8) -> usize {
+    (delay(band, trial, 0) + WIDEST - 1).div_ceil(POWERS)
 }
 
 /// Sums one beam's channels along one dispersion sweep, and writes each block's strongest boxcar as soon as
@@ -30,6 +30,9 @@ pub fn lag_blocks(trial: u8) -> usize {
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Dedisperser {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
     /// The beam's number.
     pub beam: u16,
     /// Which of the 48 dispersion measures, from 0 to 300.
@@ -78,27 +81,31 @@ impl Kind for Dedisperser {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         ensure!(self.trial < TRIALS, "`trial` must be under {TRIALS}");
         declare.input(DEVIATIONS);
-        declare.output(PEAKS, Size::Exactly(size_of::<Peak>())).traffic(per_second(size_of::<Peak>()));
-        declare.state_bytes = (lag_blocks(self.trial) + 1) * POWERS * size_of::<f32>() + 32;
+        declare
+            .output(PEAKS, Size::Exactly(size_of::<Peak>()))
+            .traffic(self.band.per_second(size_of::<Peak>()));
+        declare.state_bytes = (lag_blocks(self.band, self.trial) + 1) * POWERS * size_of::<f32>() + 32;
         declare.table_bytes = CHANNELS * size_of::<u16>();
-        declare.cost = cost(5.0);
+        declare.cost = self.band.cost(5.0);
         Ok(())
     }
 
     fn open(&mut self) -> Result<()> {
-        self.delays = (0..CHANNELS).map(|channel| delay(self.trial, channel) as u16).collect();
+        self.delays = (0..CHANNELS).map(|channel| delay(self.band, self.trial, channel) as u16).collect();
         Ok(())
     }
 
     fn read(&self, sweep: &Sweep, reads: &mut Reads) -> Read<Self::Input> {
         match reads.read_or_none(DEVIATIONS)? {
-            None if sweep.steps == sweep.blocks_read + lag_blocks(self.trial) as u64 => reads.end(),
+            None if sweep.steps == sweep.blocks_read + lag_blocks(self.band, self.trial) as u64 => {
+                reads.end()
+            }
             deviations => Ok(deviations),
         }
     }
 
     fn fire(&mut self, sweep: &mut Sweep, deviations: Self::Input, writes: &mut Writes) -> Result<()> {
-        let lag = lag_blocks(self.trial);
+        let lag = lag_blocks(self.band, self.trial);
         if sweep.steps == 0 {
             sweep.sums = Token::zeroed((lag + 1) * POWERS);
         }

@@ -2,8 +2,8 @@ use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
 use super::dedisperser::{TRIALS, lag_blocks, trial_measure};
+use crate::band::Band;
 use crate::elements::{Candidate, Peak, single};
-use crate::units::{POWER_SECONDS, cost, per_second};
 
 /// The most blocks of sky that a verdict takes, its own and the sweep included: 6 s.
 pub const LONGEST_VERDICT: u64 = 57;
@@ -21,7 +21,11 @@ const LEAST_MEASURE: f64 = 20.0;
 /// candidate, and verdicts wait until that closes.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Sifter {}
+pub struct Sifter {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const PEAKS: In<Peak> = In::new(0, "peaks");
 pub const VERDICTS: Out = Out::new(0, "verdicts");
@@ -44,19 +48,19 @@ struct Open {
 
 impl Sifting {
     /// The blocks of sky that the oldest verdict still to give has taken so far.
-    fn verdict_blocks(&self) -> u64 {
-        self.blocks_read - self.verdicts_given + lag_blocks(TRIALS - 1) as u64
+    fn verdict_blocks(&self, band: Band) -> u64 {
+        self.blocks_read - self.verdicts_given + lag_blocks(band, TRIALS - 1) as u64
     }
 
-    fn candidate(&self, peak: Peak) -> Candidate {
+    fn candidate(&self, band: Band, peak: Peak) -> Candidate {
         let measure = trial_measure(peak.trial);
         Candidate {
-            time: (peak.start as f64 + f64::from(peak.width) / 2.0) * POWER_SECONDS,
+            time: (peak.start as f64 + f64::from(peak.width) / 2.0) * band.power_seconds(),
             measure: measure as f32,
             snr: peak.snr,
             peak_block: (peak.start / POWERS as u64) as u32,
             first_block: self.verdicts_given as u32,
-            verdict_blocks: self.verdict_blocks() as u16,
+            verdict_blocks: self.verdict_blocks(band) as u16,
             beam: peak.beam,
             width: peak.width.into(),
             confirmed: u16::from(measure >= LEAST_MEASURE),
@@ -72,9 +76,12 @@ impl Kind for Sifter {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input(PEAKS);
-        declare.output(VERDICTS, Size::Exactly(1)).tokens(LONGEST_VERDICT as u32).traffic(per_second(1));
+        declare
+            .output(VERDICTS, Size::Exactly(1))
+            .tokens(LONGEST_VERDICT as u32)
+            .traffic(self.band.per_second(1));
         declare.output(CANDIDATES, Size::Exactly(size_of::<Candidate>())).traffic(2.0);
-        declare.cost = cost(1.0);
+        declare.cost = self.band.cost(1.0);
         Ok(())
     }
 
@@ -96,10 +103,10 @@ impl Kind for Sifter {
         let mut pulse_block = None;
         if let Some(open) = state.open {
             let is_live = peak.is_some() && block - open.last_detection < QUIET_BLOCKS;
-            if is_live && state.verdict_blocks() < LONGEST_VERDICT {
+            if is_live && state.verdict_blocks(self.band) < LONGEST_VERDICT {
                 return Ok(());
             }
-            let candidate = state.candidate(open.strongest);
+            let candidate = state.candidate(self.band, open.strongest);
             pulse_block = (candidate.confirmed == 1).then_some(u64::from(candidate.peak_block));
             writes.write(CANDIDATES, single(candidate));
             state.open = None;
@@ -130,7 +137,7 @@ mod tests {
                 detections.iter().copied().find(|found| found.0 == block).unwrap_or_default();
             [Peak { start: block * POWERS as u64, snr, trial, ..Peak::default() }]
         });
-        let outcome = Trial::new(Sifter {}).feed(PEAKS, peaks).check().unwrap();
+        let outcome = Trial::new(Sifter { band: Band::SEEDED }).feed(PEAKS, peaks).check().unwrap();
         let verdicts = outcome.tokens(VERDICTS).concat();
         assert_eq!(verdicts.len(), 80);
         ((0..80).filter(|&block| verdicts[block] == 1).collect(), outcome.tokens(CANDIDATES).concat())

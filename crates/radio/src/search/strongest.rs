@@ -1,12 +1,16 @@
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::elements::{Peak, single};
-use crate::units::{cost, per_second};
 
 /// Reads a peak from each input and writes the strongest, or the first of several as strong.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Strongest {}
+pub struct Strongest {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const PEAKS: In<Peak> = In::new(0, "peaks");
 pub const STRONGEST: Out<Peak> = Out::new(0, "strongest");
@@ -18,8 +22,10 @@ impl Kind for Strongest {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input_row(PEAKS, declare.connected.inputs.max(1));
-        declare.output(STRONGEST, Size::Exactly(size_of::<Peak>())).traffic(per_second(size_of::<Peak>()));
-        declare.cost = cost(20.0);
+        declare
+            .output(STRONGEST, Size::Exactly(size_of::<Peak>()))
+            .traffic(self.band.per_second(size_of::<Peak>()));
+        declare.cost = self.band.cost(20.0);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
+use crate::band::Band;
 use crate::elements::gathered;
-use crate::units::{cost, per_second};
 
 /// Channels in a subband.
 pub const SUBBAND_CHANNELS: usize = 16;
@@ -11,7 +11,11 @@ pub const SUBBAND_CHANNELS: usize = 16;
 /// steps takes a tenth of the tokens that a channel from each beamformer to each beam would.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Subband {}
+pub struct Subband {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+}
 
 pub const CHANNELS: In<f32> = In::new(0, "channel");
 pub const BEAMS: Out<f32> = Out::new(0, "beam");
@@ -24,8 +28,8 @@ impl Kind for Subband {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let (beams, bytes) = (declare.connected.outputs.max(1), SUBBAND_CHANNELS * POWERS * size_of::<f32>());
         declare.input_row(CHANNELS, SUBBAND_CHANNELS);
-        declare.output_row(BEAMS, beams, Size::Exactly(bytes)).traffic(per_second(bytes));
-        declare.cost = cost(3.0 * beams as f64);
+        declare.output_row(BEAMS, beams, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
+        declare.cost = self.band.cost(3.0 * beams as f64);
         Ok(())
     }
 

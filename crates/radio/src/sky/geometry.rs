@@ -6,7 +6,7 @@ use kahn_process::prelude::*;
 use num_complex::Complex64;
 
 use super::draws::{Draws, Topic};
-use crate::units::{CENTRE_FREQUENCY, channel_frequency};
+use crate::band::Band;
 
 /// Metres east, north and up from the middle of the array.
 pub type Position = [f64; 3];
@@ -126,8 +126,8 @@ impl Catalogue {
     }
 
     /// The frequency whose phases `channel` has.
-    pub fn phase_frequency(&self, channel: usize) -> f64 {
-        if self.wideband { channel_frequency(channel) } else { CENTRE_FREQUENCY }
+    pub fn phase_frequency(&self, band: Band, channel: usize) -> f64 {
+        if self.wideband { band.channel_frequency(channel) } else { band.centre_frequency }
     }
 }
 

@@ -8,7 +8,7 @@ use num_complex::Complex64;
 
 use super::draws::{Draws, Topic};
 use super::geometry::{Position, phasor};
-use crate::units::{BLOCK_SECONDS, dispersion_delay};
+use crate::band::Band;
 
 /// Each transmitter keeps to its own part of the band, so that exactly this many channels (2%) are hit.
 const TRANSMITTERS: usize = 5;
@@ -37,8 +37,8 @@ pub struct GainDrift {
 
 impl GainDrift {
     /// The gain during a block.
-    pub fn at(self, block: u64) -> Complex64 {
-        let swing = phasor(self.cycle + block as f64 * BLOCK_SECONDS / 600.0);
+    pub fn at(self, band: Band, block: u64) -> Complex64 {
+        let swing = phasor(self.cycle + block as f64 * band.block_seconds() / 600.0);
         phasor(self.phase + 0.04 * swing.im) * (self.amplitude * (1.0 + 0.05 * swing.re))
     }
 }
@@ -92,13 +92,13 @@ impl Pulse {
     pub const ECHO_POWER: f64 = 0.6;
 
     /// The time that it takes to cross the band.
-    pub fn sweep_seconds(self) -> f64 {
-        dispersion_delay(self.measure, 0)
+    pub fn sweep_seconds(self, band: Band) -> f64 {
+        band.dispersion_delay(self.measure, 0)
     }
 
     /// When its last echo leaves the band.
-    pub fn end(self) -> f64 {
-        self.time + f64::from(self.echoes) * Self::ECHO_SECONDS + self.sweep_seconds()
+    pub fn end(self, band: Band) -> f64 {
+        self.time + f64::from(self.echoes) * Self::ECHO_SECONDS + self.sweep_seconds(band)
     }
 }
 
@@ -112,6 +112,9 @@ pub struct Simulation {
     pub antennas: usize,
     /// The array's radius in metres, which storms are scaled to.
     pub radius: f64,
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
 }
 
 impl Simulation {
@@ -155,19 +158,21 @@ impl Simulation {
 
     /// The pulses that overlap `blocks`. One in each minute has a train of echoes.
     pub fn pulses(self, blocks: Range<u64>, beams: usize) -> impl Iterator<Item = Pulse> {
-        let [start, end] = [blocks.start, blocks.end].map(|block| block as f64 * BLOCK_SECONDS);
+        let [start, end] = [blocks.start, blocks.end].map(|block| block as f64 * self.band.block_seconds());
+        // At low frequencies, a sweep must still fit in its slot.
+        let scale = (Band::SEEDED.dispersion_delay(1.0, 0) / self.band.dispersion_delay(1.0, 0)).min(1.0);
         let pulse = move |slot: u64| {
             let mut draws = Draws::new(self.seed, Topic::Pulse, slot);
             let train =
                 Draws::new(self.seed, Topic::Train, slot / SLOTS_A_MINUTE).below(SLOTS_A_MINUTE as usize);
             Pulse {
                 time: slot as f64 * PULSE_SLOT_SECONDS + draws.between(2.0, 12.0),
-                measure: draws.between(60.0, 290.0),
+                measure: draws.between(60.0, 290.0) * scale,
                 beam: draws.below(beams),
                 echoes: if slot % SLOTS_A_MINUTE == train as u64 { TRAIN_ECHOES } else { 0 },
             }
         };
         let slots = (start / PULSE_SLOT_SECONDS) as u64..=(end / PULSE_SLOT_SECONDS) as u64;
-        slots.map(pulse).filter(move |pulse| pulse.time < end && start < pulse.end())
+        slots.map(pulse).filter(move |pulse| pulse.time < end && start < pulse.end(self.band))
     }
 }

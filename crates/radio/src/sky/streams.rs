@@ -11,9 +11,10 @@ use num_complex::Complex64;
 use super::draws::Topic;
 use super::geometry::phasor;
 use super::{Pulse, Simulation};
+use crate::band::Band;
 use crate::elements::{BLOCK_BYTES, Sample};
 use crate::spares;
-use crate::units::{BLOCK_SECONDS, CENTRE_FREQUENCY, DISPERSION, SAMPLE_RATE, channel_frequency};
+use crate::units::DISPERSION;
 
 /// The amplitude of one tone or chirp in its stream. Five fit in 8 bits.
 pub const WAVE_AMPLITUDE: f64 = 24.0;
@@ -39,8 +40,8 @@ pub enum Stream {
     Pulse,
 }
 
-/// A seed, a stream and a block.
-type Key = (u64, Stream, u64);
+/// A seed, a band, a stream and a block.
+type Key = (u64, Band, Stream, u64);
 
 thread_local! {
     /// The most recently used comes first.
@@ -50,7 +51,7 @@ thread_local! {
 impl Stream {
     /// Its samples during a block. Of the tones, which repeat, it gives one period.
     pub fn samples(self, isa: Isa, simulation: Simulation, block: u64) -> Token<Sample> {
-        let key = (simulation.seed, self, block);
+        let key = (simulation.seed, simulation.band, self, block);
         MEMO.with_borrow_mut(|memo| {
             let known = memo.iter().position(|(known, _)| *known == key).and_then(|index| memo.remove(index));
             let (_, samples) = known.unwrap_or_else(|| {
@@ -87,9 +88,11 @@ impl Stream {
             }
             Self::Pulse => {
                 let pulse = simulation.pulses(block..block + 1, 1).next().expect("a pulse is passing");
+                let band = simulation.band;
                 for (index, out) in out.as_chunks_mut().0.iter_mut().enumerate() {
-                    let time = block as f64 * BLOCK_SECONDS + (index * CHIRP_STEP) as f64 / SAMPLE_RATE;
-                    *out = chirps(pulse, time).map(quantize);
+                    let time =
+                        block as f64 * band.block_seconds() + (index * CHIRP_STEP) as f64 / band.sample_rate;
+                    *out = chirps(band, pulse, time).map(quantize);
                 }
             }
         }
@@ -97,17 +100,17 @@ impl Stream {
 }
 
 /// A pulse and its echoes, from `time` on. Each is a tone that falls through the band.
-fn chirps(pulse: Pulse, time: f64) -> [Complex64; CHIRP_STEP] {
-    let (top, spread) = (channel_frequency(CHANNELS - 1), DISPERSION * pulse.measure);
+fn chirps(band: Band, pulse: Pulse, time: f64) -> [Complex64; CHIRP_STEP] {
+    let (top, spread) = (band.channel_frequency(CHANNELS - 1), DISPERSION * pulse.measure);
     let turns = |age: f64| {
-        2.0 * spread * ((1.0 / (top * top) + age / spread).sqrt() - 1.0 / top) - CENTRE_FREQUENCY * age
+        2.0 * spread * ((1.0 / (top * top) + age / spread).sqrt() - 1.0 / top) - band.centre_frequency * age
     };
     let mut sum = [Complex64::ZERO; CHIRP_STEP];
     for echo in 0..=pulse.echoes {
         let age = time - pulse.time - f64::from(echo) * Pulse::ECHO_SECONDS;
-        if (0.0..pulse.sweep_seconds()).contains(&age) {
+        if (0.0..pulse.sweep_seconds(band)).contains(&age) {
             let mut step =
-                phasor((turns(age + CHIRP_STEP as f64 / SAMPLE_RATE) - turns(age)) / CHIRP_STEP as f64);
+                phasor((turns(age + CHIRP_STEP as f64 / band.sample_rate) - turns(age)) / CHIRP_STEP as f64);
             let mut wave =
                 [phasor(turns(age)) * if echo == 0 { 1.0 } else { Pulse::ECHO_POWER.sqrt() }; CHIRP_STEP];
             // Doubling what is known leaves no product waiting for the one before.

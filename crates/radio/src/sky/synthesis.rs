@@ -12,9 +12,10 @@ use super::draws::{Draws, Topic};
 use super::geometry::{phasor, steering};
 use super::streams::{Stream, WAVE_AMPLITUDE};
 use super::{Catalogue, Position, Pulse, Simulation};
+use crate::band::{Band, Sideband};
 use crate::elements::Sample;
 use crate::spares;
-use crate::units::{BLOCK_SECONDS, CENTRE_FREQUENCY, POWER_SECONDS, RAW_DEVIATION};
+use crate::units::RAW_DEVIATION;
 
 /// A tone's power over the noise in its channel.
 const TONE_POWER: f64 = 10.0;
@@ -40,7 +41,8 @@ pub struct SimulatedAntenna {
 impl SimulatedAntenna {
     /// Its samples during a block.
     pub fn block(self, isa: Isa, catalogue: &Catalogue, block: u64) -> Token<Sample> {
-        let gain = self.simulation.gain(self.number).at(block) * f64::from(RAW_DEVIATION);
+        let gain =
+            self.simulation.gain(self.number).at(self.simulation.band, block) * f64::from(RAW_DEVIATION);
         let streams: Vec<_> = (self.shares(catalogue, block).into_iter())
             .map(|(stream, share)| (stream.samples(isa, self.simulation, block), share * gain))
             .collect();
@@ -54,16 +56,21 @@ impl SimulatedAntenna {
         let noise = Noise { key, deviation: gain.norm_sqr().sqrt() as f32 };
         let mut samples = spares::take(BLOCK_SAMPLES);
         synthesize(isa, noise, &sources, cast_slice_mut(samples.make_mut()));
+        if self.simulation.band.sideband == Sideband::Lower {
+            samples.make_mut().iter_mut().for_each(Sample::mirror);
+        }
         samples
     }
 
     /// The streams that it receives, and their weights for noise of deviation 1.
     fn shares(self, catalogue: &Catalogue, block: u64) -> Vec<(Stream, Complex64)> {
         let Self { simulation, number, position } = self;
+        let band = simulation.band;
         let noise_share = |power: f64| power.sqrt() / f64::from(STREAM_DEVIATION);
         let wave_share = |power: f64| power.sqrt() * SQRT_2 / WAVE_AMPLITUDE;
-        let seconds = (block as f64 + 0.5) * BLOCK_SECONDS;
-        let from = |direction| steering(position, catalogue.turned(direction, seconds), CENTRE_FREQUENCY);
+        let seconds = (block as f64 + 0.5) * band.block_seconds();
+        let from =
+            |direction| steering(position, catalogue.turned(direction, seconds), band.centre_frequency);
         let mut draws = Draws::new(simulation.seed, Topic::InterferencePhase, number as u64);
         let nearby = phasor(draws.between(0.0, 1.0));
 
@@ -77,7 +84,7 @@ impl SimulatedAntenna {
             shares.push((Stream::Storm, nearby * noise_share(BURST_POWER)));
         }
         for pulse in simulation.pulses(block..block + 1, catalogue.beams.len()) {
-            let power = pulse_power(pulse, simulation.antennas);
+            let power = pulse_power(band, pulse, simulation.antennas);
             shares.push((Stream::Pulse, from(catalogue.beams[pulse.beam]) * wave_share(power)));
         }
         shares
@@ -85,7 +92,7 @@ impl SimulatedAntenna {
 }
 
 /// A pulse's power over one antenna's noise. A beam gains a factor of `antennas` on it.
-fn pulse_power(pulse: Pulse, antennas: usize) -> f64 {
+fn pulse_power(band: Band, pulse: Pulse, antennas: usize) -> f64 {
     let deviation = 1.0 / (SPECTRA_PER_POWER as f64).sqrt();
-    PULSE_ENERGY * deviation / (pulse.sweep_seconds() / POWER_SECONDS * antennas as f64)
+    PULSE_ENERGY * deviation / (pulse.sweep_seconds(band) / band.power_seconds() * antennas as f64)
 }

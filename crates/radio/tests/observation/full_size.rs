@@ -2,7 +2,7 @@
 
 use kahn_network::placement::{Host, bottleneck, place};
 use kahn_radio::Observation;
-use kahn_radio::units::{BLOCK_SECONDS, FULL_INTEGRATION};
+use kahn_radio::units::FULL_INTEGRATION;
 
 use crate::graph;
 
@@ -17,7 +17,7 @@ fn the_network_has_the_size_of_the_fixed_workload() {
 
 #[test]
 fn any_seed_has_a_late_pulse_and_a_train_in_six_integrations() {
-    let integration = FULL_INTEGRATION as f64 * BLOCK_SECONDS;
+    let integration = FULL_INTEGRATION as f64 * crate::BLOCK_SECONDS;
     for seed in (0..300).chain([u64::MAX]) {
         let truth = Observation { seed, ..Observation::default() }.truth().unwrap();
         assert_eq!(truth.blocks, 6 * FULL_INTEGRATION);

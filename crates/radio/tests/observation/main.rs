@@ -11,9 +11,12 @@ use bytemuck::Pod;
 use kahn_dsp::CHANNELS;
 use kahn_network::{Graph, reference};
 use kahn_process::Registry;
-use kahn_radio::units::{BLOCK_SECONDS, STATION_ANTENNAS};
+use kahn_radio::Band;
+use kahn_radio::units::STATION_ANTENNAS;
 use kahn_radio::{Observation, Truth};
 use num_complex::{Complex32, Complex64};
+
+const BLOCK_SECONDS: f64 = Band::SEEDED.block_seconds();
 
 fn registry() -> Registry {
     let mut registry = kahn_kinds::registry();

@@ -22,7 +22,7 @@ static OBSERVATION: LazyLock<Observation> = LazyLock::new(|| {
     });
     let is_eventful = |observation: &Observation| {
         let truth = observation.truth().unwrap();
-        truth.pulses.iter().any(|pulse| pulse.end() < 3.0)
+        truth.pulses.iter().any(|pulse| pulse.end(kahn_radio::Band::SEEDED) < 3.0)
             && truth.storms.iter().any(|storm| !storm.antennas.is_empty())
     };
     observations.take(100_000).find(is_eventful).unwrap()

@@ -7,7 +7,7 @@ use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_dsp::{CHANNELS, Isa};
 use kahn_radio::elements::{Candidate, RfiEvent};
 use kahn_radio::sky::{SimulatedAntenna, Simulation, array_radius};
-use kahn_radio::units::{BLOCK_FLUX, BLOCK_SECONDS, CENTRE_FREQUENCY};
+use kahn_radio::units::BLOCK_FLUX;
 use kahn_radio::{Observation, Truth};
 use num_complex::{Complex32, Complex64};
 
@@ -67,7 +67,8 @@ fn an_image_shows_the_sources_where_they_were_put() {
     let fringe = |i: usize, j: usize, [east, north]: [f64; 2]| {
         let (a, b) = (manifest.positions[i], manifest.positions[j]);
         Complex64::cis(
-            TAU * CENTRE_FREQUENCY / 299_792_458.0 * ((a[0] - b[0]) * east + (a[1] - b[1]) * north),
+            TAU * kahn_radio::Band::SEEDED.centre_frequency / 299_792_458.0
+                * ((a[0] - b[0]) * east + (a[1] - b[1]) * north),
         )
     };
     let mut residuals = fluxes(4);
@@ -113,13 +114,17 @@ fn assert_pulses_are_found_and_dumped(night: &Night) {
         assert!((f64::from(found.measure) - pulse.measure).abs() < 6.4, "{found:?} for {pulse:?}");
         assert_eq!(found.verdict_blocks == 57, pulse.echoes > 0, "{found:?} for {pulse:?}");
         dumped.extend([0, 1].map(|later| u64::from(found.peak_block) + later));
-        assert!(dumped.contains(&((pulse.time / BLOCK_SECONDS + 0.1) as u64)));
+        assert!(dumped.contains(&((pulse.time / crate::BLOCK_SECONDS + 0.1) as u64)));
     }
     let verdicts: Vec<_> = (0..night.truth.blocks).map(|block| u8::from(dumped.contains(&block))).collect();
     assert_eq!(night.sinks["verdicts"], verdicts);
 
-    let simulation =
-        Simulation { seed: *seed, antennas: night.antennas(), radius: array_radius(&manifest.positions) };
+    let simulation = Simulation {
+        seed: *seed,
+        antennas: night.antennas(),
+        radius: array_radius(&manifest.positions),
+        band: Default::default(),
+    };
     for (number, &position) in manifest.positions.iter().enumerate() {
         let antenna = SimulatedAntenna { simulation, number, position };
         let raw = |&block: &u64| {
@@ -163,7 +168,7 @@ fn injected_interference_is_flagged_and_little_else() {
 fn the_log_is_in_time_order_and_reports_every_spell_within_ten_seconds() {
     let log: Vec<RfiEvent> = NIGHT.saved("rfi_log");
     assert!(log.is_sorted_by_key(|event| (event.end_block, event.antenna, event.channel)));
-    assert!(log.iter().all(|event| f64::from(event.blocks) * BLOCK_SECONDS <= 10.0));
+    assert!(log.iter().all(|event| f64::from(event.blocks) * crate::BLOCK_SECONDS <= 10.0));
     for antenna in 0..NIGHT.antennas() {
         let events = log.iter().filter(|event| usize::from(event.antenna) == antenna);
         let (narrowband, spells): (Vec<&RfiEvent>, Vec<_>) =

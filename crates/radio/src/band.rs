@@ -1,0 +1,112 @@
+//! What an array's antennas sample.
+
+use kahn_dsp::beamform::POWERS;
+use kahn_dsp::{BLOCK_SAMPLES, CHANNELS};
+use kahn_process::prelude::*;
+pub use kahn_recordings::Sideband;
+
+use crate::units::DISPERSION;
+
+/// The part of the spectrum that every antenna samples. Each stage has it among its parameters. The default is
+/// the seeded sky's: 2.5 MS/s at 150 MHz, upper sideband.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(try_from = "Unchecked")]
+pub struct Band {
+    /// Complex samples a second, which is also the bandwidth in hertz.
+    pub sample_rate: f64,
+    /// The frequency of channel 128, in hertz.
+    pub centre_frequency: f64,
+    /// Which way the raw samples' spectrum runs. Channels always ascend in frequency.
+    pub sideband: Sideband,
+}
+
+/// A band. What is left out is the seeded sky's: 2.5 MS/s at 150 MHz, upper sideband.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct Unchecked {
+    /// Complex samples a second.
+    sample_rate: Option<f64>,
+    /// The frequency of channel 128, in hertz.
+    centre_frequency: Option<f64>,
+    /// Which way the raw samples' spectrum runs.
+    sideband: Option<Sideband>,
+}
+
+impl TryFrom<Unchecked> for Band {
+    type Error = kahn_process::Error;
+
+    fn try_from(given: Unchecked) -> Result<Self> {
+        Self::new(given.sample_rate, given.centre_frequency, given.sideband)
+    }
+}
+
+impl Default for Band {
+    fn default() -> Self {
+        Self::SEEDED
+    }
+}
+
+impl Band {
+    /// The seeded sky's.
+    pub const SEEDED: Self = Self {
+        sample_rate: kahn_recordings::SAMPLE_RATE as f64,
+        centre_frequency: 150e6,
+        sideband: Sideband::Upper,
+    };
+
+    /// Checks a band. What is `None` is the seeded sky's.
+    pub fn new(
+        sample_rate: Option<f64>,
+        centre_frequency: Option<f64>,
+        sideband: Option<Sideband>,
+    ) -> Result<Self> {
+        let sample_rate = sample_rate.unwrap_or(Self::SEEDED.sample_rate);
+        let centre_frequency = centre_frequency.unwrap_or(Self::SEEDED.centre_frequency);
+        ensure!(
+            (1e4..=1e10).contains(&sample_rate),
+            "`sample_rate` is complex samples a second, from 10e3 to 10e9, not {sample_rate}"
+        );
+        ensure!(
+            centre_frequency > sample_rate / 2.0 && centre_frequency <= 1e12,
+            "`centre_frequency` is in hertz, from half the sample rate ({}) to 1e12, not {centre_frequency}",
+            sample_rate / 2.0
+        );
+        Ok(Self { sample_rate, centre_frequency, sideband: sideband.unwrap_or_default() })
+    }
+
+    /// Whether it is the default, which parameters leave out.
+    pub fn is_seeded(&self) -> bool {
+        *self == Self::SEEDED
+    }
+
+    /// The length of a block.
+    pub const fn block_seconds(self) -> f64 {
+        BLOCK_SAMPLES as f64 / self.sample_rate
+    }
+
+    /// The time that one value of a beam covers.
+    pub const fn power_seconds(self) -> f64 {
+        self.block_seconds() / POWERS as f64
+    }
+
+    /// The centre of a channel, in hertz.
+    pub fn channel_frequency(self, channel: usize) -> f64 {
+        self.centre_frequency + (channel as f64 - (CHANNELS / 2) as f64) * self.sample_rate / CHANNELS as f64
+    }
+
+    /// How many seconds after the top channel a pulse reaches `channel`.
+    pub fn dispersion_delay(self, measure: f64, channel: usize) -> f64 {
+        let [frequency, top] = [channel, CHANNELS - 1].map(|channel| self.channel_frequency(channel));
+        DISPERSION * measure * (1.0 / (frequency * frequency) - 1.0 / (top * top))
+    }
+
+    /// Turns an amount for each block into one for each second of sky.
+    pub(crate) fn per_second(self, per_block: usize) -> f64 {
+        per_block as f64 / self.block_seconds()
+    }
+
+    /// A process's cost, from the time that it takes over each block.
+    pub(crate) fn cost(self, microseconds_per_block: f64) -> Option<f64> {
+        Some(microseconds_per_block * 1e-6 / self.block_seconds())
+    }
+}
