@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub registry: Arc<Registry>,
     /// How fast its threads are.
     pub timings: Timings,
+    /// As in [`Profile`].
+    pub only_job: Option<String>,
 }
 
 /// Everything of a worker but its shards. Give it each [`Input`] with [`Node::handle`], and after some of
@@ -48,11 +50,19 @@ pub struct Node {
 impl Node {
     /// A node that knows nothing yet.
     pub fn new(
-        NodeConfig { contact, threads, budget, registry, timings }: NodeConfig,
+        NodeConfig { contact, threads, budget, registry, timings, only_job }: NodeConfig,
         moment: Moment,
     ) -> Self {
         let kinds = registry.iter().map(|kind| (kind.name.to_owned(), kind.version)).collect();
-        let profile = Profile { contact, threads, memory: budget.limit(), kinds, timings };
+        let profile = Profile {
+            contact,
+            threads,
+            memory: budget.limit(),
+            kinds,
+            code: registry.code(),
+            only_job,
+            timings,
+        };
         Self {
             io: Io::new(moment),
             election: Election::new(profile.clone(), moment.now),

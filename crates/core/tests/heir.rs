@@ -31,7 +31,14 @@ fn dialled(actions: &[Action]) -> Option<(Link, Contact)> {
 fn a_worker_joins_the_heir_on_the_link_that_it_kept() {
     let (leader, heir, budget) = (contact(1), contact(2), Arc::new(Budget::new(1 << 30, 1 << 20)));
     let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
-    let config = NodeConfig { contact: contact(3), threads: 1, budget, registry: Arc::default(), timings };
+    let config = NodeConfig {
+        contact: contact(3),
+        threads: 1,
+        budget,
+        registry: Arc::default(),
+        timings,
+        only_job: None,
+    };
     let node = &mut Node::new(config, Moment { now: 0, unix: 0.0 });
     let (link, _) = dialled(&tell(node, Link::Accepted(1), Control::Summons(leader, 1))).unwrap();
 

@@ -19,7 +19,15 @@ const JOB: &str = "night";
 fn profile() -> Profile {
     let contact = Contact { id: 7, address: ([127, 0, 0, 1], 1).into() };
     let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
-    Profile { contact, threads: 1, memory: 1 << 30, kinds: BTreeMap::new(), timings }
+    Profile {
+        contact,
+        threads: 1,
+        memory: 1 << 30,
+        kinds: BTreeMap::new(),
+        code: BTreeMap::new(),
+        only_job: None,
+        timings,
+    }
 }
 
 fn is_for_log(request: &Request) -> bool {
@@ -38,7 +46,8 @@ impl Scene {
     fn new() -> Self {
         let Profile { contact, threads, memory, timings, .. } = profile();
         let budget = Arc::new(Budget::new(memory, 1 << 20));
-        let config = NodeConfig { contact, threads, budget, registry: Arc::default(), timings };
+        let config =
+            NodeConfig { contact, threads, budget, registry: Arc::default(), timings, only_job: None };
         Self {
             node: Node::new(config, Moment { now: 0, unix: 0.0 }),
             now: 0,
@@ -94,6 +103,7 @@ fn submit(folder: &str) -> Change {
         folder: folder.into(),
         network: Extent::whole(format!("{folder}/network"), b"{}"),
         kinds: BTreeMap::new(),
+        code: BTreeMap::new(),
         sinks: vec![(0, "out".into())],
         live_sources: vec![],
         lockstep: false,

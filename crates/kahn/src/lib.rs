@@ -44,6 +44,7 @@ pub fn registry() -> Registry {
     let mut registry = kahn_kinds::registry();
     kahn_recordings::register(&mut registry);
     kahn_radio::register(&mut registry);
+    registry.trust_all();
     registry
 }
 

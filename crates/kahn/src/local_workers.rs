@@ -10,14 +10,15 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 pub struct LocalWorkers(Vec<Child>);
 
 impl LocalWorkers {
-    /// Starts the current executable as workers. They die with the calling thread.
-    pub fn start(count: u32, threads: u32, memory: u64, store: &str) -> Result<Self> {
+    /// Starts the current executable as workers for the job with this folder. They die with the calling thread.
+    pub fn start(count: u32, threads: u32, memory: u64, store: &str, folder: &str) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args([
             "worker".into(),
             format!("--store={store}"),
             format!("--threads={threads}"),
             format!("--memory={memory}"),
+            format!("--only-job={folder}"),
             format!("--parent={}", std::process::id()),
         ]);
         // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.

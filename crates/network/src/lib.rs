@@ -23,6 +23,7 @@
 
 mod builder;
 pub mod catalog;
+mod checked;
 mod error;
 mod file;
 mod graph;
@@ -38,6 +39,7 @@ mod template;
 mod trial;
 
 pub use builder::{Inlet, Outlet, ProcessHandle};
+pub use checked::instantiate_checked;
 pub use error::NetworkError;
 pub use file::Format;
 pub use graph::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId, SavedOutput};

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use kahn_process::engine::{
     Blocked, Ending, InputPort, OutputPort, Ports, Process, Quantum, Queue, TokenSizes, guarded,
 };
-use kahn_process::{Registry, Result, Role, Token};
+use kahn_process::{Registry, Result, Role, Start, Token};
 
 use crate::{Graph, ProcessId};
 
@@ -181,7 +181,8 @@ impl<'a> Executor<'a> {
                 let entry =
                     registry.get(&spec.kind).with_context(|| format!("unknown kind `{}`", spec.kind))?;
                 let mut process = (entry.instantiate)(&spec.params)?;
-                process.open().map(|()| process)
+                process.open()?;
+                process.start(Start::Reference).map(|()| process)
             };
             let process = Some(guarded(open).with_context(|| format!("process `{}` failed", spec.name))?);
             nodes.push(Node {

@@ -1,5 +1,6 @@
 //! The trait that a stage implements.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use schemars::JsonSchema;
@@ -7,6 +8,31 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Declaration, Read, Reads, Result, Writes};
+
+/// The circumstances in which a process starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// From the beginning, so all of its output is still to come. What is outside is from another job, or
+    /// from an attempt that never reached a checkpoint.
+    Fresh,
+    /// From a checkpoint. What was written before the state was saved will not be written again.
+    Restored,
+    /// From the beginning, in `kahn reference`, which must leave the job's real output alone. What a sink
+    /// writes to [`SAVED`](crate::SAVED) goes to that command's directory.
+    Reference,
+}
+
+thread_local! {
+    static HAS_USED_DEFAULT_SYNC: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `sync`, which calls some kind's [`Kind::sync`], and tells whether the kind defines that method. If it
+/// does not, it writes nothing outside the store.
+#[doc(hidden)]
+pub fn has_own_sync(sync: impl FnOnce() -> Result<()>) -> Result<bool> {
+    HAS_USED_DEFAULT_SYNC.set(false);
+    sync().map(|()| !HAS_USED_DEFAULT_SYNC.get())
+}
 
 /// A kind of process. The implementing type holds the parameters, as they stand in a network file. It
 /// may also hold tables and scratch space in `#[serde(skip)]` fields, but whatever one firing leaves for
@@ -18,8 +44,8 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// The `kind` in a network file.
     const NAME: &'static str;
 
-    /// Raise this when the kind's output or the layout of its state changes. A job runs only on workers
-    /// that have the versions with which it was submitted.
+    /// Raise this when the kind's output or the layout of its state changes. A job never runs with another
+    /// version than it was submitted with, even when the user accepts a new build.
     const VERSION: u32 = 1;
 
     /// Set this if every firing reads one token from the only input, calls [`Kind::edit`] on it, and writes
@@ -38,6 +64,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
 
     /// Builds tables or opens files, before the process first reads on a worker.
     fn open(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Called after [`Kind::open`], once the state is in place. A sink that writes outside the store opens
+    /// its output here, since what it must do with earlier contents depends on `start`.
+    fn start(&mut self, _state: &Self::State, _start: Start) -> Result<()> {
         Ok(())
     }
 
@@ -67,6 +99,7 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// For a sink that writes outside the store: makes all that it has written durable. It is called
     /// before the state is saved and before the process ends.
     fn sync(&mut self, _state: &Self::State) -> Result<()> {
+        HAS_USED_DEFAULT_SYNC.set(true);
         Ok(())
     }
 }

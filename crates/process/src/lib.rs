@@ -42,6 +42,7 @@
 mod buffer;
 mod declaration;
 pub mod engine;
+mod fingerprint;
 mod firing;
 mod kind;
 mod port;
@@ -52,7 +53,7 @@ pub use anyhow::{Error, Result};
 pub use buffer::{Buffer, Filling};
 pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCounts, Role, Size};
 pub use firing::{Halt, Read, Reads, Writes};
-pub use kind::Kind;
+pub use kind::{Kind, Start, has_own_sync};
 pub use port::{FED, In, Out, SAVED};
 pub use registry::{KindEntry, Params, Registry, Yardstick};
 pub use token::{Element, Token};
@@ -63,5 +64,5 @@ pub mod prelude {
     pub use schemars::JsonSchema;
     pub use serde::{Deserialize, Serialize};
 
-    pub use crate::{Declaration, Element, In, Kind, Out, Read, Reads, Size, Token, Writes};
+    pub use crate::{Declaration, Element, In, Kind, Out, Read, Reads, Size, Start, Token, Writes};
 }

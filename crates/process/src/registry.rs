@@ -6,7 +6,7 @@ use anyhow::ensure;
 use schemars::{Schema, SchemaGenerator};
 
 use crate::engine::{Instance, Process};
-use crate::{Declaration, Kind, PortCounts, Result};
+use crate::{Declaration, Kind, PortCounts, Result, fingerprint};
 
 /// A process's parameters: the keys of its table in a network file, other than `kind` and `group`.
 pub type Params = serde_json::Map<String, serde_json::Value>;
@@ -18,12 +18,21 @@ pub struct KindEntry {
     pub name: &'static str,
     /// Its [`Kind::VERSION`].
     pub version: u32,
+    /// Whether it is known by its version alone, and is spared the checks for ordinary mistakes.
+    pub is_trusted: bool,
     /// Parses and checks parameters, without starting the process.
     pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
     /// Makes a process in its first state.
     pub instantiate: fn(&Params) -> Result<Box<dyn Process>>,
     /// The JSON Schema of its parameters, with their documentation.
     pub schema: fn(&mut SchemaGenerator) -> Schema,
+}
+
+impl KindEntry {
+    /// A fingerprint of its code, unless it is trusted.
+    pub fn code(&self) -> Option<u64> {
+        (!self.is_trusted).then(|| *fingerprint::EXECUTABLE)
+    }
 }
 
 /// A sample of some kinds' work, for kinds whose speed depends much on the processor. Each worker times it
@@ -54,6 +63,7 @@ impl Registry {
         let entry = KindEntry {
             name: K::NAME,
             version: K::VERSION,
+            is_trusted: false,
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;
@@ -67,8 +77,25 @@ impl Registry {
             instantiate: |params| Ok(Box::new(Instance::new(K::deserialize(params)?))),
             schema: K::json_schema,
         };
-        assert!(self.kinds.insert(K::NAME, entry).is_none(), "two kinds are called `{}`", K::NAME);
+        self.add_entry(entry)
+    }
+
+    /// As [`Registry::add`], for a kind from another registry.
+    pub fn add_entry(&mut self, entry: KindEntry) -> &mut Self {
+        assert!(self.kinds.insert(entry.name, entry).is_none(), "two kinds are called `{}`", entry.name);
         self
+    }
+
+    /// Vouches for the kinds added so far: they are tested, and [`Kind::VERSION`] is raised at every change
+    /// that matters. Their jobs then run on any build that has those versions.
+    pub fn trust_all(&mut self) -> &mut Self {
+        self.kinds.values_mut().for_each(|kind| kind.is_trusted = true);
+        self
+    }
+
+    /// The fingerprints of the kinds that are not trusted.
+    pub fn code(&self) -> BTreeMap<String, u64> {
+        self.iter().filter_map(|kind| Some((kind.name.to_owned(), kind.code()?))).collect()
     }
 
     /// Adds a yardstick. Kinds that have none are taken to run as plain code does.

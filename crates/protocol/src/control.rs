@@ -85,6 +85,10 @@ pub struct Profile {
     pub memory: u64,
     /// Its build's kinds, with their versions.
     pub kinds: BTreeMap<String, u32>,
+    /// The fingerprints of those that are not trusted.
+    pub code: BTreeMap<String, u64>,
+    /// If it was started for one job, that job's folder. It runs no other.
+    pub only_job: Option<String>,
     /// How fast its threads are.
     pub timings: Timings,
 }
@@ -103,14 +107,20 @@ pub struct Timings {
 }
 
 impl Profile {
-    /// Whether its build has the job's kinds.
+    /// Whether it is there for the job, and its build has the job's kinds with the same code.
     pub fn can_run(&self, job: &Job) -> bool {
+        self.only_job.as_ref().is_none_or(|folder| *folder == job.submission.folder)
+            && self.has_kinds(job)
+            && job.submission.kind_with_other_code(&self.code).is_none()
+    }
+
+    fn has_kinds(&self, job: &Job) -> bool {
         job.submission.kinds.iter().all(|(kind, version)| self.kinds.get(kind) == Some(version))
     }
 
     /// Placing a job takes its kinds, so a leader needs those of every job.
     pub fn can_lead(&self, ledger: &Ledger) -> bool {
-        ledger.jobs.values().all(|job| job.state.has_stopped() || self.can_run(job))
+        ledger.jobs.values().all(|job| job.state.has_stopped() || self.has_kinds(job))
     }
 }
 

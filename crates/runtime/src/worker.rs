@@ -41,6 +41,8 @@ pub struct WorkerConfig {
     pub threads: u32,
     /// The most that its resident size may reach.
     pub memory: u64,
+    /// If it is to run one job and no other, that job's folder.
+    pub only_job: Option<String>,
 }
 
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
@@ -79,8 +81,17 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
     let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));
-    let mut node =
-        Node::new(NodeConfig { contact, threads: config.threads, budget, registry, timings }, clock.moment());
+    let mut node = Node::new(
+        NodeConfig {
+            contact,
+            threads: config.threads,
+            budget,
+            registry,
+            timings,
+            only_job: config.only_job.clone(),
+        },
+        clock.moment(),
+    );
     let mut driver = Driver::new(store, bulk.clone(), inputs, lanes, runs);
     let mut arrived = vec![];
     loop {

@@ -1,11 +1,11 @@
 //! Building a shard from its plan, and restoring it from a checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use kahn_network::ChannelId;
 use kahn_process::engine::{Batch, Ending, InputPort, OutputPort, Ports, Process, Queue, guarded};
-use kahn_process::{Registry, Token};
+use kahn_process::{Registry, Start, Token};
 use kahn_protocol::budget::Account;
 use kahn_protocol::checkpoint::{Cut, Piece};
 use kahn_protocol::plan::{Beyond, ProcessPlan, ShardPlan};
@@ -35,6 +35,7 @@ pub(super) struct Restoring {
     written: BTreeMap<usize, u64>,
     grown_shares: BTreeMap<usize, u64>,
     over: Vec<(usize, Ending)>,
+    resumed: BTreeSet<usize>,
     failed: bool,
 }
 
@@ -166,13 +167,36 @@ impl Shard {
         }
         self.restoring.over.extend(cut.ending.map(|ending| (index, ending)));
         match &mut slot.process {
-            Some(process) if cut.ending.is_none() => guarded(|| process.restore(&cut.state)),
-            _ => Ok(()),
+            Some(process) if cut.ending.is_none() => {
+                self.restoring.resumed.insert(index);
+                guarded(|| process.restore(&cut.state))
+            }
+            _ => {
+                slot.process = None;
+                Ok(())
+            }
+        }
+    }
+
+    /// A sink that has ended is not started, since it would take its complete output for an old job's.
+    fn start_processes(&mut self) {
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            let has_ended = |port: &OutputPort| matches!(&self.ends[port.queue].far, Far::Store(sink) if sink.saved_ending.is_some());
+            slot.process.take_if(|_| slot.ports.outputs.iter().any(has_ended));
+            let start = if self.restoring.resumed.contains(&index) { Start::Restored } else { Start::Fresh };
+            if !self.restoring.failed
+                && let Some(process) = &mut slot.process
+                && let Err(error) = guarded(|| process.start(start))
+            {
+                self.fail_to_start(index, &error);
+            }
         }
     }
 
     /// Puts the saved tokens in their queues, and gives each queue its memory.
     pub(super) fn arm(&mut self) {
+        self.start_processes();
         if self.restoring.failed {
             return;
         }
@@ -234,7 +258,7 @@ impl Shard {
 
 fn open(plan: &ProcessPlan, registry: &Registry) -> Result<Box<dyn Process>> {
     let kind = registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
-    let mut process = (kind.instantiate)(&serde_json::from_str(&plan.params)?)?;
+    let mut process = kahn_network::instantiate_checked(kind, serde_json::from_str(&plan.params)?)?;
     process.open()?;
     Ok(process)
 }

@@ -15,7 +15,7 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
         ($($kind:ident)*) => { $(registry.add::<Timed<general::$kind>>();)* };
     }
     add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Fork Deal Switch Gather Select Merge);
-    registry.add::<Timed<Churn>>();
+    registry.add::<Timed<Churn>>().trust_all();
     Arc::new(registry)
 });
 

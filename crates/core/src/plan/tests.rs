@@ -37,6 +37,7 @@ fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
         folder: String::new(),
         network: Extent::whole(String::new(), b""),
         kinds: Default::default(),
+        code: Default::default(),
         sinks: graph.sinks().map(|id| (id, graph.process(id).name.clone())).collect(),
         live_sources: vec![],
         lockstep: false,

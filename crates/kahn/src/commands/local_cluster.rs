@@ -76,7 +76,8 @@ impl LocalCluster {
                 counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
-            let mut workers = LocalWorkers::start(count, threads, memory.0, &self.store.location)?;
+            let mut workers =
+                LocalWorkers::start(count, threads, memory.0, &self.store.location, &job.submission.folder)?;
             seen = tokio::select! {
                 seen = watch(&mut client, name, &mut workers) => seen?,
                 _ = interrupts.recv() => {

@@ -72,6 +72,9 @@ pub struct Worker {
     /// Die with this process, which started the worker
     #[arg(long, value_name = "PID", hide = true)]
     parent: Option<i32>,
+    /// Run only the job that has this folder in the store
+    #[arg(long, value_name = "FOLDER", hide = true)]
+    only_job: Option<String>,
 }
 
 impl Worker {
@@ -84,7 +87,13 @@ impl Worker {
         }
         let _server = self.http.start(&self.store.location)?;
         let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(cores));
-        let config = WorkerConfig { store, listen: self.listen, threads, memory: self.size.memory };
+        let config = WorkerConfig {
+            store,
+            listen: self.listen,
+            threads,
+            memory: self.size.memory,
+            only_job: self.only_job,
+        };
         run_worker(config, registry)
             .map_err(|error| error.downcast().map_or_else(|other| other, opening_error))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 
 use super::{Ports, Queue};
-use crate::{Kind, Reads, Result, Writes};
+use crate::{Kind, Reads, Result, Start, Writes};
 
 /// Why a process cannot fire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +46,9 @@ pub trait Process: Send {
     /// Calls [`Kind::open`].
     fn open(&mut self) -> Result<()>;
 
+    /// Calls [`Kind::start`]: after `open` and any `restore`, and never for a process that has ended.
+    fn start(&mut self, start: Start) -> Result<()>;
+
     /// Fires repeatedly.
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst>;
 
@@ -76,6 +79,9 @@ pub trait Process: Send {
 
     /// Serializes the state.
     fn save(&self) -> Result<Vec<u8>>;
+
+    /// Checks that a saved state can be read back, which briefly takes the memory of another state.
+    fn can_restore(&self, saved: &[u8]) -> Result<()>;
 
     /// Replaces the state with a saved one.
     fn restore(&mut self, saved: &[u8]) -> Result<()>;
@@ -128,6 +134,10 @@ impl<K: Kind> Instance<K> {
 impl<K: Kind> Process for Instance<K> {
     fn open(&mut self) -> Result<()> {
         self.kind.open()
+    }
+
+    fn start(&mut self, start: Start) -> Result<()> {
+        self.kind.start(&self.state, start)
     }
 
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
@@ -214,8 +224,20 @@ impl<K: Kind> Process for Instance<K> {
         Ok(postcard::to_extend(&self.state, Vec::with_capacity(size))?)
     }
 
+    fn can_restore(&self, saved: &[u8]) -> Result<()> {
+        decode::<K::State>(saved).map(drop)
+    }
+
     fn restore(&mut self, saved: &[u8]) -> Result<()> {
-        self.state = postcard::from_bytes(saved)?;
+        // The old state goes first, so that there are never two.
+        self.state = K::State::default();
+        self.state = decode(saved)?;
         Ok(())
     }
+}
+
+fn decode<State: serde::de::DeserializeOwned>(saved: &[u8]) -> Result<State> {
+    let (state, rest) = postcard::take_from_bytes(saved)?;
+    anyhow::ensure!(rest.is_empty(), "{} of its {} bytes are left over", rest.len(), saved.len());
+    Ok(state)
 }

@@ -136,6 +136,7 @@ impl Job {
                     (self.state, self.cause, self.stopped_at, self.run) = (JobState::Waiting, None, None, 0);
                 }
             }
+            JobChange::AcceptCode(code) => self.submission.code = code.clone(),
             JobChange::Cancel if is_live => {
                 (self.state, self.cause, self.stopped_at) =
                     (JobState::Cancelled, Some("it was cancelled".into()), Some(time));

@@ -21,7 +21,7 @@ pub use self::strays::{Strays, output_folder, output_object};
 use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.
-pub const LEDGER_VERSION: u32 = 3;
+pub const LEDGER_VERSION: u32 = 4;
 
 /// Drawn at random at each start of a worker or a client.
 pub type WorkerId = u64;
@@ -51,6 +51,9 @@ pub struct Ledger {
     pub last_run: RunId,
     /// By name.
     pub jobs: BTreeMap<String, Job>,
+    /// The folders of removed jobs that may still hold objects, each with its job's name.
+    #[serde(default)]
+    pub removed: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,9 +103,11 @@ impl Ledger {
                     self.jobs.entry(name.clone()).or_insert_with(|| Job::new(submission, *options));
                 }
                 Change::Remove(name) if self.jobs.get(name).is_some_and(|job| job.state.has_stopped()) => {
-                    self.jobs.remove(name);
+                    let job = self.jobs.remove(name);
+                    self.removed.extend(job.map(|job| (job.submission.folder, name.clone())));
                 }
                 Change::Remove(_) => {}
+                Change::Emptied(folder) => drop(self.removed.remove(folder)),
                 Change::Job(name, change) => {
                     if let JobChange::Begin(run) = change {
                         self.last_run = self.last_run.max(*run);

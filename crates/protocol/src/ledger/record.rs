@@ -31,8 +31,10 @@ pub enum Change {
     Lead(Contact),
     /// A new job with this name.
     Submit(String, Submission, JobOptions),
-    /// Forget this job, if it has stopped.
+    /// Forget this job, if it has stopped. Its objects are deleted next.
     Remove(String),
+    /// Nothing is left in this folder of a removed job.
+    Emptied(String),
     /// A change to the job with this name.
     Job(String, JobChange),
 }
@@ -42,6 +44,8 @@ pub enum Change {
 pub enum JobChange {
     /// It is submitted again, which resumes it if it was stopped before its end.
     Resubmit(JobOptions),
+    /// A user vouches that kinds with these fingerprints can carry it on.
+    AcceptCode(BTreeMap<String, u64>),
     /// A user stops it.
     Cancel,
     /// Something happened outside its runs.
@@ -127,6 +131,9 @@ pub struct Submission {
     pub network: Extent,
     /// The kinds that it uses, with their versions.
     pub kinds: BTreeMap<String, u32>,
+    /// The fingerprints of those that are not trusted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub code: BTreeMap<String, u64>,
     /// Its sinks and their names. A job keeps these in [`Job::sinks`](super::Job::sinks) instead.
     pub sinks: Vec<(ProcessId, String)>,
     /// Its live sources and their names.
@@ -147,15 +154,22 @@ impl Submission {
             wanted.map(|(id, process)| (id, process.name.clone())).collect()
         };
         let kinds = graph.processes.iter().filter_map(|process| registry.get(&process.kind));
+        let kinds: BTreeMap<_, _> = kinds.map(|kind| (kind.name, kind)).collect();
         Self {
             network: Extent::whole(format!("{folder}/network"), json),
             folder,
-            kinds: kinds.map(|kind| (kind.name.to_owned(), kind.version)).collect(),
+            kinds: kinds.values().map(|kind| (kind.name.to_owned(), kind.version)).collect(),
+            code: kinds.values().filter_map(|kind| Some((kind.name.to_owned(), kind.code()?))).collect(),
             sinks: having(|role| role == Role::Sink),
             live_sources: having(|role| matches!(role, Role::Live { .. })),
             lockstep: network.lockstep,
             can_stop: true,
         }
+    }
+
+    /// One of its kinds that has other code in a build with these fingerprints.
+    pub fn kind_with_other_code(&self, code: &BTreeMap<String, u64>) -> Option<&str> {
+        self.code.iter().find(|&(kind, own)| code.get(kind) != Some(own)).map(|(kind, _)| kind.as_str())
     }
 }
 

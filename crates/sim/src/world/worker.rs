@@ -57,6 +57,7 @@ impl World<'_> {
         trace!(self.trace, self.now, "w{index} starts as {contact:?}");
         let budget = Arc::new(Budget::new(hardware.memory, hardware.staging));
         let config = NodeConfig {
+            only_job: None,
             contact,
             threads: hardware.threads,
             budget: budget.clone(),
