@@ -66,6 +66,8 @@ pub enum Notice {
     Replaying(ProcessId, u64),
     /// These processes will never fire again.
     Over(Vec<ProcessId>),
+    /// This live source has ended, and was not just left without readers: it wants no more of its input.
+    InputUsed(ProcessId),
     /// This checkpoint cannot be completed.
     Spoiled(u64),
     /// The answer to [`Directive::ReportLoad`].

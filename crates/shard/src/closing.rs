@@ -27,6 +27,10 @@ impl Shard {
             if let Some(Err(error)) = slot.process.take().map(|mut process| guarded(move || process.sync())) {
                 return self.fail(index, &error);
             }
+            let mut inputs = self.slots[index].ports.inputs.iter();
+            if ending == Ending::Ended && inputs.any(|port| !self.ends[port.queue].is_channel()) {
+                self.notify(Notice::InputUsed(self.slots[index].id));
+            }
             for port in 0..self.slots[index].ports.inputs.len() {
                 useless.extend(self.close(self.slots[index].ports.inputs[port].queue));
             }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_process::engine::Ending;
 use kahn_protocol::ledger::{RunChange, RunId, output_folder};
 use kahn_protocol::time::{SECOND, Time};
 
@@ -46,9 +47,11 @@ impl Driver {
         }
         let job = self.job(context);
         let fed: BTreeMap<_, _> = job.checkpoint.iter().flat_map(|last| last.fed.iter().copied()).collect();
+        let is_finished = job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let needed = job.submission.live_sources.iter().map(|(id, name)| match collection {
-            Collection::Before(..) => (name.clone(), fed.get(id).copied().unwrap_or(0)),
-            Collection::All => (name.clone(), u64::MAX),
+            Collection::All if is_finished && self.ended_sources.contains(id) => (name.clone(), u64::MAX),
+            // A source that is over has no position, and may have left any amount unread.
+            _ => (name.clone(), fed.get(id).copied().filter(|&offset| offset < u64::MAX).unwrap_or(0)),
         });
         let needed: BTreeMap<_, _> = needed.collect();
         if needed.is_empty() {

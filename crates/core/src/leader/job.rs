@@ -83,6 +83,8 @@ pub(super) struct Driver {
     pub hindrance: Hindrance,
     /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
     pub deadlocks: BTreeSet<BTreeSet<ProcessId>>,
+    /// The live sources that have come to their end.
+    pub ended_sources: BTreeSet<ProcessId>,
     /// It ran out of memory on this many workers, after losing some.
     pub too_few_workers: usize,
     pub audit: Option<Audit>,
@@ -122,6 +124,7 @@ impl Driver {
             hold: None,
             hindrance: Hindrance::default(),
             deadlocks: BTreeSet::new(),
+            ended_sources: BTreeSet::new(),
             too_few_workers: 0,
             audit: None,
             crowded_out_of: vec![],

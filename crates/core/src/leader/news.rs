@@ -87,6 +87,7 @@ impl Driver {
                 placed.pruning.note_over(now, &processes);
                 placed.exhaustion.note_over(now, &processes);
             }
+            News::Notice(Notice::InputUsed(source)) => _ = self.ended_sources.insert(source),
             News::Notice(Notice::Finding(finding)) => self.take_finding(context, finding),
             News::Notice(Notice::Surveyed(survey)) => self.take_survey(context, survey),
             News::Notice(Notice::Load(load)) => self.take_load(context, load),

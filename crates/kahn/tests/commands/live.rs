@@ -154,3 +154,31 @@ fn a_feed_says_when_it_skips_input() {
     feed(&scene, "--keep-open", b"de").expect(0).complains_of(&["skipped", "--offset 3"]);
     assert_eq!(feed(&scene, "--offset 3", b"de").expect(0).error, "");
 }
+
+#[test]
+fn input_that_nothing_has_read_is_kept() {
+    let deadlock = (
+        r#"join = { kind = "zip" }
+tee = { kind = "fork" }"#,
+        r#"{ from = "join", to = "tee" }, { from = "tee.0", to = "out" }, { from = "tee.1", to = "join.1" }"#,
+        3,
+    );
+    let early_end = (r#"join = { kind = "slice", take = 1 }"#, r#"{ from = "join", to = "out" }"#, 0);
+    for (processes, channels, code) in [deadlock, early_end] {
+        // The paced branch outlasts a few checkpoints.
+        let scene = scene(&format!(
+            r#"name = "night"
+channels = [{{ from = "antenna_0", to = "join.0" }}, {{ from = "clock", to = "ticks" }}, {channels}]
+[processes]
+antenna_0 = {{ kind = "live", size = 1000 }}
+clock = {{ kind = "count", tokens = 15, rate = 10 }}
+ticks = {{ kind = "sink" }}
+out = {{ kind = "sink" }}
+{processes}"#
+        ));
+        scene.expect(0, "submit network.toml");
+        feed(&scene, "--keep-open", &vec![7; 8_000_000]).expect(0);
+        scene.expect(code, RUN);
+        assert!(progress(&scene, "trimmed") <= 1000);
+    }
+}

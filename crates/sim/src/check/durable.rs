@@ -140,6 +140,7 @@ impl Checker<'_> {
 
     /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
     fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
+        self.read_to.extend(checkpoint.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX));
         let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
         let manifests = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
         let needed_before = std::mem::replace(&mut self.needed, manifests);
@@ -189,11 +190,10 @@ impl Checker<'_> {
     }
 
     pub fn allow_trimming(&self, source: &str, offset: u64) {
-        let mut fed = self.job().checkpoint.iter().flat_map(|checkpoint| &checkpoint.fed);
-        let needed =
-            fed.find(|(id, _)| self.workload.graph.process(*id).name == source).map_or(0, |(_, from)| *from);
+        let id = self.workload.graph.find(source).expect("it is one of the job's sources");
+        let needed = self.read_to.get(&id).copied().unwrap_or(0);
         assert!(
-            self.has_ended() || offset <= needed,
+            self.has_ended() && self.right.meaning.is_finished() || offset <= needed,
             "{source} is trimmed to {offset}, but needed from {needed}"
         );
     }

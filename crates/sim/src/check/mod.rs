@@ -50,6 +50,8 @@ pub struct Checker<'a> {
     ledger: Ledger,
     /// The objects of the committed checkpoint.
     needed: BTreeSet<String>,
+    /// How far each live source had read at the last checkpoint that found it running.
+    read_to: BTreeMap<u32, u64>,
     /// The true deadlocks in the log, each from its least name.
     reported: BTreeSet<Vec<String>>,
     /// By sink: when a stall of it was last logged.
@@ -79,6 +81,7 @@ impl<'a> Checker<'a> {
             credited: BTreeSet::new(),
             ledger: Ledger { index, ..Ledger::default() },
             needed,
+            read_to: BTreeMap::new(),
             reported,
             stalls,
             outage: Outage::default(),
