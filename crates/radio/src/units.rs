@@ -11,6 +11,9 @@ pub const SOLUTION_DELAY: u64 = 2;
 /// Neighbouring antennas whose small tokens travel together.
 pub const STATION_ANTENNAS: usize = 10;
 
+/// Neighbouring antennas that share a packer, and so the packets of the corner turn.
+pub const PACKET_ANTENNAS: usize = 3;
+
 /// The standard deviation of each part of the raw noise of an antenna whose gain is 1.
 pub const RAW_DEVIATION: f32 = 16.0;
 

@@ -7,7 +7,7 @@ use crate::band::Band;
 use crate::elements::Sample;
 use crate::spares::{self, SPARE_BYTES};
 
-/// The first half of the corner turn: reads a block from each of a station's antennas, and writes to each
+/// The first half of the corner turn: reads a block from each of a few antennas, and writes to each
 /// channel a packet of `[antenna][spectrum]`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -40,9 +40,10 @@ impl Kind for Packer {
     }
 
     fn fire(&mut self, (): &mut (), blocks: Self::Input, writes: &mut Writes) -> Result<()> {
+        let samples: Vec<_> = blocks.iter().map(|block| cast_slice(block)).collect();
         for channel in 0..CHANNELS {
             let mut packet = Filling::new(blocks.len() * SPECTRA * size_of::<Sample>());
-            gather_channel(blocks.iter().map(|block| cast_slice(block)), channel, &mut packet);
+            gather_channel(&samples, channel, &mut packet);
             writes.write(PACKETS.nth(channel), Token::from(packet.finish()).cast());
         }
         blocks.into_iter().for_each(spares::give);

@@ -7,12 +7,12 @@ use crate::band::Band;
 use crate::elements::Sample;
 use crate::selected_isa;
 use crate::sky::{Field, Layout, steering};
-use crate::units::STATION_ANTENNAS;
+use crate::units::PACKET_ANTENNAS;
 
 /// Under a turning sky, the beams are steered afresh after this many blocks.
 const STEERING_BLOCKS: u64 = 8;
 
-/// The second half of the corner turn: reads one channel's packet from each station, writes the beams' powers
+/// The second half of the corner turn: reads one channel's packet from each packer, writes the beams' powers
 /// as `[beam][time]`, and passes the packets on.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,7 +31,7 @@ pub struct Beamformer {
     pub steered: Option<(u64, Vec<Ci8>)>,
 }
 
-pub const STATIONS: In<Sample> = In::new(0, "station");
+pub const PACKERS: In<Sample> = In::new(0, "packer");
 pub const PACKETS: Out<Sample> = Out::new(0, "packets");
 pub const BEAMS: Out<f32> = Out::new(1, "powers");
 
@@ -64,11 +64,11 @@ impl Kind for Beamformer {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let (antennas, beams) = (self.layout.antennas(), self.field.beams());
-        let stations = antennas.div_ceil(STATION_ANTENNAS);
+        let packers = antennas.div_ceil(PACKET_ANTENNAS);
         let (row_bytes, power_bytes) = (SPECTRA * size_of::<Sample>(), beams * POWERS * size_of::<f32>());
-        declare.input_row(STATIONS, stations);
-        (declare.output(PACKETS, Size::Exactly(antennas.min(STATION_ANTENNAS) * row_bytes)))
-            .tokens(stations as u32)
+        declare.input_row(PACKERS, packers);
+        (declare.output(PACKETS, Size::Exactly(antennas.min(PACKET_ANTENNAS) * row_bytes)))
+            .tokens(packers as u32)
             .traffic(self.band.per_second(antennas * row_bytes));
         declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(self.band.per_second(power_bytes));
         declare.table_bytes = beams * antennas * size_of::<Ci8>();
@@ -78,7 +78,7 @@ impl Kind for Beamformer {
     }
 
     fn read(&self, _: &u64, reads: &mut Reads) -> Read<Self::Input> {
-        reads.read_row(STATIONS, reads.input_count())
+        reads.read_row(PACKERS, reads.input_count())
     }
 
     fn fire(&mut self, block: &mut u64, packets: Self::Input, writes: &mut Writes) -> Result<()> {

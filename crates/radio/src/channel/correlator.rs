@@ -5,10 +5,10 @@ use kahn_process::prelude::*;
 use super::antenna_rows;
 use crate::band::Band;
 use crate::elements::{Cf32, Presence, Sample};
-use crate::units::STATION_ANTENNAS;
+use crate::units::PACKET_ANTENNAS;
 use crate::{check_integration, is_silent, selected_isa};
 
-/// Sums every baseline of one channel over an integration, exactly. It reads one packet for each station from
+/// Sums every baseline of one channel over an integration, exactly. It reads one packet for each packer from
 /// its input. If that ends part of the way through an integration, it writes what it has.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -38,8 +38,8 @@ pub struct Integration {
 }
 
 impl Correlator {
-    fn stations(&self) -> usize {
-        self.antennas.div_ceil(STATION_ANTENNAS)
+    fn packers(&self) -> usize {
+        self.antennas.div_ceil(PACKET_ANTENNAS)
     }
 
     fn add_block(&self, state: &mut Option<Integration>, packets: &[Token<Sample>]) -> Result<u64> {
@@ -69,7 +69,7 @@ impl Kind for Correlator {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         check_integration(self.integration)?;
-        declare.input(PACKETS).tokens(self.stations() as u32);
+        declare.input(PACKETS).tokens(self.packers() as u32);
         let baselines = baseline_count(self.antennas);
         let (bytes, presence_bytes) = (baselines * size_of::<Cf32>(), self.antennas * size_of::<Presence>());
         let traffic = |bytes| self.band.per_second(bytes) / self.integration as f64;
@@ -86,7 +86,7 @@ impl Kind for Correlator {
 
     fn read(&self, state: &Self::State, reads: &mut Reads) -> Read<Self::Input> {
         let mut packets = Vec::new();
-        for _ in 0..self.stations() {
+        for _ in 0..self.packers() {
             match reads.read_or_none(PACKETS)? {
                 Some(packet) => packets.push(packet),
                 None if state.is_some() => return Ok(Vec::new()),

@@ -11,7 +11,7 @@ use kahn_process::prelude::*;
 
 use crate::elements::Sample;
 
-/// Each antenna's samples, from the stations' packets.
+/// Each antenna's samples, from the packers' packets.
 fn antenna_rows(packets: &[Token<Sample>], antennas: usize) -> Result<Vec<&[Ci8]>> {
     let mut rows = Vec::with_capacity(antennas);
     for packet in packets {

@@ -21,7 +21,7 @@ use crate::search::dedisperser::{self, Dedisperser, TRIALS};
 use crate::search::sifter::{self, Sifter};
 use crate::search::strongest::{self, Strongest};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
-use crate::units::STATION_ANTENNAS;
+use crate::units::{PACKET_ANTENNAS, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -32,11 +32,11 @@ struct Wiring<'a> {
     verdict_fork: ProcessHandle,
     strongest: ProcessHandle,
     subbands: Vec<ProcessHandle>,
+    packers: Vec<ProcessHandle>,
 }
 
 /// The processes that a station's antennas share.
 struct Station {
-    packer: ProcessHandle,
     gains: ProcessHandle,
     verdicts: ProcessHandle,
     weights: ProcessHandle,
@@ -57,12 +57,15 @@ pub fn network(name: &str, plan: &Plan) -> Network {
         subbands: (0..CHANNELS / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
+        packers: (0..antennas.div_ceil(PACKET_ANTENNAS))
+            .map(|n| network.add(format!("packer_{n}"), Packer { band }))
+            .collect(),
         network,
     };
     let stations: Vec<_> =
         (0..antennas.div_ceil(STATION_ANTENNAS)).map(|number| wiring.station(number)).collect();
     (0..antennas).for_each(|number| wiring.antenna(number, &stations[number / STATION_ANTENNAS]));
-    (0..CHANNELS).for_each(|number| wiring.channel(number, &stations));
+    (0..CHANNELS).for_each(|number| wiring.channel(number));
     (0..plan.instrument.field.beams()).for_each(|number| wiring.beam(number));
     wiring.finish()
 }
@@ -80,10 +83,8 @@ impl Wiring<'_> {
     }
 
     fn station(&mut self, number: usize) -> Station {
-        let band = self.plan.instrument.band;
         let network = &mut self.network;
         let station = Station {
-            packer: network.add(format!("packer_{number}"), Packer { band }),
             gains: network.add(format!("station_gains_{number}"), Deal::default()),
             verdicts: network.add(format!("station_verdicts_{number}"), Fork {}),
             weights: network.add(format!("station_weights_{number}"), Gather::default()),
@@ -119,7 +120,7 @@ impl Wiring<'_> {
         network.connect(station.gains.output(Deal::OUT.nth(member)), calibrator.input(calibrator::GAINS));
         network.connect(
             calibrator.output(calibrator::CALIBRATED),
-            station.packer.input(packer::ANTENNAS.nth(member)),
+            self.packers[number / PACKET_ANTENNAS].input(packer::ANTENNAS.nth(number % PACKET_ANTENNAS)),
         );
 
         network.connect(weights(1), station.weights.input(Gather::IN.nth(member)));
@@ -131,7 +132,7 @@ impl Wiring<'_> {
         self.save(format!("dump_{number}"), gate.output(gate::DUMPED));
     }
 
-    fn channel(&mut self, channel: usize, stations: &[Station]) {
+    fn channel(&mut self, channel: usize) {
         let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
         let network = &mut self.network;
         let correlator = Correlator { band, antennas: layout.antennas(), integration };
@@ -141,9 +142,9 @@ impl Wiring<'_> {
         let correlator = network.add(format!("correlator_{channel}"), correlator);
         let solver = network.add(format!("solver_{channel}"), solver);
 
-        for (number, station) in stations.iter().enumerate() {
-            let packets = station.packer.output(packer::PACKETS.nth(channel));
-            network.connect(packets, beamformer.input(beamformer::STATIONS.nth(number)));
+        for (number, packer) in self.packers.iter().enumerate() {
+            let packets = packer.output(packer::PACKETS.nth(channel));
+            network.connect(packets, beamformer.input(beamformer::PACKERS.nth(number)));
         }
         let (subband, member) = (self.subbands[channel / SUBBAND_CHANNELS], channel % SUBBAND_CHANNELS);
         network.connect(beamformer.output(beamformer::BEAMS), subband.input(subband::CHANNELS.nth(member)));
