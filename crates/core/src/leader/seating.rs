@@ -76,11 +76,7 @@ impl Driver {
             let others = member.reserved.iter().filter(|(name, _)| **name != self.name);
             let taken = others.map(|(_, bytes)| bytes).sum::<u64>() + leaders_memory(&loaded.graph, link);
             let speed = speed * loaded.costs.correction(member.profile.contact.id);
-            Host {
-                threads: member.profile.threads,
-                memory: member.profile.memory.saturating_sub(taken),
-                speed,
-            }
+            Host::new(member.profile.threads, member.profile.memory.saturating_sub(taken), speed)
         };
         chosen.iter().zip(speeds::expected(&loaded.graph, chosen)).map(host).collect()
     }

@@ -53,7 +53,7 @@ fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
         stages: &vec![0; graph.processes.len()],
         pieces: &[],
         workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
-        hosts: &[Host { threads: 2, memory: MEMORY, speed: 1.0 }],
+        hosts: &[Host::new(2, MEMORY, 1.0)],
         audit: false,
     };
     planner

@@ -26,6 +26,15 @@ pub struct Host {
     pub memory: u64,
     /// The speed of each thread, relative to other hosts': above 0.
     pub speed: f64,
+    /// The CPU seconds that its machine spends on a byte to or from another worker.
+    pub crossing: f64,
+}
+
+impl Host {
+    /// A host whose bytes cost what they do between workers of one machine.
+    pub fn new(threads: u32, memory: u64, speed: f64) -> Self {
+        Self { threads, memory, speed, crossing: LOOPBACK_SECONDS_PER_BYTE }
+    }
 }
 
 /// Where a process runs.
@@ -45,6 +54,12 @@ struct Crossing {
 }
 
 impl Crossing {
+    /// Hosts' differences are left to their speeds.
+    fn between_workers(hosts: &[Host]) -> Self {
+        let mean = hosts.iter().map(|host| host.crossing).sum::<f64>() / hosts.len() as f64;
+        Self { seconds_per_token: 60e-9, seconds_per_byte: 2.0 * mean }
+    }
+
     /// For both ends together.
     fn work(self, channel: &GraphChannel) -> f64 {
         let tokens = channel.traffic / channel.sizes.heaviest() as f64;
@@ -52,7 +67,7 @@ impl Crossing {
     }
 }
 
-const BETWEEN_WORKERS: Crossing = Crossing { seconds_per_token: 60e-9, seconds_per_byte: 0.8e-9 };
+const LOOPBACK_SECONDS_PER_BYTE: f64 = 0.4e-9;
 const BETWEEN_THREADS: Crossing = Crossing { seconds_per_token: 40e-9, seconds_per_byte: 0.1e-9 };
 
 /// A process with this many inputs, or outputs, is taken to have their other ends on all workers alike.
@@ -89,7 +104,8 @@ pub fn place_around(
     // Groups are dealt afresh, since they must stay evenly spread.
     tasks.iter_mut().zip(kept).for_each(|(task, &worker)| task.pinned = task.pinned.or(worker));
 
-    let links = graph.channels.iter().map(|channel| link(channel, BETWEEN_WORKERS, |process| process));
+    let crossing = Crossing::between_workers(hosts);
+    let links = graph.channels.iter().map(|channel| link(channel, crossing, |process| process));
     let workers = spread(&tasks, &links.collect::<Vec<_>>(), &speeds);
     let wishes = choose_threads(graph, &tasks, &workers, hosts);
     fit::fit(graph, memory, hosts, &groups, wishes)
@@ -101,10 +117,11 @@ pub fn bottleneck(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
     let mut loads: Vec<_> = hosts.iter().map(|host| vec![0.0; host.threads as usize]).collect();
     let mut add = |seat: Seat, work: f64| loads[seat.worker as usize][seat.thread as usize] += work;
     graph.processes.iter().zip(seats).for_each(|(process, &seat)| add(seat, process.cost));
+    let between_workers = Crossing::between_workers(hosts);
     for channel in &graph.channels {
         let ends = [channel.writer, channel.reader].map(|process| seats[process as usize]);
         if ends[0] != ends[1] {
-            let crossing = if ends[0].worker == ends[1].worker { BETWEEN_THREADS } else { BETWEEN_WORKERS };
+            let crossing = if ends[0].worker == ends[1].worker { BETWEEN_THREADS } else { between_workers };
             ends.into_iter().for_each(|seat| add(seat, crossing.work(channel) / 2.0));
         }
     }
@@ -118,10 +135,10 @@ fn tasks_of<'a>(graph: &'a Graph, memory: &[u64], hosts: &[Host]) -> Vec<Task<'a
     let cost_of_byte = MEMORY_WEIGHT * total_cost / total_memory.max(1.0);
     // Processes that declare no cost at all are still spread, by number.
     let least_cost = 1e-6 * total_cost.max(1e-9) / graph.processes.len() as f64;
-    let part_apart = 1.0 - 1.0 / hosts.len() as f64;
+    let (part_apart, crossing) = (1.0 - 1.0 / hosts.len() as f64, Crossing::between_workers(hosts));
     let sockets = |ports: &[ChannelId]| {
         let wide = ports.iter().filter(|_| ports.len() >= WIDE);
-        wide.map(|&id| BETWEEN_WORKERS.work(graph.channel(id))).sum::<f64>() * part_apart / 2.0
+        wide.map(|&id| crossing.work(graph.channel(id))).sum::<f64>() * part_apart / 2.0
     };
     let processes = graph.processes.iter().zip(memory).zip(upstream_first(graph));
     let tasks = processes.map(|((process, &bytes), rank)| {

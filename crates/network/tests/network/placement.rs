@@ -92,11 +92,8 @@ fn an_observation_is_shared_equally_whatever_the_costs_declared() {
 #[test]
 fn faster_and_larger_hosts_take_more() {
     let graph = observation(1.0).graph();
-    let hosts = [(1, 1.0), (4, 1.0), (2, 0.5), (3, 2.0)].map(|(threads, speed)| Host {
-        threads,
-        speed,
-        memory: 1 << 30,
-    });
+    let hosts =
+        [(1, 1.0), (4, 1.0), (2, 0.5), (3, 2.0)].map(|(threads, speed)| Host::new(threads, 1 << 30, speed));
     assert!(imbalance(&graph, &place_small(&graph, &hosts), &hosts) < 1.03);
 }
 
@@ -113,7 +110,7 @@ fn with_scratch(count: usize, scratch: usize) -> Graph {
 fn memory_overrules_balance() {
     let graph = with_scratch(6, 0);
     let memory = [60, 50, 40, 20, 20, 10, 0, 0, 0, 0, 0, 0];
-    let seats = place(&graph, &memory, &[Host { threads: 1, memory: 100, speed: 1.0 }; 2]).unwrap();
+    let seats = place(&graph, &memory, &[Host::new(1, 100, 1.0); 2]).unwrap();
     assert_eq!(
         memory.iter().zip(&seats).filter(|(_, seat)| seat.worker == 0).map(|pair| pair.0).sum::<u64>(),
         100
@@ -124,7 +121,7 @@ fn memory_overrules_balance() {
 fn scratch_space_counts_once_for_each_thread() {
     let graph = with_scratch(8, 40);
     let threads_used = |memory| {
-        let seats = place(&graph, &[0; 16], &[Host { threads: 4, memory, speed: 1.0 }]).unwrap();
+        let seats = place(&graph, &[0; 16], &[Host::new(4, memory, 1.0)]).unwrap();
         seats[..8].iter().collect::<BTreeSet<_>>().len()
     };
     assert_eq!([160, 100, 40].map(threads_used), [4, 2, 1]);

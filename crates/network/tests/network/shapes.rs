@@ -126,7 +126,7 @@ pub fn observation(antenna_error: f64) -> Sketch {
 }
 
 pub fn hosts(workers: usize, threads: u32) -> Vec<Host> {
-    vec![Host { threads, memory: 2 << 30, speed: 1.0 }; workers]
+    vec![Host::new(threads, 2 << 30, 1.0); workers]
 }
 
 /// The cost on the busiest thread, over the mean.

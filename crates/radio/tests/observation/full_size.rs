@@ -31,7 +31,7 @@ fn any_seed_has_a_late_pulse_and_a_train_in_six_integrations() {
 fn correlators_go_to_the_fastest_of_unlike_machines() {
     let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
     let placed = |speeds: &[f64], workers: usize| {
-        let hosts = speeds.iter().cycle().map(|&speed| Host { threads: 1, memory: 2 << 30, speed });
+        let hosts = speeds.iter().cycle().map(|&speed| Host::new(1, 2 << 30, speed));
         let hosts: Vec<_> = hosts.take(workers).collect();
         let seats = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
         let mut correlators = vec![0; workers];
