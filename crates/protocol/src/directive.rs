@@ -60,6 +60,8 @@ pub struct Prediction {
 pub enum Notice {
     /// A process failed, which fails the job.
     Failed(ProcessId, String),
+    /// The run overdrew its worker's memory, which has now come to its cap. The shard has stopped.
+    OutOfMemory,
     /// A sink's replayed output differs from what it has saved.
     Diverged(ProcessId),
     /// Seconds into the run, this sink still has this many saved bytes to get again.

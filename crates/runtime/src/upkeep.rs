@@ -25,7 +25,7 @@ pub(crate) async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs
             lanes.renew();
             // The old threads take a moment to end.
             tokio::time::sleep(5 * WATCH_PERIOD).await;
-            memory::rest(&budget);
+            memory::rest();
             _ = runs.wait_for(has_runs).await;
         }
         let (mut period, mut follow_at) = (WATCH_PERIOD, Instant::now());
@@ -36,6 +36,7 @@ pub(crate) async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs
             }
             tokio::time::sleep(period).await;
             lanes.watch();
+            memory::measure_unused(&budget);
             period = if lanes.is_any_busy() { WATCH_PERIOD } else { (2 * period).min(LONGEST_WATCH_PERIOD) };
         }
     }

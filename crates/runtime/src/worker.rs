@@ -48,7 +48,8 @@ pub struct WorkerConfig {
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
 /// should then exit.
 pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
-    memory::configure(config.memory);
+    let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
+    memory::configure(config.memory, budget.clone());
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(config.threads.div_ceil(2) as usize).max_blocking_threads(16).thread_name("io");
     // Their sockets stay open until the process ends, so that their closing tells that it has.
@@ -56,10 +57,15 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     // The node, its links and the log have this thread to themselves. The threads that carry tokens wait for
     // lanes' locks, and on a busy machine a heartbeat would be seconds late behind them.
     let control = tokio::runtime::Builder::new_current_thread().thread_name("log").enable_all().build()?;
-    ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), bulk.handle()))
+    ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), budget, bulk.handle()))
 }
 
-async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> Result<()> {
+async fn serve(
+    config: WorkerConfig,
+    registry: Arc<Registry>,
+    budget: Arc<Budget>,
+    bulk: &Handle,
+) -> Result<()> {
     let store = open_patiently(&config.store).await?;
     let credentials = store.credentials();
     let listener = bulk.spawn(Listener::bind(config.listen, credentials.clone())).await?;
@@ -77,7 +83,6 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let (runs, has_runs) = watch::channel(HashMap::new());
     bulk.spawn(accept(listener, lanes.peers.clone(), inputs.clone()));
 
-    let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
     let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));

@@ -86,6 +86,7 @@ impl Driver {
         let workers: Vec<Contact> = chosen.iter().map(|(_, member)| member.profile.contact).collect();
         let is_shared = chosen.iter().any(|(_, member)| !member.reserved.is_empty());
         let links: Vec<Link> = chosen.iter().map(|&(link, _)| link).collect();
+        let is_short_handed = workers.len() < job.most_workers.max(job.options.workers.unwrap_or(0)) as usize;
         match (Planner {
             job,
             graph,
@@ -95,6 +96,7 @@ impl Driver {
             workers: &workers,
             hosts: &hosts,
             audit: self.audit.is_some(),
+            may_overdraw: !is_shared && !is_short_handed,
         })
         .plan(self.wished_seats(graph, &workers, &hosts).as_deref())
         {
@@ -119,17 +121,14 @@ impl Driver {
             Err(Unfit(why)) if is_shared => {
                 self.hold(context, format!("it does not fit beside the other jobs: {why}"))
             }
-            Err(Unfit(why))
-                if workers.len() < job.most_workers.max(job.options.workers.unwrap_or(0)) as usize =>
-            {
+            Err(Unfit(why)) if is_short_handed => {
                 self.hold(
                     context,
                     format!("it does not fit on the {} workers that are left: {why}", workers.len()),
                 );
             }
             Err(Unfit(why)) => {
-                let cause =
-                    format!("it does not fit: {why}. Run it again with a larger --memory, or more workers");
+                let cause = format!("it does not fit: {why}");
                 self.stop(context, JobState::OutOfMemory, Some(cause));
             }
         }

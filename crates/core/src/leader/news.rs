@@ -65,6 +65,10 @@ impl Driver {
                 let cause = format!("{found}process `{}` failed: {error}", name(process));
                 self.stop(context, JobState::Failed, Some(cause));
             }
+            News::Notice(Notice::OutOfMemory) => {
+                let cause = "its queues and processes filled a worker's memory; try twice the --memory";
+                self.stop(context, JobState::OutOfMemory, Some(cause.into()));
+            }
             News::Notice(Notice::Diverged(sink)) if self.audit.is_none() => {
                 let divergence =
                     format!("on replay, sink `{}` did not get the bytes that it has saved", name(sink));

@@ -3,7 +3,7 @@
 use kahn_network::{Graph, GraphChannel, GraphProcess};
 use kahn_process::Role;
 use kahn_process::engine::TokenSizes;
-use kahn_protocol::plan::{Beyond, EndPlan, Footprint};
+use kahn_protocol::plan::{Beyond, EndPlan, Footprint, ShardPlan};
 
 /// The runtime's own memory for a process, for a queue, and for a pair of connections.
 const PROCESS_BYTES: u64 = 1536;
@@ -23,6 +23,45 @@ pub(crate) fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
         }
     }
     memory
+}
+
+/// The memory for each process and its ends of channels, without any token.
+pub(super) fn lasting_memory(graph: &Graph) -> Vec<u64> {
+    graph
+        .processes
+        .iter()
+        .map(|process| own_bytes(process) + END_BYTES * process.inputs.len() as u64)
+        .collect()
+}
+
+/// What some shards take even if their queues get no more than the tokens that they restore.
+pub(super) fn certain_memory(graph: &Graph, shards: &[&mut ShardPlan]) -> u64 {
+    let of_shard = |shard: &&mut ShardPlan| {
+        let processes = shard.processes.iter().map(|process| own_bytes(graph.process(process.id)));
+        processes.sum::<u64>() + END_BYTES * shard.ends.len() as u64 + shard.restored
+    };
+    shards.iter().map(of_shard).sum()
+}
+
+/// The most that some shards take for a moment: what a firing on each writes, or what attending to one process takes.
+pub(super) fn transient_memory(graph: &Graph, shards: &[&mut ShardPlan]) -> u64 {
+    let (mut written, mut passing) = (0, 0);
+    for shard in shards {
+        let mut most = 0;
+        for process in &shard.processes {
+            let outputs =
+                process.outputs.iter().map(|&end| shard.ends[end as usize].footprint.write_weight());
+            most = outputs.fold(0, u64::saturating_add).max(most);
+            let declared = graph.process(process.id);
+            passing = passing_bytes(declared, &process.inputs, &process.outputs, &shard.ends).max(passing);
+        }
+        written = most.saturating_add(written);
+    }
+    passing.max(written)
+}
+
+fn own_bytes(process: &GraphProcess) -> u64 {
+    PROCESS_BYTES + process.state_bytes + process.table_bytes
 }
 
 pub(super) fn footprint(channel: &GraphChannel, writes: bool, reads: bool) -> Footprint {
@@ -49,7 +88,7 @@ pub(super) fn outside_footprint(process: &GraphProcess) -> Option<Footprint> {
 
 pub(super) fn process_bytes(process: &GraphProcess) -> u64 {
     let outside = outside_footprint(process).map_or(0, |footprint| footprint.least() + END_BYTES);
-    PROCESS_BYTES + process.state_bytes + process.table_bytes + outside
+    own_bytes(process) + outside
 }
 
 /// Memory that a process needs only while its thread attends to it: scratch, tokens whose credit has gone

@@ -3,21 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
-use kahn_network::placement::{self, Host, Seat};
+use kahn_network::placement::{self, DoesNotFit, Host, Seat};
 use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
+use kahn_protocol::budget::memory_for;
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::Job;
 use kahn_protocol::plan::{Beyond, Contact, EndPlan, Place, ProcessPlan, ShardPlan, WorkerPlan};
 use kahn_protocol::usage::StageId;
 
 use super::memory::{
-    END_BYTES, PEER_BYTES, footprint, outside_footprint, passing_bytes, process_bytes, reservations,
+    END_BYTES, PEER_BYTES, certain_memory, footprint, lasting_memory, outside_footprint, passing_bytes,
+    process_bytes, reservations, transient_memory,
 };
 use super::sizing::agree_on_windows;
 
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;
+/// A smaller worker has too little margin to be kept under its cap by measuring alone.
+const OVERDRAWING_BUDGET: u64 = 256 << 20;
 
 type Weights = BTreeMap<(ChannelId, ProcessId), u64>;
 
@@ -44,6 +48,9 @@ pub(crate) struct Planner<'a> {
     pub workers: &'a [Contact],
     pub hosts: &'a [Host],
     pub audit: bool,
+    /// Whether no more memory is to be had by waiting. If its reservations don't fit, the job then starts in the
+    /// hope that its queues won't all fill at once, and its workers stop it if they do.
+    pub may_overdraw: bool,
 }
 
 impl Planner<'_> {
@@ -64,35 +71,69 @@ impl Planner<'_> {
     /// first assumes the worst. If that doesn't fit it assumes the best, and the result is checked.
     pub fn plan(&self, wish: Option<&[Seat]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let restored = self.restored_weights();
-        let assuming = |remote| self.lay_out(&self.seats(remote, &restored)?, &restored);
-        match wish.map(|seats| self.lay_out(seats, &restored)) {
+        let assuming = |remote| {
+            self.lay_out(&self.seats(reservations(self.graph, remote), &restored)?, &restored, false)
+        };
+        let overdrawn = || {
+            let seats = self.may_overdraw.then(|| self.seats(lasting_memory(self.graph), &restored))?;
+            self.lay_out(&seats.ok()?, &restored, true).ok()
+        };
+        match wish.map(|seats| self.lay_out(seats, &restored, false)) {
             Some(Ok(planned)) => Ok(planned),
-            _ => assuming(true).or_else(|_| assuming(false)),
+            _ => assuming(true).or_else(|_| assuming(false)).or_else(|unfit| overdrawn().ok_or(unfit)),
         }
     }
 
-    fn seats(&self, remote: bool, restored: &Weights) -> Result<Vec<Seat>, Unfit> {
-        let mut memory = reservations(self.graph, remote);
+    fn seats(&self, mut memory: Vec<u64>, restored: &Weights) -> Result<Vec<Seat>, Unfit> {
         for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
-        placement::place(self.graph, &memory, self.hosts).map_err(|error| Unfit(error.to_string()))
+        placement::place(self.graph, &memory, self.hosts).map_err(|error| {
+            let advice = match &error {
+                DoesNotFit::NoWorkers => String::new(),
+                DoesNotFit::TooLarge { needed, .. } => self.advice(2 * needed.0),
+                DoesNotFit::Full { needed, total_needed, .. } => {
+                    self.advice(total_needed.0 / self.hosts.len() as u64 + 2 * needed.0)
+                }
+            };
+            Unfit(format!("{error}{advice}"))
+        })
     }
 
-    fn lay_out(&self, seats: &[Seat], restored: &Weights) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+    /// Names a `--memory` that has this budget, besides whatever else a worker holds now.
+    fn advice(&self, budget: u64) -> String {
+        let budgets = || self.hosts.iter().map(|host| host.memory);
+        let held = budgets().max().unwrap_or(0) - budgets().min().unwrap_or(0);
+        let threads = self.hosts.iter().map(|host| host.threads).max().unwrap_or(1);
+        let memory = memory_for(budget.saturating_add(held).saturating_add(budget / 8), threads);
+        format!("; try --memory {}MiB", memory >> 20)
+    }
+
+    fn lay_out(
+        &self,
+        seats: &[Seat],
+        restored: &Weights,
+        may_overdraw: bool,
+    ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let (mut shards, places) = self.shards(seats, restored);
-        let (mut plans, depths) = (self.worker_plans(&places, &shards), self.depths());
-        for (plan, host) in plans.iter().zip(self.hosts) {
-            let needed =
-                plan.overhead + on_worker(&mut shards, plan.index).map(|shard| shard.reserved).sum::<u64>();
-            let Some(room) = host.memory.checked_sub(needed) else {
-                let (needed, has) = (ByteSize(needed), ByteSize(host.memory));
+        let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
+        for (plan, host) in plans.iter_mut().zip(self.hosts) {
+            let own: Vec<_> = on_worker(&mut shards, plan.index).collect();
+            let needed = plan.overhead + own.iter().map(|shard| shard.reserved).sum::<u64>();
+            plan.transient = transient_memory(self.graph, &own);
+            plan.overdraft = needed.saturating_sub(host.memory);
+            let certain = || plan.overhead + 2 * plan.transient + certain_memory(self.graph, &own);
+            let can_overdraw = may_overdraw && host.memory >= OVERDRAWING_BUDGET && certain() <= host.memory;
+            if plan.overdraft > 0 && !can_overdraw {
                 return Err(Unfit(format!(
-                    "worker {} would need {needed} for processes and queues, but has {has}",
-                    plan.index
+                    "worker {} would need {} for processes and queues, but has {}{}",
+                    plan.index,
+                    ByteSize(needed),
+                    ByteSize(host.memory),
+                    self.advice(needed)
                 )));
-            };
-            self.size_queues(on_worker(&mut shards, plan.index).collect(), &depths, room);
+            }
+            self.size_queues(own, &ports, host.memory.saturating_sub(needed));
         }
         agree_on_windows(&mut shards);
         for shard in shards.into_values() {
@@ -264,6 +305,8 @@ impl Planner<'_> {
             workers: self.workers.to_vec(),
             shards: vec![],
             overhead: (peers.len() - usize::from(peers.contains(&index))) as u64 * PEER_BYTES,
+            transient: 0,
+            overdraft: 0,
             restore: vec![],
         };
         let mut plans: Vec<WorkerPlan> = (0..).zip(&peers).map(plan).collect();

@@ -19,6 +19,8 @@ const BUSY_REMOTE: (f64, u64) = (30e-3, 16 << 20);
 /// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
 const WRITER_TOKENS: u64 = 1 << 18;
 const PORT_TOKENS: u64 = 2048;
+/// The most bytes in them.
+const WRITER_BYTES: u64 = 32 << 20;
 
 /// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
 pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
@@ -44,41 +46,43 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
 }
 
 impl Planner<'_> {
-    /// A writer's ports share its rate, so each of many needs fewer tokens to cover a round trip. Any more
-    /// would only be seconds of work waiting, which hides from balancing where the work is going.
-    /// Returns the most tokens for each channel: its part of the writer's traffic, or at least an equal part.
-    pub(super) fn depths(&self) -> Vec<u64> {
+    /// A writer's ports share its rate, so each of many needs less to cover a round trip. Any more would only be
+    /// seconds of work waiting. Returns the most weight for each channel, by its part of the writer's traffic.
+    pub(super) fn port_limits(&self) -> Vec<u64> {
         let mut written = vec![0.0; self.graph.processes.len()];
         self.graph.channels.iter().for_each(|channel| written[channel.writer as usize] += channel.traffic);
-        let depth = |channel: &GraphChannel| {
+        let limit = |channel: &GraphChannel| {
             let ports = self.graph.process(channel.writer).outputs.len() as f64;
             let part = (channel.traffic / written[channel.writer as usize]).max(1.0 / ports);
-            PORT_TOKENS.max((part * WRITER_TOKENS as f64) as u64)
+            let tokens = PORT_TOKENS.max((part * WRITER_TOKENS as f64) as u64);
+            let heaviest = channel.sizes.heaviest();
+            ((part * WRITER_BYTES as f64) as u64).max(2 * heaviest).min(tokens * heaviest)
         };
-        self.graph.channels.iter().map(depth).collect()
+        self.graph.channels.iter().map(limit).collect()
     }
 
     /// The share that an end would like, and whether it was stated. A busy one asks for `percent` of its time.
-    fn wish(&self, end: &EndPlan, depths: &[u64], percent: u64) -> Option<(bool, u64)> {
+    fn wish(&self, end: &EndPlan, ports: &[u64], percent: u64) -> Option<(bool, u64)> {
         let (channel, heaviest) = (|| self.channel(end.channel), end.footprint.sizes.heaviest());
         let busy = |(seconds, most): (f64, u64)| {
             most.min((channel().traffic * seconds * percent as f64 / 100.0) as u64)
         };
-        let remote = || REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE));
+        let remote =
+            || REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(ports[end.channel as usize]);
         match end.beyond {
             Beyond::Store { .. } | Beyond::Journal { .. } => None,
             Beyond::Reader(_) => Some((false, remote())),
             _ if let Some(stated) = channel().capacity => Some((true, stated)),
-            Beyond::Writer { .. } => Some((false, remote().min(depths[end.channel as usize] * heaviest))),
+            Beyond::Writer { .. } => Some((false, remote())),
             Beyond::Nothing => Some((false, LOCAL_CAPACITY.max(busy(BUSY_LOCAL)))),
         }
     }
 
     /// How much of their time all busy channels can have. Cutting down the largest instead would take from the
     /// busiest, whose windows set the job's pace.
-    fn busy_percent(&self, shards: &[&mut ShardPlan], depths: &[u64], allowed: u64) -> u64 {
+    fn busy_percent(&self, shards: &[&mut ShardPlan], ports: &[u64], allowed: u64) -> u64 {
         largest_where(100, |percent| {
-            let grant = |end: &EndPlan| match self.wish(end, depths, percent) {
+            let grant = |end: &EndPlan| match self.wish(end, ports, percent) {
                 Some((false, wish)) => end.footprint.grant(wish),
                 _ => 0,
             };
@@ -89,7 +93,7 @@ impl Planner<'_> {
     /// Shares out the discretionary part of one worker's room: some for speed, most of the rest for stated capacities.
     /// Where that is too little the largest are cut down first; growth restores any that prove needed.
     /// A writer's end is given its window as a share, until [`agree_on_windows`].
-    pub(super) fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, depths: &[u64], room: u64) {
+    pub(super) fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, ports: &[u64], room: u64) {
         let mut left = discretionary(room);
         for stated in [false, true] {
             let allowed = match (stated, self.job.options.detect) {
@@ -98,8 +102,8 @@ impl Planner<'_> {
                 // Nothing would restore a capacity that was cut down.
                 (true, false) => room / 4 * 3,
             };
-            let percent = if stated { 0 } else { self.busy_percent(&shards, depths, allowed) };
-            let wish = |end: &EndPlan| self.wish(end, depths, percent).filter(|wish| wish.0 == stated);
+            let percent = if stated { 0 } else { self.busy_percent(&shards, ports, allowed) };
+            let wish = |end: &EndPlan| self.wish(end, ports, percent).filter(|wish| wish.0 == stated);
             let ends = shards.iter_mut().flat_map(|shard| &mut shard.ends);
             let mut ends: Vec<_> = ends.filter_map(|end| Some((wish(end)?.1, end))).collect();
             let cost = |level: u64| {

@@ -55,6 +55,7 @@ fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
         workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
         hosts: &[Host::new(2, MEMORY, 1.0)],
         audit: false,
+        may_overdraw: false,
     };
     planner
         .plan(Some(&seats.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))

@@ -256,9 +256,12 @@ impl Run {
     fn try_to_start(&mut self, io: &mut Io, id: RunId, budget: &Arc<Budget>) {
         let Phase::Reserving { plan, .. } = &mut self.phase else { return };
         let mut account = Account::new(budget);
-        if !account.try_reserve(plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>()) {
+        let reserved = plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>();
+        if !account.try_reserve(reserved - plan.overdraft) {
             return;
         }
+        account.overdraw(plan.overdraft);
+        account.note_transient(plan.transient);
         io.act(Action::StartRun(id, std::mem::take(&mut plan.workers)));
         for plan in plan.shards.drain(..) {
             self.usage.insert(plan.seat.thread, Usage::default());

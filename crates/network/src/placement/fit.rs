@@ -13,7 +13,7 @@ pub enum DoesNotFit {
     #[error("there are no workers")]
     NoWorkers,
     /// One process or group is larger than any worker.
-    #[error("{what} needs {needed}, but no worker has more than {largest} for processes; raise --memory")]
+    #[error("{what} needs {needed}, but no worker has more than {largest} for processes")]
     TooLarge {
         /// The process or the group.
         what: String,
@@ -25,7 +25,7 @@ pub enum DoesNotFit {
     /// The workers are full before everything is placed.
     #[error(
         "the job needs at least {total_needed} and the workers have {total_available} for processes, \
-         which leaves no worker the {needed} for {what}; add workers or raise --memory"
+         which leaves no worker the {needed} for {what}"
     )]
     Full {
         /// The first process or group for which there was no room.

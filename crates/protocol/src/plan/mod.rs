@@ -47,6 +47,10 @@ pub struct WorkerPlan {
     pub shards: Vec<ShardPlan>,
     /// Memory that it needs besides the shards', such as for connections.
     pub overhead: u64,
+    /// The most that its firings and checkpoints take for a moment.
+    pub transient: u64,
+    /// By how much its reservations overdraw the budget.
+    pub overdraft: u64,
     /// What to read from the checkpoint, with the thread and process index that each piece goes to.
     pub restore: Vec<(u32, u32, PieceEntry)>,
 }

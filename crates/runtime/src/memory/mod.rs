@@ -12,10 +12,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Mutex, Once, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
-use kahn_protocol::budget::Budget;
+use kahn_protocol::budget::{Budget, Claim};
 use rustix::mm::{Advice, madvise};
 use rustix::thread::disable_transparent_huge_pages;
 
@@ -30,6 +30,8 @@ const LARGE_WORKER: u64 = 1 << 30;
 const HOT_CODE_BYTES: u64 = 9 * MIB;
 /// How long threads wait for one that is in a long firing, or has many tokens to move.
 const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
+/// Giving memory back costs page faults, so a worker that is short of it does that no more often.
+const PURGE_GAP: Duration = Duration::from_millis(250);
 
 static GAUGE: OnceLock<Mutex<Gauge>> = OnceLock::new();
 /// All the bytes ever allocated, and the count at which the next reading is due.
@@ -41,6 +43,7 @@ static IS_CRAMPED: AtomicBool = AtomicBool::new(false);
 
 /// It is used inside the allocator, so none of its methods may allocate.
 struct Gauge {
+    budget: Arc<Budget>,
     memory: u64,
     /// Above this, all free memory is given back.
     ceiling: u64,
@@ -50,27 +53,29 @@ struct Gauge {
     has_huge_pages: bool,
     /// What had been allocated at the last call of [`follow`].
     followed: u64,
+    purged_at: Instant,
     statm: File,
     code: Range<usize>,
 }
 
 impl Gauge {
-    fn open(memory: u64) -> Option<Self> {
+    fn open(memory: u64, budget: Arc<Budget>) -> Option<Self> {
         let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
         let range = |line: &str| {
             let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
             Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
         };
-        let code =
-            maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn(&Budget) as usize)))?;
+        let code = maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn() as usize)))?;
         let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
         Some(Self {
+            budget,
             memory,
             ceiling,
             cramped_above: ceiling,
             has_runs: false,
             has_huge_pages: false,
             followed: 0,
+            purged_at: Instant::now(),
             statm,
             code,
         })
@@ -89,6 +94,8 @@ impl Gauge {
     /// Makes room for the bytes that are about to be allocated. Returns the resident size.
     fn look(&mut self, coming: u64) -> Option<u64> {
         let resident = |(data, files): (u64, u64)| data + files.max(HOT_CODE_BYTES);
+        // An overdrawn worker has no reservation for its next firings, so it keeps room for them.
+        let coming = if self.budget.is_overdrawn() { coming.max(self.budget.transient()) } else { coming };
         let mut sizes = self.read()?;
         if resident(sizes) + coming > self.ceiling {
             collect(true);
@@ -105,6 +112,8 @@ impl Gauge {
             _ = disable_transparent_huge_pages(!wants_huge_pages);
         }
         let resident = resident(sizes);
+        self.budget.note_resident(resident);
+        self.budget.note_exhausted(resident + coming > self.ceiling.midpoint(self.memory));
         if resident > self.cramped_above {
             IS_CRAMPED.store(true, Relaxed);
         } else if resident < self.ceiling / 8 * 7 {
@@ -147,9 +156,9 @@ fn before_allocating(bytes: u64) {
     }
 }
 
-pub(crate) fn configure(memory: u64) {
+pub(crate) fn configure(memory: u64, budget: Arc<Budget>) {
     allocator::keep_free_memory();
-    match Gauge::open(memory) {
+    match Gauge::open(memory, budget) {
         Some(gauge) => _ = GAUGE.set(Mutex::new(gauge)),
         None => tracing::warn!("/proc/self cannot be read, so the resident size may pass --memory"),
     }
@@ -181,17 +190,32 @@ pub(crate) fn follow(budget: &Budget) {
             collect(true);
         }
         gauge.has_runs = true;
-        budget.note_resident(gauge.look(0).unwrap_or(0));
+        gauge.look(0);
+    });
+}
+
+/// Tells the budget how much memory is really unused, while its own sums say that little is.
+pub(crate) fn measure_unused(budget: &Budget) {
+    if !budget.is_short() {
+        return budget.note_unused(0);
+    }
+    with_gauge(|gauge| {
+        // What the allocator keeps for reuse is unused too, but only shows once it is given back.
+        if budget.room_for(Claim::Needed) < budget.limit() / 16 && gauge.purged_at.elapsed() >= PURGE_GAP {
+            collect(true);
+            gauge.purged_at = Instant::now();
+        }
+        budget.note_unused(gauge.look(0).map_or(0, |resident| gauge.ceiling.saturating_sub(resident)));
     });
 }
 
 /// Gives back all that an idle worker can. Each thread does its part in [`tidy`].
-pub(crate) fn rest(budget: &Budget) {
+pub(crate) fn rest() {
     RESTS.fetch_add(1, Relaxed);
     with_gauge(|gauge| {
         gauge.has_runs = false;
         gauge.drop_code();
-        budget.note_resident(gauge.look(0).unwrap_or(0));
+        gauge.look(0);
     });
 }
 

@@ -1,0 +1,104 @@
+//! One holder's part of a budget.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::{Budget, Claim};
+
+/// One holder's part of a budget, which goes back when it is dropped.
+#[derive(Debug)]
+pub struct Account {
+    budget: Arc<Budget>,
+    reserved: u64,
+    granted: u64,
+    transient: u64,
+    has_overdrawn: bool,
+}
+
+impl Account {
+    /// An empty account.
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        Self { budget: budget.clone(), reserved: 0, granted: 0, transient: 0, has_overdrawn: false }
+    }
+
+    /// The budget that it is part of.
+    pub fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
+    /// Takes `bytes` from the budget, if they are there.
+    #[must_use]
+    pub fn try_reserve(&mut self, bytes: u64) -> bool {
+        let add = |reserved: u64| reserved.checked_add(bytes).filter(|&sum| sum <= self.budget.limit);
+        let granted = bytes == 0 || self.budget.reserved.fetch_update(SeqCst, SeqCst, add).is_ok();
+        self.reserved += if granted { bytes } else { 0 };
+        granted
+    }
+
+    /// Takes `bytes`, if this claim may have them.
+    #[must_use]
+    pub fn try_claim(&mut self, bytes: u64, claim: Claim) -> bool {
+        if bytes > self.budget.room_for(claim) {
+            return false;
+        }
+        // Until the next measurement, whatever is taken counts as used.
+        let spend = |allowance: u64| Some(allowance.saturating_sub(bytes));
+        let allowed =
+            self.budget.allowance.fetch_update(SeqCst, SeqCst, spend).is_ok_and(|before| before >= bytes);
+        if self.try_reserve(bytes) {
+            return true;
+        }
+        let may_overdraw = allowed && claim == Claim::Needed;
+        if may_overdraw {
+            self.overdraw(bytes);
+        }
+        may_overdraw
+    }
+
+    /// Takes `bytes` that the budget doesn't have.
+    pub fn overdraw(&mut self, bytes: u64) {
+        self.reserved += bytes;
+        self.has_overdrawn |= bytes > 0;
+        self.budget.reserved.fetch_add(bytes, SeqCst);
+    }
+
+    /// Whether it has overdrawn, and the worker has now come to its cap.
+    #[inline]
+    pub fn must_stop(&self) -> bool {
+        self.has_overdrawn && self.budget.is_exhausted()
+    }
+
+    /// Gives `bytes` back.
+    pub fn release(&mut self, bytes: u64) {
+        self.reserved = self.reserved.checked_sub(bytes).expect("only what is reserved is released");
+        self.budget.reserved.fetch_sub(bytes, SeqCst);
+    }
+
+    /// Moves `bytes` of this account into a new one.
+    pub fn split_off(&mut self, bytes: u64) -> Self {
+        self.reserved = self.reserved.checked_sub(bytes).expect("only what is reserved is split off");
+        let mut part = Self::new(&self.budget);
+        (part.reserved, part.has_overdrawn) = (bytes, self.has_overdrawn);
+        part
+    }
+
+    /// Notes that one queue's grant has changed.
+    pub fn note_granted(&mut self, before: u64, after: u64) {
+        self.granted = self.granted + after - before;
+        self.budget.granted.fetch_add(after.wrapping_sub(before), SeqCst);
+    }
+
+    /// Notes that the holder's firings may take this much for a moment.
+    pub fn note_transient(&mut self, bytes: u64) {
+        self.transient += bytes;
+        self.budget.transient.fetch_add(bytes, SeqCst);
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        self.note_granted(self.granted, 0);
+        self.release(self.reserved);
+        self.budget.transient.fetch_sub(self.transient, SeqCst);
+    }
+}

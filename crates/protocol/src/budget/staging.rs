@@ -1,0 +1,119 @@
+//! Bytes on their way to or from the store.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use super::{Account, Budget, Claim, discretionary};
+
+#[derive(Debug, Default)]
+pub(super) struct Staging {
+    limit: u64,
+    outgoing: AtomicU64,
+    incoming: AtomicU64,
+    /// Outgoing bytes that are paid for from the budget instead.
+    borrowed: AtomicU64,
+    is_awaited: AtomicBool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Pool {
+    Outgoing,
+    Incoming,
+    Borrowed,
+}
+
+impl Staging {
+    pub fn new(limit: u64) -> Self {
+        Self { limit, ..Self::default() }
+    }
+
+    fn count(&self, pool: Pool) -> &AtomicU64 {
+        match pool {
+            Pool::Outgoing => &self.outgoing,
+            Pool::Incoming => &self.incoming,
+            Pool::Borrowed => &self.borrowed,
+        }
+    }
+
+    /// A restore takes any room first, so it counts for at most half, or other jobs would save nothing meanwhile.
+    fn outgoing_room(&self) -> u64 {
+        self.limit.saturating_sub(self.outgoing.load(SeqCst) + self.incoming.load(SeqCst).min(self.limit / 2))
+    }
+}
+
+impl Budget {
+    /// How many bytes are set aside for what is on its way to or from the store. Each thread may pass that by one
+    /// piece, and a restore beside another job by half.
+    pub fn staging_limit(&self) -> u64 {
+        self.staging.limit
+    }
+
+    /// How many of them are in use.
+    pub fn staged(&self) -> u64 {
+        self.staging.outgoing.load(SeqCst) + self.staging.incoming.load(SeqCst)
+    }
+
+    /// Whether more may be staged. After a no, the worker tells its shards when there is room again.
+    pub fn may_stage(&self) -> bool {
+        self.staging.outgoing_room() > 0 || {
+            self.staging.is_awaited.store(true, SeqCst);
+            self.staging.outgoing_room() > 0
+        }
+    }
+
+    /// Whether room has come back since somebody was refused it.
+    pub fn take_staging_awaited(&self) -> bool {
+        self.staging.outgoing_room() > 0 && self.staging.is_awaited.swap(false, SeqCst)
+    }
+
+    /// Charges bytes that go to the store. What would use up the room that is set aside is borrowed from the
+    /// discretionary part, up to half of it, so that a slow store holds nothing up while there is memory.
+    pub fn stage(self: &Arc<Self>, bytes: u64) -> Staged {
+        let mut account = Account::new(self);
+        let borrows = bytes >= self.staging.outgoing_room()
+            && self.staging.borrowed.load(SeqCst) + bytes <= discretionary(self.limit) / 2
+            && !self.is_short()
+            && account.try_claim(bytes, Claim::Unclaimed);
+        if borrows {
+            account.note_granted(0, bytes);
+        }
+        Staged::new(account, bytes, if borrows { Pool::Borrowed } else { Pool::Outgoing })
+    }
+
+    /// Whether a restore may read more.
+    pub fn may_fetch(&self) -> bool {
+        self.staged() < self.staging.limit
+    }
+
+    /// Charges bytes that come from the store.
+    pub fn stage_fetched(self: &Arc<Self>, bytes: u64) -> Staged {
+        Staged::new(Account::new(self), bytes, Pool::Incoming)
+    }
+}
+
+/// Bytes on their way to or from the store. They count until this is dropped.
+#[derive(Debug)]
+pub struct Staged {
+    account: Account,
+    bytes: u64,
+    pool: Pool,
+}
+
+impl Staged {
+    fn new(account: Account, bytes: u64, pool: Pool) -> Self {
+        account.budget().staging.count(pool).fetch_add(bytes, SeqCst);
+        Self { account, bytes, pool }
+    }
+
+    /// How many.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+impl Drop for Staged {
+    fn drop(&mut self) {
+        self.account.budget().staging.count(self.pool).fetch_sub(self.bytes, SeqCst);
+    }
+}

@@ -1,0 +1,47 @@
+use std::sync::Arc;
+
+use super::*;
+
+#[test]
+fn a_restore_leaves_other_jobs_half_of_the_way_to_the_store() {
+    let budget = Arc::new(Budget::new(0, 100));
+    let restoring = budget.stage_fetched(120);
+    assert!(!budget.may_fetch() && budget.may_stage());
+    let _saving = budget.stage(50);
+    assert!(!budget.may_stage());
+    drop(restoring);
+    assert!(budget.take_staging_awaited() && budget.may_fetch());
+}
+
+#[test]
+fn output_waits_in_free_memory_but_not_in_what_backlogs_are_promised() {
+    let budget = Arc::new(Budget::for_worker(2 << 30, 1));
+    let waiting: Vec<_> = std::iter::from_fn(|| budget.may_stage().then(|| budget.stage(MIB))).collect();
+    assert!((300..350).contains(&waiting.len()), "{} MiB", waiting.len());
+    assert!(budget.room() > 1500 * MIB);
+    drop(waiting);
+    assert_eq!((budget.room(), budget.staged()), (budget.limit(), 0));
+}
+
+#[test]
+fn only_a_needed_backlog_overdraws_and_only_by_what_was_measured() {
+    let budget = Arc::new(Budget::new(100 * MIB, 2 * MIB));
+    let (mut other, mut account) = (Account::new(&budget), Account::new(&budget));
+    assert!(other.try_reserve(100 * MIB) && !account.try_claim(MIB, Claim::Needed));
+    other.note_transient(5 * MIB);
+    budget.note_unused(50 * MIB);
+    assert!(!account.try_claim(MIB, Claim::Spare) && !account.try_claim(31 * MIB, Claim::Needed));
+    assert!(account.try_claim(20 * MIB, Claim::Needed) && !account.try_claim(11 * MIB, Claim::Needed));
+    budget.note_exhausted(true);
+    assert!(account.must_stop() && !other.must_stop());
+    drop(account);
+    assert!(!budget.is_exhausted());
+}
+
+#[test]
+fn the_memory_that_is_advised_gives_the_budget() {
+    for limit in (1..4000).map(|step| step * 1_234_567) {
+        let advised = memory_for(limit, 32);
+        assert!((limit..limit + 64 * MIB).contains(&Budget::for_worker(advised, 32).limit()), "{limit}");
+    }
+}
