@@ -21,6 +21,7 @@
 mod dada;
 mod packing;
 mod reader;
+mod real;
 mod recording;
 pub mod vdif;
 mod writer;
@@ -28,6 +29,7 @@ mod writer;
 use bytemuck::{Pod, Zeroable};
 use kahn_process::{Element, Registry};
 pub use reader::{Description, Position, Reader, Selection};
+pub use real::{REAL_MARGIN, real_to_complex};
 pub use recording::Recording;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 
-use crate::Sample;
 use crate::packing::{OFFSET_BINARY, Packing};
+use crate::{Sample, Sideband};
 
 const LEGACY_HEADER_BYTES: usize = 16;
 pub(super) const HEADER_BYTES: usize = 32;
@@ -145,13 +145,28 @@ impl FrameHeader {
         bytes.extend(words.flat_map(u32::to_le_bytes));
     }
 
-    /// The samples per second of each channel, which EDV 1, 3 and 4 headers state.
+    /// The samples per second of each channel, which EDV 1 and 3 headers state.
     pub fn sample_rate(&self) -> Option<u64> {
         let [word, sync, ..] = self.extended;
         let unit = if word & 1 << 23 == 0 { 1_000 } else { 1_000_000 };
         // The field is a bandwidth, which real samples need twice the rate to cover.
         let rate = u64::from(word & 0x7f_ffff) * unit * if self.format.complex { 1 } else { 2 };
-        (matches!(word >> 24, 1 | 3 | 4) && sync == SYNC_WORD && rate > 0).then_some(rate)
+        (matches!(word >> 24, 1 | 3) && sync == SYNC_WORD && rate > 0).then_some(rate)
+    }
+
+    /// Which way the spectrum runs, which EDV 3 headers state.
+    pub fn sideband(&self) -> Option<Sideband> {
+        let [word, sync, _, flags] = self.extended;
+        let sideband = if flags & 1 << 16 == 0 { Sideband::Lower } else { Sideband::Upper };
+        (word >> 24 == 3 && sync == SYNC_WORD).then_some(sideband)
+    }
+
+    /// Whether a channel's samples are marked as good. An EDV 4 header has a bit for each group of channels.
+    pub fn is_valid(&self, channel: usize) -> bool {
+        let [word, sync, low, high] = self.extended;
+        let (groups, mask) = ((word >> 16 & 0xff).min(64) as usize, u64::from(high) << 32 | u64::from(low));
+        let has_mask = word >> 24 == 4 && sync == SYNC_WORD && groups > 0;
+        !self.invalid && (!has_mask || mask >> (channel * groups / self.format.channels) & 1 == 1)
     }
 
     /// The extended words of an EDV 1 header for complex samples at this many kHz.

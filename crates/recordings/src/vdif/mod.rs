@@ -3,10 +3,12 @@
 mod file;
 mod framer;
 mod header;
+mod packet;
 mod stream;
 mod time;
 
 pub use framer::Framer;
 pub use header::{FrameFormat, FrameHeader};
+pub use packet::{parse_station, station_name, strip_vtp};
 pub(crate) use stream::Stream;
-pub use time::unix_second;
+pub use time::{unix_second, unix_second_near};

@@ -1,20 +1,43 @@
 //! VDIF's time, which counts every second since an epoch, as Unix time, which leaves leap seconds out.
 
-use jiff::civil::date;
-use jiff::tz::TimeZone;
-
 /// The epochs that began right after a leap second: 2006, 2009, mid-2012, mid-2015 and 2017.
-const AFTER_LEAP_SECONDS: [u8; 5] = [12, 18, 25, 31, 34];
+const AFTER_LEAP_SECONDS: [u32; 5] = [12, 18, 25, 31, 34];
 
-/// The Unix second of a header's `epoch` and `second`.
+/// A header has room for this many epochs, so in 2032 they start again from 0.
+const EPOCHS: u32 = 64;
+
+const DAY: u64 = 86_400;
+
+/// The Unix second of a header's `epoch` and `second`, for an epoch before 2032.
 pub fn unix_second(epoch: u8, second: u32) -> u64 {
-    let later = AFTER_LEAP_SECONDS.into_iter().filter(|&later| later > epoch);
-    later.fold(start_of(epoch) + u64::from(second), |time, later| time - u64::from(time >= start_of(later)))
+    to_unix(counted_second(epoch.into(), second))
 }
 
-fn start_of(epoch: u8) -> u64 {
-    let day = date(2000 + i16::from(epoch / 2), if epoch.is_multiple_of(2) { 1 } else { 7 }, 1);
-    TimeZone::UTC.to_timestamp(day.into()).expect("the year is in range").as_second() as u64
+/// The same, with the epoch taken to be one of those from 2032 on if that is within a year of Unix second `near`.
+pub fn unix_second_near(epoch: u8, second: u32, near: u64) -> u64 {
+    to_unix(counted_second_near(epoch, second, near))
+}
+
+/// Seconds since 1970 with the leap seconds since 2000 counted, so that differences are right.
+pub(super) fn counted_second_near(epoch: u8, second: u32, near: u64) -> u64 {
+    let [first, wrapped] = [0, EPOCHS].map(|wrap| counted_second(u32::from(epoch) + wrap, second));
+    if wrapped.abs_diff(near) <= 366 * DAY { wrapped } else { first }
+}
+
+fn counted_second(epoch: u32, second: u32) -> u64 {
+    let leaps = AFTER_LEAP_SECONDS.into_iter().filter(|&after| after <= epoch).count();
+    start_of(epoch) + leaps as u64 + u64::from(second)
+}
+
+pub(super) fn to_unix(counted: u64) -> u64 {
+    let has_passed = |&after: &u32| counted + 1 >= counted_second(after, 0);
+    counted - AFTER_LEAP_SECONDS.into_iter().filter(has_passed).count() as u64
+}
+
+/// Every fourth year from 2000 to 2063 is a leap year.
+fn start_of(epoch: u32) -> u64 {
+    let (years, half) = (u64::from(epoch / 2), u64::from(epoch % 2));
+    946_684_800 + DAY * (365 * years + years.div_ceil(4) + half * (181 + u64::from(years % 4 == 0)))
 }
 
 #[cfg(test)]
@@ -27,5 +50,14 @@ mod tests {
         let times = [(54, 0), (0, 9862 * 86_400 + 5), (31, 4202 * 86_400 + 1)];
         assert_eq!(times.map(|(epoch, second)| unix_second(epoch, second)), [1_798_761_600; 3]);
         assert_eq!(unix_second(0, 7), 946_684_807);
+    }
+
+    #[test]
+    fn epochs_start_again_in_2032() {
+        for epoch in 0..128 {
+            let day = jiff::civil::date(2000 + epoch / 2, 1 + 6 * (epoch % 2) as i8, 1);
+            let start = jiff::tz::TimeZone::UTC.to_timestamp(day.into()).unwrap().as_second() as u64;
+            assert_eq!(unix_second_near(epoch as u8 % 64, 9, start + 5000), start + 9, "{day}");
+        }
     }
 }
