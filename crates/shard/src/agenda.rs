@@ -5,114 +5,93 @@
 
 use std::collections::VecDeque;
 
+use index_vec::{IndexVec, index_vec};
 use kahn_protocol::time::{MILLISECOND, Time};
 
-use super::batching::Batching;
-use super::schedule::QUANTUM;
-use super::{Shard, Wait};
+use crate::index::ProcessIndex;
 
 /// The longest that woken readers may keep the others waiting.
 const STREAK: Time = 20 * MILLISECOND;
-const STREAK_QUANTA: u32 = 512;
+const STREAK_TURNS: u32 = 512;
 
 /// The processes that can run. An entry is stale if its process has blocked since.
-#[derive(Default)]
-pub(super) struct Agenda {
-    next: Vec<usize>,
-    later: VecDeque<usize>,
+pub(crate) struct Agenda {
+    next: Vec<ProcessIndex>,
+    later: VecDeque<ProcessIndex>,
+    listed: IndexVec<ProcessIndex, Listed>,
     streak_began: Time,
-    streak_quanta: u32,
-    /// The process in a long firing.
-    pub firing: Option<usize>,
+    streak_turns: u32,
+    idle_time: Time,
+    idle_since: Option<Time>,
 }
 
-/// The scheduler's notes on a process.
-pub(super) struct Pace {
-    /// About the longest that its recent firings took.
-    pub firing_time: Time,
-    /// It edits in place, and is not a source, which may have to stop at a given token.
-    pub may_relay: bool,
-    pub batching: Batching,
-    in_next: bool,
-    in_later: bool,
-    /// It became useless during a long firing.
-    pub stick_after_firing: bool,
+#[derive(Clone, Copy, Default)]
+struct Listed {
+    next: bool,
+    later: bool,
 }
 
-impl Default for Pace {
-    fn default() -> Self {
+impl Agenda {
+    pub fn new(processes: usize) -> Self {
         Self {
-            firing_time: QUANTUM,
-            may_relay: false,
-            batching: Batching::default(),
-            in_next: false,
-            in_later: false,
-            stick_after_firing: false,
+            next: vec![],
+            later: VecDeque::new(),
+            listed: index_vec![Listed::default(); processes],
+            streak_began: 0,
+            streak_turns: 0,
+            idle_time: 0,
+            idle_since: None,
         }
     }
-}
 
-impl Shard {
     /// Makes a process the next to run.
     #[inline]
-    pub(super) fn wake(&mut self, index: usize) {
-        if self.slots[index].pace.batching.is_on(self.now) {
-            return self.wake_later(index);
-        }
-        self.make_ready(index);
-        if !std::mem::replace(&mut self.slots[index].pace.in_next, true) {
-            self.agenda.next.push(index);
+    pub fn add_next(&mut self, process: ProcessIndex) {
+        if !std::mem::replace(&mut self.listed[process].next, true) {
+            self.next.push(process);
         }
     }
 
     /// Lets a process run when the others have had their turn.
     #[inline]
-    pub(super) fn wake_later(&mut self, index: usize) {
-        self.make_ready(index);
-        if !std::mem::replace(&mut self.slots[index].pace.in_later, true) {
-            self.agenda.later.push_back(index);
+    pub fn add_later(&mut self, process: ProcessIndex) {
+        if !std::mem::replace(&mut self.listed[process].later, true) {
+            self.later.push_back(process);
         }
     }
 
     #[inline]
-    fn make_ready(&mut self, index: usize) {
-        let slot = &mut self.slots[index];
-        (slot.wait, slot.since) = (Wait::Ready, self.now);
-    }
-
-    #[inline]
-    pub(super) fn choose(&mut self) -> Option<usize> {
-        let agenda = &mut self.agenda;
-        if agenda.streak_quanta >= STREAK_QUANTA || self.now >= agenda.streak_began + STREAK {
-            for index in agenda.next.drain(..).rev() {
-                let pace = &mut self.slots[index].pace;
-                pace.in_next = false;
-                if !std::mem::replace(&mut pace.in_later, true) {
-                    agenda.later.push_back(index);
-                }
+    pub fn choose(&mut self, now: Time, is_ready: impl Fn(ProcessIndex) -> bool) -> Option<ProcessIndex> {
+        if self.streak_turns >= STREAK_TURNS || now >= self.streak_began + STREAK {
+            while let Some(process) = self.next.pop() {
+                self.listed[process].next = false;
+                self.add_later(process);
             }
         }
-        while let Some(index) = agenda.next.pop() {
-            self.slots[index].pace.in_next = false;
-            if self.slots[index].wait == Wait::Ready {
-                agenda.streak_quanta += 1;
-                return Some(index);
+        while let Some(process) = self.next.pop() {
+            self.listed[process].next = false;
+            if is_ready(process) {
+                self.streak_turns += 1;
+                return Some(process);
             }
         }
-        (agenda.streak_began, agenda.streak_quanta) = (self.now, 0);
-        let mut passes = agenda.later.len();
-        while let Some(index) = self.agenda.later.pop_front() {
-            if self.slots[index].pace.batching.is_on(self.now) && passes > 0 && self.defers(index) {
-                passes -= 1;
-                self.agenda.later.push_back(index);
-                continue;
-            }
-            let slot = &mut self.slots[index];
-            slot.pace.in_later = false;
-            if slot.wait == Wait::Ready {
-                return Some(index);
+        (self.streak_began, self.streak_turns) = (now, 0);
+        while let Some(process) = self.later.pop_front() {
+            self.listed[process].later = false;
+            if is_ready(process) {
+                return Some(process);
             }
         }
         None
+    }
+
+    /// Notes whether the shard has nothing to fire from now on.
+    pub fn set_idle(&mut self, now: Time, is_idle: bool) {
+        (self.idle_time, self.idle_since) = (self.idle_time(now), is_idle.then_some(now));
+    }
+
+    /// The time for which it has had nothing to fire.
+    pub fn idle_time(&self, now: Time) -> Time {
+        self.idle_time + self.idle_since.map_or(0, |since| now.saturating_sub(since))
     }
 }

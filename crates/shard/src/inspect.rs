@@ -4,7 +4,8 @@ use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Ending, Queue};
 use kahn_protocol::plan::Footprint;
 
-use super::{Shard, Wait};
+use crate::Shard;
+use crate::processes::Wait;
 
 /// What a process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,30 +55,30 @@ pub struct QueueView<'a> {
 impl Shard {
     /// Its processes.
     pub fn processes(&self) -> impl Iterator<Item = ProcessView> {
-        self.slots.iter().map(|slot| {
-            let wait = match slot.wait {
-                Wait::Read(end) if self.ends[end].is_channel() => WaitView::Read(self.ends[end].channel),
-                Wait::Write(end) if self.ends[end].is_channel() => WaitView::Write(self.ends[end].channel),
+        let channel = |queue| self.channels[queue].is_channel().then(|| self.channels[queue].channel);
+        self.processes.iter().map(move |process| {
+            let wait = match process.wait {
+                Wait::Read(queue) => channel(queue).map_or(WaitView::Free, WaitView::Read),
+                Wait::Write(queue) => channel(queue).map_or(WaitView::Free, WaitView::Write),
                 Wait::Over(ending) => WaitView::Over(ending),
                 Wait::Saving => WaitView::Saving,
                 _ => WaitView::Free,
             };
-            ProcessView { id: slot.id, wait }
+            ProcessView { id: process.id, wait }
         })
     }
 
     /// Its queues.
     pub fn queues(&self) -> impl Iterator<Item = QueueView<'_>> {
-        self.ends.iter().zip(&self.queues).map(|(end, queue)| QueueView {
+        self.channels.indexes().zip(self.channels.iter()).map(|(index, (end, queue))| QueueView {
             channel: end.is_channel().then_some(end.channel),
-            writer: end.writer.map(|slot| self.slots[slot].id),
-            reader: end.reader.map(|slot| self.slots[slot].id),
+            writer: end.writer.map(|process| self.processes[process].id),
+            reader: end.reader.map(|process| self.processes[process].id),
             queue,
-            share: end.share.limit,
+            share: end.share,
             footprint: end.footprint,
-            is_being_saved: end.cut.has_unsaved(queue),
-            reserved: if end.share.is_retired { 0 } else { end.footprint.least() }
-                + end.footprint.grant(end.share.granted),
+            is_being_saved: self.snapshots.holds_tokens(index, queue),
+            reserved: self.capacity.reserved(&self.channels, index),
         })
     }
 }

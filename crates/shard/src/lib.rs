@@ -1,132 +1,153 @@
-//! One thread's processes and queues.
+//! One job's processes and queues on one thread.
 //!
-//! A driver gives a [`Shard`] its orders and messages, calls [`Shard::run`] while there is work and
-//! [`Shard::attend`] when the thread is busy with a long firing, and delivers the [`Outbox`] after each.
+//! Any thread may give a [`Shard`] its orders and messages, and call [`Shard::attend`]; none of that runs a
+//! kind's code. The shard's own thread calls [`Shard::run`] while there is work. After each call the driver
+//! delivers the [`Outbox`].
+//!
+//! | part | what it alone changes |
+//! | --- | --- |
+//! | `processes` | the kinds' instances, what each process waits for, and where sources end |
+//! | `agenda` | who runs next |
+//! | `channels` | queues and credit |
+//! | `capacity` | each queue's share, and the memory behind it |
+//! | `snapshots` | the checkpoint under way |
+//! | `staging` | who waits for room on the way to the store |
+//! | `detector` | probes |
+//!
+//! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
+//! and its own thread's work in `run`.
 
 #![forbid(unsafe_code)]
 
 mod agenda;
-mod batching;
-mod channel;
-mod closing;
-mod cut;
+mod alarms;
+mod capacity;
+mod channels;
 pub mod detector;
+mod index;
 mod inspect;
 mod load;
 mod message;
-mod outside;
-mod relay;
-mod schedule;
-mod share;
-mod sources;
-mod start;
+mod processes;
+mod restore;
+mod route;
+mod run;
+mod snapshots;
+mod staging;
 mod usage;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kahn_network::ProcessId;
 use kahn_network::placement::Seat;
-use kahn_process::engine::{Ending, Ports, Process, Queue};
+use kahn_process::Registry;
+use kahn_process::engine::{Ending, Queue};
 use kahn_protocol::budget::Account;
-use kahn_protocol::directive::{Directive, Notice};
-use kahn_protocol::load::ProcessLoad;
-use kahn_protocol::time::{NEVER, SECOND, Time};
+use kahn_protocol::directive::{Directive, Notice, Survey};
+use kahn_protocol::plan::ShardPlan;
+use kahn_protocol::time::{Clock, SECOND, Time};
+use kahn_protocol::usage::Usage;
 
+use self::agenda::Agenda;
+use self::alarms::{Alarm, Alarms};
+use self::capacity::Capacity;
+use self::channels::Channels;
+use self::detector::Detector;
+use self::index::ProcessIndex;
 pub use self::inspect::{ProcessView, QueueView, WaitView};
 pub use self::message::*;
-pub use self::schedule::{Firing, Turn};
-pub use self::start::ShardSeed;
+pub use self::processes::Firing;
+use self::processes::{Limit, Processes, Wait};
+use self::restore::Restore;
+pub use self::run::Turn;
+use self::snapshots::Snapshots;
+use self::staging::Staging;
 
-/// What a process is doing. A blocked process waits on exactly one thing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Wait {
-    Ready,
-    /// It is in a long firing, outside the shard.
-    Firing,
-    /// For a token on this end.
-    Read(usize),
-    /// For this end to stop being overfull.
-    Write(usize),
-    /// For its clock, or to learn where it ends.
-    Timer,
-    /// For its part of a checkpoint to be taken.
-    Saving,
-    Over(Ending),
+/// A sink that is still replaying this long into a run says so.
+const SLOW_REPLAY: Time = 4 * SECOND;
+
+/// What a thread needs to build a shard.
+#[derive(Debug)]
+pub struct ShardSeed {
+    /// Its plan.
+    pub plan: ShardPlan,
+    /// The memory that the plan asks for.
+    pub account: Account,
 }
 
-/// A process, and the shard's notes on it.
-struct Slot {
-    id: ProcessId,
-    /// `None` during a long firing, and once it is over.
-    process: Option<Box<dyn Process>>,
-    ports: Ports,
-    wait: Wait,
-    /// When it began this wait, or last ran.
-    since: Time,
-    /// Differs for every wait on a channel.
-    wait_number: u32,
-    /// Outputs that its last firing overfilled, the first on top.
-    overfull: Vec<usize>,
-    /// Outputs whose readers still read.
-    open_outputs: usize,
-    /// Index into [`Shard::tallies`].
-    tally: usize,
-    pace: agenda::Pace,
-    load: ProcessLoad,
-    limit: sources::Limit,
-    cut: cut::CutProgress,
-    watch: detector::Watch,
-}
-
-/// Something to do at a set time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Alarm {
-    /// A paced source is due.
-    Due(usize),
-    /// See whether a process is still waiting.
-    Watch(usize),
-    /// See whether a checkpoint has waited long enough.
-    Patience,
-    /// Let grown queues decay, and report usage.
-    Housekeeping,
+enum Phase {
+    Restoring(Box<Restore>),
+    /// It waits for every other shard. These processes had ended before this run.
+    Ready {
+        over: Vec<(ProcessIndex, Ending)>,
+    },
+    /// Since this time by the worker's clock, when the job was this old.
+    Running {
+        since: Time,
+        age: Time,
+    },
+    Failed,
 }
 
 /// One thread's part of a run.
 pub struct Shard {
     seat: Seat,
-    slots: Vec<Slot>,
-    /// Apart from `ends`, so that a firing can borrow them all.
-    queues: Vec<Queue>,
-    ends: Vec<channel::End>,
-    tallies: Vec<usage::Tally>,
-    account: Account,
+    phase: Phase,
     now: Time,
-    /// The job's age and this worker's clock at the start. `None` until then, and after a failure.
-    started: Option<(Time, Time)>,
-    agenda: agenda::Agenda,
-    /// Room for the slots of a [relay].
-    line: Vec<usize>,
-    idleness: load::Idleness,
-    alarms: BinaryHeap<Reverse<(Time, Alarm)>>,
-    /// Ends whose credit may have changed.
-    owed_credit: Vec<usize>,
-    /// Ends and processes that wait for room to stage bytes for the store.
-    awaiting_store: VecDeque<outside::StoreWaiter>,
-    restoring: start::Restoring,
-    wave: cut::Wave,
-    detector: detector::Detector,
     is_auditing: bool,
-    token_bytes: u64,
+    processes: Processes,
+    /// Processes that will never fire again, and that the shard's own thread has yet to sync.
+    closing: Vec<(ProcessIndex, Ending)>,
+    agenda: Agenda,
+    channels: Channels,
+    capacity: Capacity,
+    snapshots: Snapshots,
+    staging: Staging,
+    detector: Detector,
+    alarms: Alarms,
     outbox: Outbox,
 }
 
 impl Shard {
+    /// Makes and opens the processes, which may take a while. `entering` is as in [`Shard::run`].
+    pub fn new(
+        ShardSeed { plan, account }: ShardSeed,
+        registry: &Registry,
+        entering: impl Fn(ProcessId),
+    ) -> Self {
+        let processes = Processes::new(&plan, run::QUANTUM);
+        let mut shard = Shard {
+            seat: plan.seat,
+            phase: Phase::Restoring(Box::default()),
+            now: 0,
+            is_auditing: plan.audit,
+            closing: vec![],
+            agenda: Agenda::new(processes.len()),
+            channels: Channels::new(&plan),
+            staging: Staging::new(account.budget().clone()),
+            capacity: Capacity::new(&plan, account),
+            snapshots: Snapshots::new(processes.len(), plan.ends.len()),
+            detector: Detector::new(plan.detect, &processes),
+            processes,
+            alarms: Alarms::default(),
+            outbox: Outbox::default(),
+        };
+        for (index, process) in shard.processes.indexes().zip(&plan.processes) {
+            entering(process.id);
+            if let Err(error) = shard.processes.open(index, process, registry) {
+                shard.fail(index, &error);
+                break;
+            }
+        }
+        shard
+    }
+
     /// Takes a message from another shard.
     pub fn receive(&mut self, now: Time, message: Message) {
         self.now = now;
         match message {
-            Message::Channel(end, message) => self.receive_on_channel(end as usize, message),
+            Message::Channel(queue, message) => self.receive_on_channel((queue as usize).into(), message),
             Message::Detector(message) => self.detector.inbox.push_back(*message),
         }
     }
@@ -134,56 +155,68 @@ impl Shard {
     /// Takes an order from the worker.
     pub fn obey(&mut self, now: Time, order: Order) {
         self.now = now;
-        match order {
-            Order::Restore(slot, piece, _staged) => self.restore(slot as usize, piece),
-            Order::Arm => self.arm(),
-            Order::StagingRoom => self.resume_staging(),
-            Order::Reclaim { squeeze } => self.reclaim(squeeze, &[]),
-            Order::Fed(end, batch, is_last) => self.take_fed(end as usize, &batch, is_last),
-            Order::Directive(Directive::Go(age)) => self.go(age),
-            Order::Directive(Directive::Checkpoint { wave, committed, workers }) => {
-                self.order_wave(wave, committed, workers)
+        match (order, &mut self.phase) {
+            (Order::Restore(process, piece, staged), Phase::Restoring(restore)) => {
+                restore.take_piece(ProcessIndex::from_raw(process), piece, staged)
             }
-            Order::Directive(Directive::Urge(wave)) => self.urge_wave(wave),
-            Order::Directive(Directive::Abandon(wave)) => self.abandon_wave(wave),
-            Order::Directive(Directive::ReportLoad) => self.report_load(),
-            Order::Directive(Directive::Stick(processes)) => self.stick(&processes),
-            Order::Directive(Directive::Survey { holds }) => self.survey(holds),
-            Order::Directive(Directive::EndSourcesAt(positions)) => self.end_sources_at(&positions),
-            Order::Directive(Directive::Predict(prediction)) => self.predict(prediction),
-            Order::Directive(Directive::Why(process, number)) => self.explain(process, number),
+            (Order::Arm, Phase::Restoring(restore)) => restore.is_complete = true,
+            (Order::Restore(..) | Order::Arm, phase) => {
+                assert!(matches!(phase, Phase::Failed), "a shard is restored once")
+            }
+            (Order::StagingRoom, _) => self.resume_staging(),
+            (Order::Reclaim { squeeze }, _) => self.capacity.reclaim(now, &mut self.channels, squeeze, &[]),
+            (Order::Fed(queue, batch, is_last), _) => {
+                self.channels.take_fed((queue as usize).into(), &batch, is_last);
+                self.note_tokens((queue as usize).into());
+            }
+            (Order::Directive(directive), _) => self.direct(directive),
         }
     }
 
-    /// Does everything that is due except fire processes.
-    pub fn attend(&mut self, clock: &impl kahn_protocol::time::Clock) {
+    fn direct(&mut self, directive: Directive) {
+        match directive {
+            Directive::Go(age) => self.go(age),
+            Directive::Checkpoint { wave, committed, workers } => {
+                self.with_snapshots(|snapshots, cx| snapshots.begin(cx, wave, committed, workers))
+            }
+            Directive::Urge(number) => self.with_snapshots(|snapshots, cx| snapshots.urge(cx, number)),
+            Directive::Abandon(number) => {
+                self.with_snapshots(|snapshots, cx| snapshots.abandon(cx.now, number))
+            }
+            Directive::ReportLoad => self.outbox.notify(Notice::Load(load::measure(self))),
+            Directive::Stick(ids) => {
+                let stuck = ids.iter().filter_map(|&id| Some((self.processes.find(id)?, Ending::Stuck)));
+                self.end_processes(stuck.collect());
+            }
+            Directive::Survey { holds } => self.survey(holds),
+            Directive::EndSourcesAt(positions) => self.end_sources_at(&positions),
+            Directive::Predict(prediction) => self.predict(prediction),
+            Directive::Why(process, number) => self.explain(process, number),
+        }
+    }
+
+    /// Does everything that is due, except what needs a kind's code.
+    pub fn attend(&mut self, clock: &impl Clock) {
         self.now = clock.now();
-        while let Some(&Reverse((due, alarm))) = self.alarms.peek()
-            && due <= self.now
-        {
-            self.alarms.pop();
+        while let Some((due, alarm)) = self.alarms.pop_due(self.now) {
             match alarm {
-                Alarm::Due(slot) if self.slots[slot].wait == Wait::Timer => self.wake(slot),
+                Alarm::Due(process) if self.processes[process].wait == Wait::Timer => self.wake(process),
                 Alarm::Due(_) => {}
-                Alarm::Watch(slot) => self.detector.due.push((due, slot)),
-                Alarm::Patience => self.review_patience(),
+                Alarm::Watch(process) => self.detector.due.push((due, process)),
+                Alarm::Checkpoint => self.with_snapshots(Snapshots::review),
                 Alarm::Housekeeping => {
-                    self.decay();
-                    self.report_slow_replay();
-                    self.report_held_up_sinks();
-                    self.outbox.reports.push(Report::Usage(self.usage()));
-                    self.set_alarm(self.now + SECOND, Alarm::Housekeeping);
+                    self.keep_house();
                     self.now = clock.now();
                 }
             }
         }
         self.detect(clock);
-        self.send_credit();
+        self.channels.send_credit(&mut self.outbox);
     }
 
     /// When [`Shard::attend`] next has something to do, if nothing arrives before.
     pub fn next_alarm(&self) -> Time {
-        self.alarms.peek().map_or(NEVER, |Reverse((due, _))| *due)
+        self.alarms.next()
     }
 
     /// Where it runs.
@@ -196,27 +229,117 @@ impl Shard {
         &mut self.outbox
     }
 
-    fn set_alarm(&mut self, due: Time, alarm: Alarm) {
-        self.alarms.push(Reverse((due, alarm)));
+    /// Its counters.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            shard_nanoseconds: self.running_time(),
+            detector_nanoseconds: self.detector.nanoseconds,
+            detector_bytes: self.detector.bytes,
+            ..usage::count(&self.processes, &self.channels, self.job_age())
+        }
     }
 
-    fn notify(&mut self, notice: Notice) {
-        self.outbox.reports.push(Report::Notice(notice));
+    /// Moves every queued token to a new allocation. A few tokens that stay can pin the pages of many that
+    /// have gone, which no grant covers.
+    pub fn relocate_tokens(&mut self) {
+        self.channels.queues_mut().iter_mut().for_each(Queue::relocate);
+    }
+
+    fn go(&mut self, age: Time) {
+        let Phase::Ready { over } = &mut self.phase else {
+            return assert!(matches!(self.phase, Phase::Failed), "a shard starts once, when it is ready");
+        };
+        let over = std::mem::take(over);
+        self.phase = Phase::Running { since: self.now, age };
+        self.alarms.set(self.now + SECOND, Alarm::Housekeeping);
+        for queue in self.channels.indexes() {
+            self.channels.note_moved(queue, self.now);
+            self.channels.owe_credit(queue);
+            // Restored and initial tokens may overfill a queue before its writer has fired at all.
+            if let Some(writer) = self.channels[queue].writer.filter(|_| self.channels.is_overfull(queue)) {
+                self.processes.note_overfull(writer, queue);
+            }
+        }
+        for process in self.processes.indexes() {
+            if self.processes[process].wait == Wait::Ready {
+                self.wake_later(process);
+            }
+        }
+        self.end_processes(over);
+        // Before any message of a checkpoint: a first credit may drop tokens that the writer would be saving.
+        self.channels.send_credit(&mut self.outbox);
+    }
+
+    fn keep_house(&mut self) {
+        for queue in self.capacity.review(self.now, &mut self.channels) {
+            self.note_room(queue);
+        }
+        // A sink that is replaying isn't waiting, yet it saves nothing, and that must not go unexplained.
+        if let Some((sink, bytes)) = self.replaying_sink().filter(|_| self.running_time() >= SLOW_REPLAY) {
+            self.outbox.notify(Notice::Replaying(sink, bytes));
+        }
+        self.report_held_up_sinks();
+        self.outbox.reports.push(Report::Usage(self.usage()));
+        self.alarms.set(self.now + SECOND, Alarm::Housekeeping);
+    }
+
+    /// A sink that has yet to write again so many bytes that it saved in an earlier run.
+    fn replaying_sink(&self) -> Option<(ProcessId, u64)> {
+        self.channels.iter().find_map(|(end, _)| {
+            let bytes = end.sink()?.unreplayed();
+            (bytes > 0).then(|| (self.processes[end.owner()].id, bytes))
+        })
+    }
+
+    fn sources(&self) -> Vec<ProcessIndex> {
+        let is_source = |&index: &ProcessIndex| {
+            self.processes[index].inputs().all(|queue| !self.channels[queue].is_channel())
+        };
+        self.processes.indexes().filter(is_source).collect()
+    }
+
+    fn survey(&mut self, holds: bool) {
+        let mut reached = vec![];
+        for source in self.sources() {
+            let position = self.processes[source].source_position(self.channels.queues());
+            if holds {
+                self.processes.set_limit(source, Limit::Hold(position));
+            }
+            reached.push((self.processes[source].id, position));
+        }
+        self.outbox
+            .notify(Notice::Surveyed(Survey { reached, is_replaying: self.replaying_sink().is_some() }));
+    }
+
+    fn end_sources_at(&mut self, positions: &BTreeMap<ProcessId, u64>) {
+        for source in self.sources() {
+            let end = positions.get(&self.processes[source].id);
+            self.processes.set_limit(source, end.map_or(Limit::None, |&position| Limit::End(position)));
+            // A live source may be waiting for a token that it no longer needs.
+            if matches!(self.processes[source].wait, Wait::Timer | Wait::Read(_)) {
+                self.wake_later(source);
+            }
+        }
+    }
+
+    fn running_time(&self) -> Time {
+        if let Phase::Running { since, .. } = self.phase { self.now - since } else { 0 }
+    }
+
+    #[inline]
+    fn job_age(&self) -> Duration {
+        let Phase::Running { since, age } = self.phase else { return Duration::ZERO };
+        Duration::from_nanos(age + (self.now - since))
     }
 
     /// Stops the shard for good. The leader then fails the job.
-    fn fail(&mut self, slot: usize, error: &anyhow::Error) {
-        self.halt(Notice::Failed(self.slots[slot].id, format!("{error:#}")));
+    fn fail(&mut self, process: ProcessIndex, error: &anyhow::Error) {
+        self.halt(Notice::Failed(self.processes[process].id, format!("{error:#}")));
     }
 
     fn halt(&mut self, why: Notice) {
-        self.started = None;
-        self.void_waves();
-        self.notify(why);
-    }
-
-    /// Processes are in order of id.
-    fn slot_of(&self, process: ProcessId) -> Option<usize> {
-        self.slots.binary_search_by_key(&process, |slot| slot.id).ok()
+        self.phase = Phase::Failed;
+        self.snapshots.void();
+        self.outbox.notify(why);
     }
 }

@@ -186,3 +186,18 @@ pub struct Outbox {
     /// To its worker.
     pub reports: Vec<Report>,
 }
+
+impl Outbox {
+    pub(crate) fn notify(&mut self, notice: Notice) {
+        self.reports.push(Report::Notice(notice));
+    }
+
+    /// Processes that end one after another share a notice.
+    pub(crate) fn report_over(&mut self, mut over: Vec<ProcessId>) {
+        match self.reports.last_mut() {
+            _ if over.is_empty() => {}
+            Some(Report::Notice(Notice::Over(earlier))) => earlier.append(&mut over),
+            _ => self.notify(Notice::Over(over)),
+        }
+    }
+}

@@ -72,13 +72,14 @@ fn build(plan: ShardPlan) -> Shard {
 fn build_in(budget: &Arc<Budget>, plan: ShardPlan) -> Shard {
     let mut account = Account::new(budget);
     assert!(account.try_reserve(plan.reserved));
-    Shard::new(ShardSeed { plan, account }, &kahn_kinds::registry())
+    Shard::new(ShardSeed { plan, account }, &kahn_kinds::registry(), |_| {})
 }
 
 /// Runs for a second of its clock, or until nothing can. Returns what the sinks saved.
 fn run(mut shard: Shard) -> Vec<u8> {
     let (clock, mut saved) = (Ticking::default(), vec![]);
     shard.obey(0, Order::Arm);
+    shard.run(&clock, |_| {});
     shard.obey(0, Order::Directive(Directive::Go(0)));
     while clock.now() < SECOND {
         match shard.run(&clock, |_| {}) {

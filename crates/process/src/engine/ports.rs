@@ -1,5 +1,7 @@
 //! How a process's ports map to an executor's queues, and which of them it has used.
 
+use std::time::Duration;
+
 use super::{Queue, TokenSizes};
 
 /// One input of a process.
@@ -54,6 +56,7 @@ pub struct Ports {
     consumed: Vec<usize>,
     written: Vec<usize>,
     firings: u64,
+    pub(crate) due: Option<Duration>,
 }
 
 impl Ports {
@@ -65,6 +68,11 @@ impl Ports {
     /// Firings begun through these ports.
     pub fn firings(&self) -> u64 {
         self.firings
+    }
+
+    /// For a paced source: when the last firing that it tried was due.
+    pub fn due(&self) -> Option<Duration> {
+        self.due
     }
 
     /// How far a source has come: the tokens in all of its outputs so far, or those that it has taken from

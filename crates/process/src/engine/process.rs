@@ -68,9 +68,6 @@ pub trait Process: Send {
     /// whether both tries wrote the same tokens.
     fn is_repeatable(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<bool>;
 
-    /// Calls [`Kind::due`].
-    fn due(&self) -> Option<Duration>;
-
     /// Calls [`Kind::is_cheap_to_save`].
     fn is_cheap_to_save(&self) -> bool;
 
@@ -116,9 +113,13 @@ impl<K: Kind> Instance<K> {
     ) -> Result<K::Input, Blocked> {
         let mut reads = Reads { queues, ports, halted: None };
         let input = self.kind.read(&self.state, &mut reads);
+        let halted = reads.halted;
         // Reading comes before pacing, so that a source with nothing more to give ends without delay.
-        let not_due = || self.kind.due(&self.state).filter(|&due| due > elapsed).map(Blocked::Until);
-        match (input, reads.halted.or_else(not_due)) {
+        let not_due = || {
+            let due = *ports.due.insert(self.kind.due(&self.state)?);
+            (due > elapsed).then_some(Blocked::Until(due))
+        };
+        match (input, halted.or_else(not_due)) {
             (Ok(input), None) => {
                 ports.consume(queues);
                 Ok(input)
@@ -204,10 +205,6 @@ impl<K: Kind> Process for Instance<K> {
                 .collect())
         };
         Ok(attempt()? == attempt()?)
-    }
-
-    fn due(&self) -> Option<Duration> {
-        self.kind.due(&self.state)
     }
 
     fn is_cheap_to_save(&self) -> bool {

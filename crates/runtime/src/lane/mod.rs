@@ -189,7 +189,7 @@ impl Lanes {
             Stage::Built(shard) => shard,
             Stage::Building(seed, _) => {
                 let Some(seed) = seed.take() else { return Some((shards, false)) };
-                let build = || Box::new(Shard::new(*seed, &self.registry));
+                let build = || Box::new(Shard::new(*seed, &self.registry, |_| {}));
                 return self.unlocked(lane, shards, run, build, |stage, shard| {
                     if let Stage::Building(_, mail) = std::mem::replace(stage, Stage::Built(shard)) {
                         lock(&lane.inbox).splice(..0, mail);

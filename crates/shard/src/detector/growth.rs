@@ -10,7 +10,9 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use super::message::*;
 use super::policy;
 use super::watch::PERIOD;
-use crate::{Shard, Wait};
+use crate::Shard;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::processes::Wait;
 
 /// Memory that was asked back may come soon, so a parked cycle is retried after this, and then ever later.
 const FIRST_RETRY: Time = 10 * MILLISECOND;
@@ -35,13 +37,15 @@ pub(super) struct Decision {
 
 impl Shard {
     pub(super) fn decide(&mut self, Verdict { slot, proof, lap_time }: Verdict) {
-        let (place, slot) = (self.place(slot as usize), &mut self.slots[slot as usize]);
+        let index = ProcessIndex::from_raw(slot);
+        let (place, slot, watch) =
+            (self.place(index), &self.processes[index], &mut self.detector.watches[index]);
         let own = proof.hops.iter().find(|hop| hop.place == place);
         if !matches!(slot.wait, Wait::Write(_)) || own.is_none_or(|hop| hop.wait_number != slot.wait_number) {
             return;
         }
         let signature = proof.signature;
-        let (earlier, retry) = match slot.watch.decision.as_deref_mut() {
+        let (earlier, retry) = match watch.decision.as_deref_mut() {
             Some(last) if last.signature == signature && last.is_open => {
                 return last.askers.extend(proof.asker.filter(|asker| !last.askers.contains(asker)));
             }
@@ -59,7 +63,7 @@ impl Shard {
         let candidates = policy::candidates(&proof.hops, lap_time, |_| true);
         let growth = Growth::new(candidates, claim, GrowthReason::Deadlock, &proof.hops, place, signature);
         let (askers, cycle) = (proof.asker.into_iter().collect(), proof.hops);
-        slot.watch.decision =
+        watch.decision =
             Some(Box::new(Decision { signature, claim, is_open: true, earlier, askers, cycle, retry }));
         self.pass_on(growth);
     }
@@ -79,22 +83,26 @@ impl Shard {
     pub(super) fn grow(&mut self, mut growth: Growth) {
         let Candidate { end, wait_number, full, step, stalled } =
             growth.candidates.pop().expect("it was sent here");
-        let index = end.index as usize;
-        let (still_holds, unsent) = match self.ends[index].writer.map(|writer| &self.slots[writer]) {
+        let index = QueueIndex::from_raw(end.index);
+        let (still_holds, unsent) = match self.channels[index].writer.map(|writer| &self.processes[writer]) {
             Some(writer) => (writer.wait == Wait::Write(index) && writer.wait_number == wait_number, 0),
-            None => (self.holds(index, full.evidence), full.excess),
+            None => (self.channels.holds(index, full.evidence), full.excess),
         };
         if !still_holds {
             return;
         }
-        let least = self.queues[index].weight() + unsent;
+        let least = self.channels.queue(index).weight() + unsent;
         let other_share =
             full.capacity() - if unsent > 0 { full.far.map_or(0, |far| far.share) } else { full.near.share };
-        let from = other_share + self.ends[index].share.limit;
-        let Some(share) = self.raise(index, least, step, growth.claim, &growth.full_channels) else {
+        let from = other_share + self.channels[index].share;
+        let raise =
+            crate::capacity::Raise { least, step, claim: growth.claim, spared: &growth.full_channels };
+        let Some(share) = self.capacity.raise(self.now, &mut self.channels, index, raise, &mut self.outbox)
+        else {
             return self.pass_on(growth);
         };
-        let channel = self.ends[index].channel;
+        self.note_room(index);
+        let channel = self.channels[index].channel;
         let grew = Grew {
             channel,
             from,
@@ -103,13 +111,13 @@ impl Shard {
             stalled,
             cycle: growth.cycle,
         };
-        self.send_credit();
+        self.channels.send_credit(&mut self.outbox);
         self.tell(full.near.place.seat, Body::Grown { grew, seen_at: full.seen_at });
     }
 
     /// Takes back a growth for which there was no room.
-    pub(super) fn park(&mut self, slot: usize, signature: u64) {
-        let watch = &mut self.slots[slot].watch;
+    pub(super) fn park(&mut self, slot: ProcessIndex, signature: u64) {
+        let watch = &mut self.detector.watches[slot];
         watch.decision.iter_mut().for_each(|last| last.earlier.retain(|&open| open != signature));
         let Some(decision) = watch.decision.as_mut().filter(|decision| decision.signature == signature)
         else {
@@ -129,37 +137,42 @@ impl Shard {
         let class = prediction.class;
         self.detector.predictions.retain(|(known, lapses)| known.class != class && *lapses > self.now);
         self.detector.predictions.push((prediction, self.now + PREDICTION_LIFE));
-        for end in 0..self.ends.len() {
-            if self.ends[end].class == class && self.ends[end].on_cycle {
+        for end in self.channels.indexes() {
+            if self.channels[end].class == class && self.channels[end].on_cycle {
                 self.apply_prediction(end);
             }
         }
     }
 
     /// Returns whether the process was freed without any probe.
-    pub(super) fn grow_as_predicted(&mut self, slot: usize) -> bool {
-        let Wait::Write(end) = self.slots[slot].wait else { return false };
+    pub(super) fn grow_as_predicted(&mut self, slot: ProcessIndex) -> bool {
+        let Wait::Write(end) = self.processes[slot].wait else { return false };
         self.apply_prediction(end)
     }
 
-    fn apply_prediction(&mut self, index: usize) -> bool {
-        let end = &self.ends[index];
+    fn apply_prediction(&mut self, index: QueueIndex) -> bool {
+        let end = &self.channels[index];
         let mut current = self.detector.predictions.iter().filter(|(_, lapses)| *lapses > self.now);
         let Some((prediction, _)) = current.find(|(prediction, _)| prediction.class == end.class) else {
             return false;
         };
         let far_share = end.far_share();
-        let (least, wish) = (self.queues[index].weight(), prediction.capacity.saturating_sub(far_share));
-        if end.writer.is_none() || !self.is_overfull(index) || wish < least {
+        let (least, wish) =
+            (self.channels.queue(index).weight(), prediction.capacity.saturating_sub(far_share));
+        if end.writer.is_none() || !self.channels.is_overfull(index) || wish < least {
             return false;
         }
         // If the first took all that is predicted, the last would get nothing, and need a detection each.
-        let fair = self.account.budget().room_for(Claim::Predicted) / u64::from(end.alike.max(1));
-        let share = end.footprint.affordable(wish, end.footprint.grant(end.share.granted) + fair).max(least);
-        let (from, to) = (end.share.limit + far_share, share + far_share);
+        let fair = self.capacity.budget().room_for(Claim::Predicted) / u64::from(end.alike.max(1));
+        let share = end
+            .footprint
+            .affordable(wish, end.footprint.grant(self.capacity.granted(index)) + fair)
+            .max(least);
+        let (from, to) = (end.share + far_share, share + far_share);
         let (channel, cycle) = (end.channel, prediction.cycle.clone());
-        let has_grown = self.raise_to(index, share, Claim::Predicted);
+        let has_grown = self.capacity.raise_to(self.now, &mut self.channels, index, share, Claim::Predicted);
         if has_grown {
+            self.note_room(index);
             let grew = Grew { channel, from, to, reason: GrowthReason::Predicted, stalled: 0, cycle };
             self.detector.unreported.push((grew, None));
         }

@@ -18,7 +18,9 @@ use super::message::*;
 use super::policy;
 use super::probe::signature;
 use super::watch::PERIOD;
-use crate::{Shard, Wait};
+use crate::Shard;
+use crate::index::ProcessIndex;
+use crate::processes::Wait;
 
 const FIRST_INQUIRY: Time = 100 * MILLISECOND;
 /// A full queue from which nothing is taken for this long is starving the sink.
@@ -82,9 +84,11 @@ fn still_signature(way: &[Hop]) -> u64 {
 
 impl Shard {
     #[inline]
-    pub(super) fn inquiry_due(&self, index: usize) -> Time {
-        let slot = &self.slots[index];
-        let (Some(sink), Wait::Read(_)) = (&slot.watch.sink, slot.wait) else { return NEVER };
+    pub(super) fn inquiry_due(&self, index: ProcessIndex) -> Time {
+        let slot = &self.processes[index];
+        let (Some(sink), Wait::Read(_)) = (&self.detector.watches[index].sink, slot.wait) else {
+            return NEVER;
+        };
         let asked_at = sink.current.asked_at.filter(|_| sink.wait_number == slot.wait_number);
         let (last, stall) = (asked_at.unwrap_or(slot.since), slot.since + STALL_AFTER);
         let delay = if last < sink.starving_until {
@@ -97,8 +101,9 @@ impl Shard {
         if last < stall { stall.min(last + delay) } else { last + delay }
     }
 
-    pub(super) fn inquire(&mut self, index: usize) {
-        let (now, wait_number, since) = (self.now, self.slots[index].wait_number, self.slots[index].since);
+    pub(super) fn inquire(&mut self, index: ProcessIndex) {
+        let (now, wait_number, since) =
+            (self.now, self.processes[index].wait_number, self.processes[index].since);
         let sink = self.sink(index);
         if std::mem::replace(&mut sink.wait_number, wait_number) != wait_number {
             sink.current = Findings { answered_at: now, moved_at: since, ..Findings::default() };
@@ -113,7 +118,7 @@ impl Shard {
     }
 
     pub(crate) fn explain(&mut self, process: ProcessId, question: u64) {
-        if let Some(slot) = self.slot_of(process) {
+        if let Some(slot) = self.processes.find(process) {
             let asker = Asker { place: self.place(slot), wait_number: 0, question: Some(question) };
             self.walk(slot, Errand::Inquiry { asker, manner: Manner::Thorough, hops: vec![] });
         }
@@ -121,14 +126,15 @@ impl Shard {
 
     /// A sink that could run has no wait to ask about, so the shard reports a firing that keeps it from that.
     pub(crate) fn report_held_up_sinks(&mut self) {
-        let Some(firing) = self.agenda.firing.map(|firing| &self.slots[firing]) else { return };
+        let Some(firing) = self.processes.firing().map(|firing| &self.processes[firing]) else { return };
         let (culprit, since, now) = (firing.id, firing.since, self.now);
         if now + PERIOD < since + STALL_AFTER {
             return;
         }
-        for index in 0..self.slots.len() {
-            let slot = &mut self.slots[index];
-            if let (Some(watch), Wait::Ready | Wait::Firing) = (&mut slot.watch.sink, slot.wait)
+        for index in self.processes.indexes() {
+            let slot = &self.processes[index];
+            if let (Some(watch), Wait::Ready | Wait::Firing) =
+                (&mut self.detector.watches[index].sink, slot.wait)
                 && watch.held_up_since.replace(since) != Some(since)
             {
                 let (sink, end) =
@@ -138,15 +144,15 @@ impl Shard {
         }
     }
 
-    fn sink(&mut self, slot: usize) -> &mut SinkWatch {
-        self.slots[slot].watch.sink.as_mut().expect("only sinks inquire")
+    fn sink(&mut self, slot: ProcessIndex) -> &mut SinkWatch {
+        self.detector.watches[slot].sink.as_mut().expect("only sinks inquire")
     }
 
     /// The asker's slot, if it is still in the wait about which it asked.
-    fn still_waiting(&self, asker: Asker) -> Option<usize> {
-        let slot = &self.slots[asker.place.index as usize];
+    fn still_waiting(&self, asker: Asker) -> Option<ProcessIndex> {
+        let slot = &self.processes[ProcessIndex::from_raw(asker.place.index)];
         (matches!(slot.wait, Wait::Read(_)) && slot.wait_number == asker.wait_number)
-            .then_some(asker.place.index as usize)
+            .then_some(ProcessIndex::from_raw(asker.place.index))
     }
 
     pub(super) fn take_answer(&mut self, asker: Asker, chain: Chain) {
@@ -210,7 +216,7 @@ impl Shard {
 
     /// Unless the chain's end `is_still`, the reader may just be slow to get round to the queue. Growing
     /// it at once each time would let a fast branch run ahead until memory is gone.
-    fn relieve_starvation(&mut self, slot: usize, way: &[Hop], last: ProcessId, is_still: bool) {
+    fn relieve_starvation(&mut self, slot: ProcessIndex, way: &[Hop], last: ProcessId, is_still: bool) {
         let (now, place) = (self.now, self.place(slot));
         let sink = self.sink(slot);
         let full = way.iter().filter_map(|hop| Some((hop.channel, hop.full.as_ref()?.consumed))).collect();
@@ -240,9 +246,9 @@ impl Shard {
         self.set_watch(slot);
     }
 
-    pub(super) fn take_no_room(&mut self, slot: usize, signature: u64) {
+    pub(super) fn take_no_room(&mut self, slot: ProcessIndex, signature: u64) {
         if let Some(sink) =
-            self.slots[slot].watch.sink.as_mut().filter(|sink| sink.current.signature == signature)
+            self.detector.watches[slot].sink.as_mut().filter(|sink| sink.current.signature == signature)
         {
             (sink.current.lacks_memory, sink.starving_until) = (true, 0);
         }
@@ -253,14 +259,15 @@ impl Shard {
         let findings = &mut self.sink(slot).current;
         findings.is_behind_parked = true;
         if claim == Claim::Needed && !findings.could_grow_on_the_way {
-            let sink = self.slots[slot].id;
+            let sink = self.processes[slot].id;
             let signature = signature.wrapping_add(wait_signature(sink, asker.wait_number));
             self.report(Finding::Held { sink, signature, cycle });
         }
     }
 
-    fn report_stall(&mut self, slot: usize, chain: Chain) {
-        let (sink, has_waited) = (self.slots[slot].id, self.now >= self.slots[slot].since + STALL_AFTER);
+    fn report_stall(&mut self, slot: ProcessIndex, chain: Chain) {
+        let (sink, has_waited) =
+            (self.processes[slot].id, self.now >= self.processes[slot].since + STALL_AFTER);
         let findings = &mut self.sink(slot).current;
         if has_waited && !std::mem::replace(&mut findings.has_reported_stall, true) {
             let lacks_memory = findings.lacks_memory || findings.is_behind_parked;

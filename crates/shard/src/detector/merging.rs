@@ -10,7 +10,9 @@ use kahn_protocol::time::Time;
 
 use super::message::Manner;
 use super::watch::PERIOD;
-use crate::{Shard, Wait};
+use crate::Shard;
+use crate::index::ProcessIndex;
+use crate::processes::Wait;
 
 /// A wait is young until it is this old, or half as old as the sink's.
 const YOUTH: Time = PERIOD / 2;
@@ -27,8 +29,8 @@ pub(super) struct Spokesman {
 
 impl Shard {
     /// Whether an inquiry that has passed these waits need not follow this process's.
-    pub(super) fn cuts_short(&mut self, slot: usize, manner: Manner, hops: &[Hop]) -> bool {
-        let (now, slot) = (self.now, &mut self.slots[slot]);
+    pub(super) fn cuts_short(&mut self, slot: ProcessIndex, manner: Manner, hops: &[Hop]) -> bool {
+        let (now, watch, slot) = (self.now, &mut self.detector.watches[slot], &self.processes[slot]);
         let (Some(sink), Wait::Read(_)) = (hops.first(), slot.wait) else { return false };
         if hops.iter().any(|hop| hop.full.is_some()) {
             return false;
@@ -36,11 +38,11 @@ impl Shard {
         if manner == Manner::Routine && now - slot.since < YOUTH.min(sink.age / 2) {
             return true;
         }
-        match slot.watch.spokesman.filter(|other| other.sink < sink.process && now < other.until) {
+        match watch.spokesman.filter(|other| other.sink < sink.process && now < other.until) {
             Some(other) => manner == Manner::Routine && !other.is_alarmed,
             None => {
                 let is_alarmed = manner == Manner::Alarmed;
-                slot.watch.spokesman = Some(Spokesman { sink: sink.process, until: now + TERM, is_alarmed });
+                watch.spokesman = Some(Spokesman { sink: sink.process, until: now + TERM, is_alarmed });
                 false
             }
         }

@@ -27,27 +27,29 @@ use kahn_protocol::time::{Clock, Time};
 
 pub use self::message::DetectorMessage;
 use self::message::{Body, Errand};
-pub(super) use self::watch::Watch;
-use super::{Message, Shard};
+use self::watch::Watch;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::processes::Processes;
+use crate::{Message, Shard};
 
 /// One shard's detector.
 pub(super) struct Detector {
     is_enabled: bool,
     pub inbox: VecDeque<DetectorMessage>,
     /// Processes whose watch has run out, with the time for which it was set.
-    pub due: Vec<(Time, usize)>,
+    pub due: Vec<(Time, ProcessIndex)>,
     allowance: watch::Allowance,
     /// Recent predictions, with the time at which each lapses.
     predictions: Vec<(Prediction, Time)>,
     /// Growths whose writers have yet to run, with the time at which each writer was seen blocked.
     unreported: Vec<(Grew, Option<Time>)>,
-    pub reclaimed_at: Time,
+    watches: index_vec::IndexVec<ProcessIndex, Watch>,
     pub nanoseconds: Time,
     pub bytes: u64,
 }
 
 impl Detector {
-    pub fn new(is_enabled: bool) -> Self {
+    pub fn new(is_enabled: bool, processes: &Processes) -> Self {
         Self {
             is_enabled,
             inbox: VecDeque::new(),
@@ -55,7 +57,7 @@ impl Detector {
             allowance: watch::Allowance::default(),
             predictions: vec![],
             unreported: vec![],
-            reclaimed_at: 0,
+            watches: processes.iter().map(|process| Watch::new(process.is_sink)).collect(),
             nanoseconds: 0,
             bytes: 0,
         }
@@ -69,8 +71,8 @@ impl Shard {
             return;
         }
         let began = self.now;
-        let firing_time = self.tallies.iter().map(|tally| tally.nanoseconds).sum();
-        self.detector.allowance.refill(self.now, self.token_bytes, firing_time);
+        let firing_time = self.processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
+        self.detector.allowance.refill(self.now, self.channels.token_bytes(), firing_time);
         self.detector.predictions.retain(|(_, lapses)| *lapses > self.now);
         loop {
             if let Some(DetectorMessage(body)) = self.detector.inbox.pop_front() {
@@ -87,12 +89,12 @@ impl Shard {
 
     fn handle(&mut self, body: Body) {
         match body {
-            Body::Probe { end, evidence, errand } => self.arrive(end as usize, evidence, errand),
-            Body::Prove { slot, proof } => self.begin_proof(slot as usize, proof),
+            Body::Probe { end, evidence, errand } => self.arrive(QueueIndex::from_raw(end), evidence, errand),
+            Body::Prove { slot, proof } => self.begin_proof(ProcessIndex::from_raw(slot), proof),
             Body::Decide(verdict) => self.decide(verdict),
             Body::Grow(growth) => self.grow(growth),
             Body::Grown { grew, seen_at } => self.detector.unreported.push((grew, Some(seen_at))),
-            Body::NoRoom { slot, signature } => self.park(slot as usize, signature),
+            Body::NoRoom { slot, signature } => self.park(ProcessIndex::from_raw(slot), signature),
             Body::Answer { asker, chain } => self.take_answer(asker, chain),
             Body::Parked { asker, signature, cycle, claim } => {
                 self.take_parked(asker, signature, cycle, claim)
@@ -120,10 +122,10 @@ impl Shard {
     }
 
     fn report(&mut self, finding: Finding) {
-        self.notify(Notice::Finding(finding));
+        self.outbox.notify(Notice::Finding(finding));
     }
 
-    fn place(&self, index: usize) -> Place {
-        Place { seat: self.seat, index: index as u32 }
+    fn place(&self, index: impl index_vec::Idx) -> Place {
+        Place { seat: self.seat, index: index.index() as u32 }
     }
 }

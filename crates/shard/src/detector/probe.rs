@@ -9,8 +9,10 @@ use kahn_protocol::finding::{Activity, Chain, ChainEnd, Evidence, Finding, Full,
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::message::*;
-use crate::channel::{End, Far};
-use crate::{Shard, Wait};
+use crate::Shard;
+use crate::channels::End;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::processes::Wait;
 
 /// A scout's first anchor is its origin, for this many hops.
 const FIRST_SPAN: u32 = 64;
@@ -21,54 +23,43 @@ const WANTED_FOR: Time = 10 * SECOND;
 const LONG_FIRING: Time = 500 * MILLISECOND;
 
 impl Shard {
-    pub(super) fn scout(&mut self, slot: usize, lease: Time) {
-        let (anchor, lease) = (self.slots[slot].id, (lease / MILLISECOND) as u16);
+    pub(super) fn scout(&mut self, slot: ProcessIndex, lease: Time) {
+        let (anchor, lease) = (self.processes[slot].id, (lease / MILLISECOND) as u16);
         self.walk(slot, Errand::Scout(Scout { anchor, span: FIRST_SPAN, length: 0, signature: 0, lease }));
     }
 
-    pub(super) fn begin_proof(&mut self, slot: usize, proof: Proof) {
+    pub(super) fn begin_proof(&mut self, slot: ProcessIndex, proof: Proof) {
         self.walk(slot, Errand::Proof(Proof { began: self.now, ..proof }));
     }
 
     /// Judges a wait at the far end of its channel, and goes on if it holds.
-    pub(super) fn arrive(&mut self, index: usize, evidence: Evidence, mut errand: Errand) {
-        if !self.holds(index, evidence) {
+    pub(super) fn arrive(&mut self, index: QueueIndex, evidence: Evidence, mut errand: Errand) {
+        if !self.channels.holds(index, evidence) {
             return self.stop(errand, ChainEnd::InFlight);
         }
         if let Errand::Proof(Proof { hops, .. }) | Errand::Inquiry { hops, .. } = &mut errand
             && let Some(full) = hops.last_mut().and_then(|hop| hop.full.as_mut())
         {
             full.far = Some(self.side(index));
-            full.consumed = self.queues[index].consumed_weight();
+            full.consumed = self.channels.queue(index).consumed_weight();
             // A reader that has yet to be told to go is not starving anybody.
-            full.unmoved = self.started.map_or(0, |_| self.now - self.ends[index].moved_at);
+            full.unmoved = (self.now - self.channels[index].moved_at).min(self.running_time());
         }
         self.note_demand(index, &errand);
-        self.walk(self.ends[index].owner(), errand);
-    }
-
-    pub(super) fn holds(&self, index: usize, evidence: Evidence) -> bool {
-        let (end, queue) = (&self.ends[index], &self.queues[index]);
-        match (evidence, &end.far) {
-            (Evidence::Read { wanted }, _) => queue.pushed() < wanted && queue.ending().is_none(),
-            (Evidence::Write { sent, next_weight }, Far::Writer(inbound)) => {
-                !end.closed && queue.pushed() == sent && !inbound.admits(queue, end.share.limit, next_weight)
-            }
-            (Evidence::Write { .. }, _) => unreachable!("a write is judged at the reader's end"),
-        }
+        self.walk(self.channels[index].owner(), errand);
     }
 
     /// Follows waits from a process for as long as they stay in this shard, where they are always exact.
-    pub(super) fn walk(&mut self, mut slot: usize, mut errand: Errand) {
+    pub(super) fn walk(&mut self, mut slot: ProcessIndex, mut errand: Errand) {
         loop {
             self.detector.allowance.spend_step();
             if let Errand::Scout(scout) = &errand {
-                let sought_until = &mut self.slots[slot].watch.sought_until;
+                let sought_until = &mut self.detector.watches[slot].sought_until;
                 *sought_until = (self.now + Time::from(scout.lease) * MILLISECOND).max(*sought_until);
             }
-            let (index, next) = match self.slots[slot].wait {
-                Wait::Read(end) if self.ends[end].is_channel() => (end, self.ends[end].writer),
-                Wait::Write(end) if self.ends[end].is_channel() => (end, self.ends[end].reader),
+            let (index, next) = match self.processes[slot].wait {
+                Wait::Read(end) if self.channels[end].is_channel() => (end, self.channels[end].writer),
+                Wait::Write(end) if self.channels[end].is_channel() => (end, self.channels[end].reader),
                 _ => return self.stop(errand, self.activity(slot)),
             };
             let passed = match errand {
@@ -81,7 +72,7 @@ impl Shard {
             let Some(passed) = passed else { return };
             errand = passed;
             let Some(next) = next else {
-                let far = self.ends[index].far_place().expect("the channel has another end");
+                let far = self.channels[index].far_place().expect("the channel has another end");
                 let evidence = self.evidence(slot, index);
                 return self.tell(far.seat, Body::Probe { end: far.index, evidence, errand });
             };
@@ -92,18 +83,18 @@ impl Shard {
 
     /// A sink whose inquiry has come by reads alone cannot move until this end is written, so any cycle
     /// that the writer joins before then matters, with no need for another inquiry.
-    fn note_demand(&mut self, end: usize, errand: &Errand) {
-        if let (Errand::Inquiry { asker, hops, .. }, Some(writer)) = (errand, self.ends[end].writer)
+    fn note_demand(&mut self, end: QueueIndex, errand: &Errand) {
+        if let (Errand::Inquiry { asker, hops, .. }, Some(writer)) = (errand, self.channels[end].writer)
             && asker.question.is_none()
             && hops.iter().all(|hop| hop.full.is_none())
         {
-            self.slots[writer].watch.awaited = Some((end, self.queues[end].pushed()));
+            self.detector.watches[writer].awaited = Some((end, self.channels.queue(end).pushed()));
         }
     }
 
-    fn pass_scout(&mut self, index: usize, end: usize, mut scout: Scout) -> Option<Errand> {
-        let slot = &mut self.slots[index];
-        slot.watch.scouted_at = Some(self.now);
+    fn pass_scout(&mut self, index: ProcessIndex, end: QueueIndex, mut scout: Scout) -> Option<Errand> {
+        let slot = &self.processes[index];
+        self.detector.watches[index].scouted_at = Some(self.now);
         if slot.id == scout.anchor && scout.length > 0 {
             let Scout { length, signature, .. } = scout;
             let proof =
@@ -116,19 +107,19 @@ impl Shard {
         scout.length += 1;
         scout.signature = scout.signature.wrapping_add(wait_signature(slot.id, slot.wait_number));
         // No cycle of waits crosses a bridge, and one beyond it has roots of its own.
-        self.ends[end].on_cycle.then_some(Errand::Scout(scout))
+        self.channels[end].on_cycle.then_some(Errand::Scout(scout))
     }
 
-    fn pass_proof(&mut self, slot: usize, end: usize, mut proof: Proof) -> Option<Errand> {
+    fn pass_proof(&mut self, slot: ProcessIndex, end: QueueIndex, mut proof: Proof) -> Option<Errand> {
         let hop = self.hop(slot, end);
         if proof.hops.len() < proof.length as usize {
-            let watch = &mut self.slots[slot].watch;
+            let watch = &mut self.detector.watches[slot];
             watch.eager_until = self.now + EAGER_FOR;
             if proof.is_wanted && proof.asker.is_some() {
                 watch.wanted_until = self.now + WANTED_FOR;
             }
             proof.is_wanted |= self.now < watch.wanted_until
-                || watch.awaited.is_some_and(|(end, pushed)| self.queues[end].pushed() == pushed);
+                || watch.awaited.is_some_and(|(end, pushed)| self.channels.queue(end).pushed() == pushed);
             proof.hops.push(hop);
             return Some(Errand::Proof(proof));
         }
@@ -147,15 +138,15 @@ impl Shard {
 
     fn pass_inquiry(
         &mut self,
-        slot: usize,
-        end: usize,
+        slot: ProcessIndex,
+        end: QueueIndex,
         asker: Asker,
         manner: Manner,
         mut hops: Vec<Hop>,
     ) -> Option<Errand> {
         // Comparing with one earlier hop, at a power of two, finds any cycle within three laps.
         let anchor = hops.len().checked_ilog2().map(|power| (1 << power) - 1);
-        let process = self.slots[slot].id;
+        let process = self.processes[slot].id;
         if let Some(anchor) = anchor.filter(|&anchor: &usize| hops[anchor].process == process) {
             let length = hops.len() - anchor;
             let start = (0..anchor)
@@ -181,9 +172,9 @@ impl Shard {
         }
     }
 
-    fn activity(&self, index: usize) -> ChainEnd {
-        let slot = &self.slots[index];
-        let firing = self.agenda.firing.map(|firing| &self.slots[firing]);
+    fn activity(&self, index: ProcessIndex) -> ChainEnd {
+        let slot = &self.processes[index];
+        let firing = self.processes.firing().map(|firing| &self.processes[firing]);
         let (activity, since) =
             match (slot.wait, firing.filter(|firing| self.now >= firing.since + LONG_FIRING)) {
                 (Wait::Ready | Wait::Firing, Some(firing)) => (Activity::HeldUpBy(firing.id), firing.since),
@@ -195,27 +186,31 @@ impl Shard {
         ChainEnd::Process(slot.id, activity, self.now - since)
     }
 
-    fn evidence(&self, slot: usize, end: usize) -> Evidence {
-        let queue = &self.queues[end];
-        match self.slots[slot].wait {
+    fn evidence(&self, slot: ProcessIndex, end: QueueIndex) -> Evidence {
+        let queue = self.channels.queue(end);
+        match self.processes[slot].wait {
             Wait::Read(_) => Evidence::Read { wanted: queue.wanted() },
             _ => Evidence::Write { sent: queue.head(), next_weight: queue.first_weight().unwrap_or(0) },
         }
     }
 
-    fn hop(&self, index: usize, end: usize) -> Hop {
-        let (slot, queue) = (&self.slots[index], &self.queues[end]);
+    fn hop(&self, index: ProcessIndex, end: QueueIndex) -> Hop {
+        let (slot, queue) = (&self.processes[index], self.channels.queue(end));
         let full = (slot.wait == Wait::Write(end)).then(|| {
             Box::new(Full {
                 near: self.side(end),
                 far: None,
                 evidence: self.evidence(index, end),
-                excess: excess(queue, &self.ends[end]),
+                excess: excess(queue, &self.channels[end]),
                 seen_at: self.now,
                 written: queue.written_weight(),
                 consumed: queue.consumed_weight(),
-                unmoved: if self.ends[end].reader.is_some() { self.now - self.ends[end].moved_at } else { 0 },
-                waited: self.now - self.full_since(index, end),
+                unmoved: if self.channels[end].reader.is_some() {
+                    self.now - self.channels[end].moved_at
+                } else {
+                    0
+                },
+                waited: self.now - slot.blocked_since,
             })
         });
         Hop {
@@ -223,20 +218,20 @@ impl Shard {
             place: self.place(index),
             wait_number: slot.wait_number,
             age: self.now - slot.since,
-            channel: self.ends[end].channel,
+            channel: self.channels[end].channel,
             position: queue.pushed(),
             full,
         }
     }
 
-    fn side(&self, end: usize) -> Side {
-        let (share, fill) = (self.ends[end].share.limit, self.queues[end].weight());
-        Side { place: self.place(end), share, fill, room: self.account.budget().room() }
+    fn side(&self, end: QueueIndex) -> Side {
+        let (share, fill) = (self.channels[end].share, self.channels.queue(end).weight());
+        Side { place: self.place(end), share, fill, room: self.capacity.budget().room() }
     }
 }
 
 fn excess(queue: &Queue, end: &End) -> u64 {
-    let over = queue.weight().saturating_sub(end.share.limit);
+    let over = queue.weight().saturating_sub(end.share);
     let mut excess = 0;
     let mut runs = queue.runs();
     while excess < over

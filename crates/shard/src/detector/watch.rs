@@ -12,7 +12,10 @@ use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time, scrambl
 use super::growth::Decision;
 use super::inquiry::SinkWatch;
 use super::merging::Spokesman;
-use crate::{Alarm, Shard, Wait};
+use crate::Shard;
+use crate::alarms::Alarm;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::processes::Wait;
 
 /// Most waits are over sooner than this.
 const PROMPT_DELAY: Time = 5 * MILLISECOND;
@@ -34,7 +37,7 @@ pub(crate) struct Watch {
     /// A sink is known to wait on a cycle that it is part of.
     pub(super) wanted_until: Time,
     /// A sink waits for its next write to this end, which had this many tokens then.
-    pub(super) awaited: Option<(usize, u64)>,
+    pub(super) awaited: Option<(QueueIndex, u64)>,
     /// The sink that asks, for all of them, where this wait leads.
     pub(super) spokesman: Option<Spokesman>,
     pub(super) decision: Option<Box<Decision>>,
@@ -55,10 +58,6 @@ impl Watch {
             decision: None,
             sink,
         }
-    }
-
-    pub fn is_sink(&self) -> bool {
-        self.sink.is_some()
     }
 }
 
@@ -117,29 +116,29 @@ impl Default for Allowance {
 impl Shard {
     /// Notes that a process has begun a new wait.
     #[inline]
-    pub(crate) fn watch(&mut self, slot: usize) {
-        let watch = &mut self.slots[slot].watch;
+    pub(crate) fn watch(&mut self, slot: ProcessIndex) {
+        let watch = &mut self.detector.watches[slot];
         (watch.scouted_at, watch.spokesman, watch.decision) = (None, None, None);
         self.set_watch(slot);
     }
 
     #[inline]
-    pub(super) fn set_watch(&mut self, slot: usize) {
+    pub(super) fn set_watch(&mut self, slot: ProcessIndex) {
         let due = self.scout_due(slot).min(self.inquiry_due(slot));
-        if due < self.slots[slot].watch.alarm && self.detector.is_enabled {
-            self.slots[slot].watch.alarm = due;
-            self.set_alarm(due, Alarm::Watch(slot));
+        if due < self.detector.watches[slot].alarm && self.detector.is_enabled {
+            self.detector.watches[slot].alarm = due;
+            self.alarms.set(due, Alarm::Watch(slot));
         }
     }
 
-    pub(super) fn check(&mut self, slot: usize, set_for: Time) {
-        if self.slots[slot].watch.alarm != set_for {
+    pub(super) fn check(&mut self, slot: ProcessIndex, set_for: Time) {
+        if self.detector.watches[slot].alarm != set_for {
             return;
         }
-        self.slots[slot].watch.alarm = NEVER;
+        self.detector.watches[slot].alarm = NEVER;
         self.detector.allowance.spend_step();
         if self.scout_due(slot) <= self.now && !self.grow_as_predicted(slot) {
-            let sought_for = self.slots[slot].watch.sought_until.saturating_sub(self.now);
+            let sought_for = self.detector.watches[slot].sought_until.saturating_sub(self.now);
             self.scout(slot, if self.is_root(slot) { LEASE } else { sought_for });
         }
         if self.inquiry_due(slot) <= self.now {
@@ -148,18 +147,18 @@ impl Shard {
         self.set_watch(slot);
     }
 
-    fn is_root(&self, slot: usize) -> bool {
-        let slot = &self.slots[slot];
-        matches!(slot.wait, Wait::Write(end) if slot.ports.outputs.len() > 1 || self.ends[end].feedback)
+    fn is_root(&self, slot: ProcessIndex) -> bool {
+        let slot = &self.processes[slot];
+        matches!(slot.wait, Wait::Write(end) if slot.ports.outputs.len() > 1 || self.channels[end].feedback)
     }
 
     #[inline]
-    fn scout_due(&self, index: usize) -> Time {
-        let slot = &self.slots[index];
-        if !matches!(slot.wait, Wait::Read(end) | Wait::Write(end) if self.ends[end].on_cycle) {
+    fn scout_due(&self, index: ProcessIndex) -> Time {
+        let slot = &self.processes[index];
+        if !matches!(slot.wait, Wait::Read(end) | Wait::Write(end) if self.channels[end].on_cycle) {
             return NEVER;
         }
-        let (watch, is_root) = (&slot.watch, self.is_root(index));
+        let (watch, is_root) = (&self.detector.watches[index], self.is_root(index));
         let may_search = self.detector.allowance.is_left();
         let period =
             if may_search || !self.detector.predictions.is_empty() { PERIOD } else { THRIFTY_PERIOD };

@@ -180,7 +180,7 @@ impl World<'_> {
             Mail::Start(run, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
                 self.checker(run).start(run, &seed.plan, budget);
-                let shard = Box::new(Shard::new(*seed, &REGISTRY));
+                let shard = Box::new(Shard::new(*seed, &REGISTRY, |_| {}));
                 shards.insert(run, Hosted { shard, firing: None, workers, connections: BTreeMap::new() });
             }
             Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker(run).halt(run)),

@@ -269,15 +269,6 @@ impl Queue {
         self.head = self.head.max(index);
     }
 
-    /// Counts long tokens that went from its writer straight to its reader, which now waits for the next.
-    #[inline]
-    pub fn note_bypassed(&mut self, tokens: u64, bytes: u64) {
-        self.head += tokens;
-        self.pushed += tokens;
-        self.consumed_weight += bytes.max(tokens * self.lightest);
-        self.want_next();
-    }
-
     #[inline(always)]
     pub(crate) fn taken(&self) -> u64 {
         self.taken

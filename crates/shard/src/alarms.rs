@@ -1,0 +1,38 @@
+//! What a shard has to do at set times.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use kahn_protocol::time::{NEVER, Time};
+
+use crate::index::ProcessIndex;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Alarm {
+    /// A paced source is due.
+    Due(ProcessIndex),
+    /// See whether a process is still waiting.
+    Watch(ProcessIndex),
+    /// See whether a checkpoint has waited long enough.
+    Checkpoint,
+    /// Let grown queues decay, and report usage.
+    Housekeeping,
+}
+
+#[derive(Default)]
+pub(crate) struct Alarms(BinaryHeap<Reverse<(Time, Alarm)>>);
+
+impl Alarms {
+    pub fn set(&mut self, due: Time, alarm: Alarm) {
+        self.0.push(Reverse((due, alarm)));
+    }
+
+    pub fn next(&self) -> Time {
+        self.0.peek().map_or(NEVER, |Reverse((due, _))| *due)
+    }
+
+    /// The earliest that is due, with the time for which it was set.
+    pub fn pop_due(&mut self, now: Time) -> Option<(Time, Alarm)> {
+        if self.next() <= now { self.0.pop().map(|Reverse(alarm)| alarm) } else { None }
+    }
+}

@@ -1,0 +1,148 @@
+//! The queues at the edge of a network: from a sink to the store, and from the journal to a live source.
+
+use kahn_network::ProcessId;
+use kahn_process::engine::{Batch, Ending};
+use kahn_protocol::ledger::SinkPosition;
+
+use super::{Channels, End, Far};
+use crate::index::QueueIndex;
+use crate::message::{Hunger, Outbox, Output, Report};
+use crate::staging::{Staging, Waiter};
+
+/// A sink's output.
+pub(crate) struct SinkEnd {
+    /// How much has left the queue.
+    pub written: SinkPosition,
+    /// How much was saved before this run. A replay writes it again, which is checked and dropped.
+    saved: SinkPosition,
+    pub saved_ending: Option<Ending>,
+    ending_reported: bool,
+    is_waiting: bool,
+}
+
+impl SinkEnd {
+    pub fn new(saved: SinkPosition, saved_ending: Option<Ending>) -> Self {
+        let ending_reported = saved_ending.is_some();
+        Self { written: SinkPosition::default(), saved, saved_ending, ending_reported, is_waiting: false }
+    }
+
+    /// The saved bytes that this run has yet to write again.
+    pub fn unreplayed(&self) -> u64 {
+        if self.ending_reported { 0 } else { self.saved.bytes.saturating_sub(self.written.bytes) }
+    }
+
+    /// Moves past a batch. Returns where its new bytes start, or `None` if it differs from what is saved.
+    fn advance(&mut self, batch: &Batch) -> Option<SinkPosition> {
+        let mut from = self.written;
+        for run in batch.runs() {
+            let replayed = self.saved.bytes.saturating_sub(self.written.bytes).min(run.bytes().len() as u64);
+            let (old, new) = run.bytes().split_at(replayed as usize);
+            if !old.is_empty() {
+                self.written.advance(old);
+                from = self.written;
+                if from.bytes == self.saved.bytes && from != self.saved {
+                    return None;
+                }
+            }
+            self.written.advance(new);
+        }
+        Some(from)
+    }
+}
+
+/// A live source's input.
+pub(crate) struct JournalEnd {
+    source: String,
+    pub(super) process: ProcessId,
+    is_asking: bool,
+}
+
+impl JournalEnd {
+    pub fn new(source: String) -> Self {
+        Self { source, process: 0, is_asking: false }
+    }
+}
+
+/// A sink's replay differs from what it saved in an earlier run.
+pub(crate) struct Diverged;
+
+impl End {
+    pub fn sink(&self) -> Option<&SinkEnd> {
+        if let Far::Store(sink) = &self.far { Some(sink) } else { None }
+    }
+}
+
+impl Channels {
+    /// Puts a sink's output where its snapshot had it.
+    pub fn resume_output(&mut self, index: QueueIndex, written: SinkPosition) {
+        if let Far::Store(sink) = &mut self.ends[index].far {
+            sink.written = written;
+        }
+    }
+
+    /// Notes that staging has room for an output that waited.
+    pub fn admit_output(&mut self, index: QueueIndex) {
+        if let Far::Store(sink) = &mut self.ends[index].far {
+            sink.is_waiting = false;
+        }
+    }
+
+    /// Hands a sink's bytes to the worker, if there is room for them.
+    pub fn stage_output(
+        &mut self,
+        index: QueueIndex,
+        process: ProcessId,
+        staging: &mut Staging,
+        outbox: &mut Outbox,
+    ) -> Result<(), Diverged> {
+        let (end, queue) = (&mut self.ends[index], &mut self.queues[index]);
+        let Far::Store(sink) = &mut end.far else { panic!("only a sink has output") };
+        if sink.ending_reported || sink.is_waiting {
+            return Ok(());
+        }
+        if !queue.is_empty() && !staging.admit(Waiter::Output(index)) {
+            sink.is_waiting = true;
+            return Ok(());
+        }
+        let (batch, ending) = (queue.copy(queue.head(), u64::MAX, 0, u64::MAX), queue.ending());
+        let weight = queue.weight();
+        queue.drop_below(queue.pushed());
+        let from = sink.advance(&batch).ok_or(Diverged)?;
+        if ending.is_some() && sink.written.bytes < sink.saved.bytes {
+            return Err(Diverged);
+        }
+        sink.ending_reported = ending.is_some();
+        if from.bytes < sink.written.bytes || ending.is_some() {
+            let staged = staging.charge(end.footprint.staged(weight));
+            let output = Output { sink: process, from, to: sink.written, batch, ending, staged };
+            outbox.reports.push(Report::Output(output));
+        }
+        Ok(())
+    }
+
+    pub(super) fn ask_journal(&mut self, index: QueueIndex, outbox: &mut Outbox) {
+        let (end, queue) = (&mut self.ends[index], &self.queues[index]);
+        let Far::Journal(journal) = &mut end.far else { panic!("only a live source reads the journal") };
+        if 2 * queue.weight() <= end.share && !std::mem::replace(&mut journal.is_asking, true) {
+            let token_bytes = end.footprint.sizes.heaviest();
+            outbox.reports.push(Report::Hungry(Hunger {
+                end: index.raw(),
+                process: journal.process,
+                source: journal.source.clone(),
+                offset: queue.pushed() * token_bytes,
+                token_bytes,
+                tokens: ((end.share - queue.weight()) / token_bytes).max(1),
+            }));
+        }
+    }
+
+    pub fn take_fed(&mut self, index: QueueIndex, batch: &Batch, is_last: bool) {
+        let Far::Journal(journal) = &mut self.ends[index].far else { panic!("only a live source is fed") };
+        journal.is_asking = false;
+        self.queues[index].append(batch.runs());
+        if is_last {
+            self.queues[index].end(Ending::Ended);
+        }
+        self.owe_credit(index);
+    }
+}

@@ -1,0 +1,265 @@
+//! The shard's processes: their instances, what each waits for, and what they have cost.
+//!
+//! `stage` has every call of a kind's code, and `sources` the limits that end a stopped job.
+
+mod sources;
+mod stage;
+
+use std::ops::Index;
+
+use index_vec::IndexVec;
+use kahn_network::ProcessId;
+use kahn_process::engine::{self, Ending, InputPort, OutputPort, Ports};
+use kahn_protocol::load::ProcessLoad;
+use kahn_protocol::plan::{Beyond, ShardPlan};
+use kahn_protocol::time::Time;
+use kahn_protocol::usage::StageId;
+
+pub(crate) use self::sources::Limit;
+pub use self::stage::Firing;
+use crate::index::{ProcessIndex, QueueIndex};
+
+/// What a process is doing. A blocked process waits on exactly one thing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wait {
+    Ready,
+    /// It is in a long firing, outside the shard.
+    Firing,
+    /// For a token in this queue.
+    Read(QueueIndex),
+    /// For this queue to stop being overfull.
+    Write(QueueIndex),
+    /// For its clock, or to learn where it ends.
+    Timer,
+    /// For its part of a checkpoint to be taken.
+    Saving,
+    Over(Ending),
+}
+
+/// One process. Other parts only read it.
+pub(crate) struct Process {
+    pub id: ProcessId,
+    pub is_sink: bool,
+    pub ports: Ports,
+    pub wait: Wait,
+    /// When it began this wait, or last ran.
+    pub since: Time,
+    /// When it blocked, however often the wait has been [renewed](Processes::renew_wait) since.
+    pub blocked_since: Time,
+    /// Differs for every wait.
+    pub wait_number: u32,
+    /// Index into [`Processes::tallies`].
+    pub tally: usize,
+    pub load: ProcessLoad,
+    pub limit: Limit,
+    /// About the longest that its recent firings took.
+    pub firing_time: Time,
+    /// `None` during a long firing, and once it has been closed.
+    instance: Option<Box<dyn engine::Process>>,
+    state_bytes: u64,
+    /// Outputs that its last firing overfilled, the first on top.
+    overfull: Vec<QueueIndex>,
+    /// Outputs whose readers still read.
+    open_outputs: usize,
+}
+
+impl Process {
+    #[inline]
+    pub fn input(&self, port: usize) -> QueueIndex {
+        self.ports.inputs[port].queue.into()
+    }
+
+    #[inline]
+    pub fn output(&self, port: usize) -> QueueIndex {
+        self.ports.outputs[port].queue.into()
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = QueueIndex> {
+        self.ports.inputs.iter().map(|port| port.queue.into())
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = QueueIndex> {
+        self.ports.outputs.iter().map(|port| port.queue.into())
+    }
+
+    pub fn ending(&self) -> Option<Ending> {
+        if let Wait::Over(ending) = self.wait { Some(ending) } else { None }
+    }
+
+    /// Whether its kind's code has yet to be synced and dropped.
+    pub fn is_open(&self) -> bool {
+        self.instance.is_some() || self.wait == Wait::Firing
+    }
+}
+
+/// The firings of one stage in one shard.
+pub(crate) struct Tally {
+    pub stage: StageId,
+    pub kind: String,
+    pub firings: u64,
+    pub nanoseconds: Time,
+}
+
+pub(crate) struct Processes {
+    /// In order of id.
+    all: IndexVec<ProcessIndex, Process>,
+    tallies: Vec<Tally>,
+    firing: Option<ProcessIndex>,
+}
+
+impl Index<ProcessIndex> for Processes {
+    type Output = Process;
+
+    #[inline]
+    fn index(&self, index: ProcessIndex) -> &Process {
+        &self.all[index]
+    }
+}
+
+impl Processes {
+    /// None of them is open yet. Each is taken to fire for `firing_time`, until it has been timed.
+    pub fn new(shard: &ShardPlan, firing_time: Time) -> Self {
+        assert!(shard.processes.is_sorted_by_key(|process| process.id), "processes come in order of id");
+        let mut tallies: Vec<Tally> = vec![];
+        let end = |&index: &u32| (index as usize, &shard.ends[index as usize]);
+        let all = shard.processes.iter().map(|plan| {
+            let inputs = plan.inputs.iter().map(end);
+            let inputs = inputs.map(|(queue, end)| InputPort::new(queue, end.footprint.read_tokens));
+            let outputs = plan.outputs.iter().map(end).map(|(queue, end)| {
+                OutputPort::new(queue, end.footprint.write_tokens, end.footprint.sizes.largest as usize)
+            });
+            let tally = tallies.iter().rposition(|tally| tally.stage == plan.stage).unwrap_or_else(|| {
+                tallies.push(Tally {
+                    stage: plan.stage,
+                    kind: plan.kind.clone(),
+                    firings: 0,
+                    nanoseconds: 0,
+                });
+                tallies.len() - 1
+            });
+            Process {
+                id: plan.id,
+                is_sink: plan.outputs.iter().any(|index| matches!(end(index).1.beyond, Beyond::Store { .. })),
+                ports: Ports::new(inputs.collect(), outputs.collect()),
+                wait: Wait::Ready,
+                since: 0,
+                blocked_since: 0,
+                wait_number: 0,
+                tally,
+                load: ProcessLoad::default(),
+                limit: Limit::None,
+                firing_time,
+                instance: None,
+                state_bytes: plan.state_bytes,
+                overfull: vec![],
+                open_outputs: plan.outputs.len(),
+            }
+        });
+        Self { all: all.collect(), tallies, firing: None }
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn indexes(&self) -> impl Iterator<Item = ProcessIndex> + use<> {
+        (0..self.len()).map(ProcessIndex::new)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Process> {
+        self.all.iter()
+    }
+
+    pub fn find(&self, id: ProcessId) -> Option<ProcessIndex> {
+        self.all.binary_search_by_key(&id, |process| process.id).ok()
+    }
+
+    pub fn tallies(&self) -> &[Tally] {
+        &self.tallies
+    }
+
+    /// The process that is in a long firing.
+    pub fn firing(&self) -> Option<ProcessIndex> {
+        self.firing
+    }
+
+    #[inline]
+    pub fn make_ready(&mut self, index: ProcessIndex, now: Time) {
+        let process = &mut self.all[index];
+        assert!(!matches!(process.wait, Wait::Firing | Wait::Over(_)), "only a waiting process is woken");
+        (process.wait, process.since) = (Wait::Ready, now);
+    }
+
+    #[inline]
+    pub fn block(&mut self, index: ProcessIndex, wait: Wait, now: Time) {
+        let process = &mut self.all[index];
+        assert!(!matches!(process.wait, Wait::Firing | Wait::Over(_)), "only a live process blocks");
+        (process.wait, process.blocked_since) = (wait, now);
+        self.renew_wait(index, now);
+    }
+
+    /// Makes its wait a new one, because what a probe saw of it no longer holds.
+    #[inline]
+    pub fn renew_wait(&mut self, index: ProcessIndex, now: Time) {
+        let process = &mut self.all[index];
+        (process.since, process.wait_number) = (now, process.wait_number.wrapping_add(1));
+    }
+
+    pub fn set_over(&mut self, index: ProcessIndex, ending: Ending, now: Time) {
+        let process = &mut self.all[index];
+        assert!(!process.is_open() && process.ending().is_none(), "a process is closed, and then ends once");
+        (process.wait, process.since) = (Wait::Over(ending), now);
+    }
+
+    /// Notes that a reader has gone. Returns whether it was the process's last.
+    pub fn close_output(&mut self, index: ProcessIndex) -> bool {
+        let open = &mut self.all[index].open_outputs;
+        *open = open.checked_sub(1).expect("an output is closed once");
+        *open == 0
+    }
+
+    /// An input from which it has taken tokens since that was last returned.
+    #[inline]
+    pub fn pop_consumed(&mut self, index: ProcessIndex) -> Option<QueueIndex> {
+        let process = &mut self.all[index];
+        process.ports.pop_consumed().map(|port| process.input(port))
+    }
+
+    /// An output to which it has written since that was last returned.
+    #[inline]
+    pub fn pop_written(&mut self, index: ProcessIndex) -> Option<QueueIndex> {
+        let process = &mut self.all[index];
+        process.ports.pop_written().map(|port| process.output(port))
+    }
+
+    #[inline]
+    pub fn note_overfull(&mut self, index: ProcessIndex, queue: QueueIndex) {
+        self.all[index].overfull.push(queue);
+    }
+
+    /// The first output that is still overfull.
+    #[inline]
+    pub fn first_overfull(
+        &mut self,
+        index: ProcessIndex,
+        is_overfull: impl Fn(QueueIndex) -> bool,
+    ) -> Option<QueueIndex> {
+        let overfull = &mut self.all[index].overfull;
+        while overfull.pop_if(|queue| !is_overfull(*queue)).is_some() {}
+        overfull.last().copied()
+    }
+
+    #[inline]
+    pub fn count_firings(&mut self, index: ProcessIndex, firings: u32, took: Time) {
+        let process = &mut self.all[index];
+        let tally = &mut self.tallies[process.tally];
+        tally.firings += u64::from(firings);
+        tally.nanoseconds += took;
+        process.load.firings += u64::from(firings);
+        process.load.nanoseconds += took;
+        if let Some(each) = took.checked_div(firings.into()) {
+            // Quick to rise, so that a process with occasional long firings stays out of the shard.
+            process.firing_time = each.max(process.firing_time * 3 / 4);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Every call of a kind's code. Such a call may block or panic, so only the shard's own thread makes it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
+use kahn_process::{Registry, Start};
+use kahn_protocol::plan::ProcessPlan;
+use kahn_protocol::time::Time;
+
+use super::{Processes, Wait};
+use crate::index::ProcessIndex;
+
+/// A fire phase, with all that it needs from the shard.
+pub struct Firing {
+    process: ProcessIndex,
+    instance: Box<dyn Process>,
+    ports: Ports,
+    queues: Vec<Queue>,
+    result: Result<()>,
+}
+
+impl Firing {
+    /// Runs the kind's code.
+    pub fn fire(&mut self) {
+        self.result = guarded(|| self.instance.fire(&mut self.queues, &mut self.ports));
+    }
+}
+
+impl Processes {
+    pub fn open(&mut self, index: ProcessIndex, plan: &ProcessPlan, registry: &Registry) -> Result<()> {
+        let kind =
+            registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
+        self.all[index].instance = Some(guarded(|| {
+            let mut instance = kahn_network::instantiate_checked(kind, serde_json::from_str(&plan.params)?)?;
+            instance.open()?;
+            Ok(instance)
+        })?);
+        Ok(())
+    }
+
+    pub fn restore(&mut self, index: ProcessIndex, state: &[u8]) -> Result<()> {
+        self.call(index, |instance, _| instance.restore(state))
+    }
+
+    pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<()> {
+        self.call(index, |instance, _| instance.start(start))
+    }
+
+    /// Fires a quick process repeatedly.
+    #[inline]
+    pub fn burst(&mut self, index: ProcessIndex, queues: &mut [Queue], quantum: Quantum) -> Result<Burst> {
+        self.call(index, |instance, ports| instance.run(queues, ports, quantum))
+    }
+
+    /// Does a read phase. Unless that is blocked, the process leaves the shard for its fire phase.
+    pub fn begin_firing(
+        &mut self,
+        index: ProcessIndex,
+        queues: &mut [Queue],
+        elapsed: Duration,
+        now: Time,
+    ) -> Result<Result<Firing, Blocked>> {
+        if let Some(blocked) =
+            self.call(index, |instance, ports| Ok(instance.read(queues, ports, elapsed)))?
+        {
+            return Ok(Err(blocked));
+        }
+        assert!(self.firing.replace(index).is_none(), "a shard has one long firing at a time");
+        let process = &mut self.all[index];
+        let instance = process.instance.take().expect("it has just read");
+        let (ports, queues) = process.ports.detached_outputs();
+        (process.wait, process.since) = (Wait::Firing, now);
+        Ok(Ok(Firing { process: index, instance, ports, queues, result: Ok(()) }))
+    }
+
+    /// Takes back a process, and what it wrote.
+    pub fn end_firing(&mut self, mut firing: Firing, queues: &mut [Queue], now: Time) -> Result<()> {
+        assert_eq!(self.firing.take(), Some(firing.process), "a firing returns to its own shard");
+        let process = &mut self.all[firing.process];
+        (process.instance, process.wait) = (Some(firing.instance), Wait::Ready);
+        firing.result?;
+        process.ports.take_writes(queues, &mut firing.ports, &firing.queues);
+        let took = now - process.since;
+        self.count_firings(firing.process, 1, took);
+        Ok(())
+    }
+
+    /// Tries the next firing twice. A sink is left out, since it may write outside the store.
+    pub fn audit(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<()> {
+        ensure!(
+            self.all[index].is_sink
+                || self.call(index, |instance, ports| instance.is_repeatable(queues, ports))?,
+            "it is not deterministic: from the same state and tokens it wrote different bytes"
+        );
+        Ok(())
+    }
+
+    pub fn is_cheap_to_save(&mut self, index: ProcessIndex) -> bool {
+        !self.all[index].is_open()
+            || self.call(index, |instance, _| Ok(instance.is_cheap_to_save())).unwrap_or(true)
+    }
+
+    /// Syncs a process and serializes its state. One that has been closed has none.
+    pub fn save(&mut self, index: ProcessIndex) -> Result<Vec<u8>> {
+        if !self.all[index].is_open() {
+            return Ok(vec![]);
+        }
+        let state = self.call(index, |instance, _| instance.sync().and_then(|()| instance.save()))?;
+        let (bytes, declared) = (state.len() as u64, self.all[index].state_bytes);
+        ensure!(bytes <= declared, "its state takes {bytes} bytes, but it declared {declared}");
+        Ok(state)
+    }
+
+    /// Syncs a process that will never fire again, and drops it.
+    pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
+        self.all[index].instance.take().map_or(Ok(()), |mut instance| guarded(move || instance.sync()))
+    }
+
+    /// Drops a process that has nothing to sync, because it ended in an earlier run or this run has stopped.
+    pub fn discard(&mut self, index: ProcessIndex) {
+        let instance = self.all[index].instance.take();
+        _ = guarded(move || {
+            drop(instance);
+            Ok(())
+        });
+    }
+
+    #[inline]
+    fn call<T>(
+        &mut self,
+        index: ProcessIndex,
+        call: impl FnOnce(&mut dyn Process, &mut Ports) -> Result<T>,
+    ) -> Result<T> {
+        let process = &mut self.all[index];
+        let instance = process.instance.as_deref_mut().expect("the process is open, and in the shard");
+        guarded(|| call(instance, &mut process.ports))
+    }
+}
+
+impl Drop for Processes {
+    /// A kind that panics as it is dropped must not end the worker.
+    fn drop(&mut self) {
+        self.indexes().for_each(|index| self.discard(index));
+    }
+}

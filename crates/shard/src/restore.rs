@@ -1,0 +1,93 @@
+//! Putting a checkpoint's pieces back into a shard's processes and queues.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kahn_network::ChannelId;
+use kahn_process::engine::{Batch, Ending};
+use kahn_protocol::budget::Staged;
+use kahn_protocol::checkpoint::{Cut, Piece};
+
+use crate::capacity::Capacity;
+use crate::channels::Channels;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::processes::Process;
+
+/// What has arrived of a checkpoint. Pieces come in any order, so they are put together at the end.
+#[derive(Default)]
+pub(crate) struct Restore {
+    /// Restoring a state runs a kind's code, so these wait for the shard's own thread.
+    snapshots: VecDeque<(ProcessIndex, Cut, Staged)>,
+    tokens: BTreeMap<ChannelId, BTreeMap<u64, Batch>>,
+    written: BTreeMap<QueueIndex, u64>,
+    grown_shares: BTreeMap<QueueIndex, u64>,
+    over: Vec<(ProcessIndex, Ending)>,
+    /// The processes that have a snapshot.
+    pub resumed: BTreeSet<ProcessIndex>,
+    /// There are no more pieces.
+    pub is_complete: bool,
+}
+
+impl Restore {
+    pub fn take_piece(&mut self, process: ProcessIndex, piece: Piece, staged: Staged) {
+        assert!(!self.is_complete, "no piece follows the last");
+        match piece {
+            Piece::Tokens { channel, first, batch } => {
+                let known = self.tokens.entry(channel).or_default().entry(first).or_default();
+                if batch.len() > known.len() {
+                    *known = batch;
+                }
+            }
+            Piece::Cut(cut) => self.snapshots.push_back((process, cut, staged)),
+        }
+    }
+
+    pub fn pop_snapshot(&mut self) -> Option<(ProcessIndex, Cut, Staged)> {
+        self.snapshots.pop_front()
+    }
+
+    /// Puts a process's ports where its snapshot had them.
+    pub fn place_ports(
+        &mut self,
+        index: ProcessIndex,
+        process: &Process,
+        cut: &Cut,
+        channels: &mut Channels,
+    ) {
+        for (queue, saved) in process.inputs().zip(&cut.inputs) {
+            channels.queue_mut(queue).drop_below(saved.position);
+            channels.queue_mut(queue).resume_at(saved.position);
+            *self.grown_shares.entry(queue).or_default() += saved.grown_share;
+        }
+        for (queue, saved) in process.outputs().zip(&cut.outputs) {
+            self.written.insert(queue, saved.position);
+            *self.grown_shares.entry(queue).or_default() += saved.grown_share;
+            channels.resume_output(queue, cut.written);
+        }
+        self.resumed.insert(index);
+        self.over.extend(cut.ending.map(|ending| (index, ending)));
+    }
+
+    /// Puts the saved tokens in their queues, and gives each queue its memory. Returns the processes that
+    /// had ended.
+    pub fn finish(mut self, channels: &mut Channels, capacity: &mut Capacity) -> Vec<(ProcessIndex, Ending)> {
+        for index in channels.indexes() {
+            let end = &channels[index];
+            let tokens = if end.is_channel() { self.tokens.remove(&end.channel) } else { None };
+            let (tokens, written) = (tokens.unwrap_or_default(), self.written.get(&index).copied());
+            self.over.extend(end.writer.zip(end.sink().and_then(|sink| sink.saved_ending)));
+            let (has_reader, queue) = (end.reader.is_some(), channels.queue_mut(index));
+            if let Some(written) = written.filter(|_| !has_reader) {
+                queue.drop_below(tokens.keys().next().map_or(written, |&first| first));
+                queue.resume_at(queue.head());
+            }
+            for (first, batch) in tokens {
+                queue.append_from(first, &batch);
+            }
+            if let Some(written) = written.filter(|&written| written < queue.head()) {
+                queue.resume_at(written);
+            }
+        }
+        capacity.start(channels, |index| self.grown_shares.get(&index).copied().unwrap_or(0));
+        self.over
+    }
+}

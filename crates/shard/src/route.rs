@@ -1,0 +1,212 @@
+//! Passing the news of one part to the others: a queue has tokens or room, a process waits or has ended.
+
+use kahn_process::engine::Ending;
+use kahn_protocol::directive::Notice;
+
+use crate::Shard;
+use crate::channels::Far;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::message::ChannelMessage;
+use crate::processes::Wait;
+use crate::snapshots::{Context, Released, Snapshots};
+use crate::staging::Waiter;
+
+impl Shard {
+    pub(crate) fn receive_on_channel(&mut self, queue: QueueIndex, message: ChannelMessage) {
+        match message {
+            ChannelMessage::Tokens(batch) => {
+                self.channels.take_tokens(queue, batch);
+                self.note_tokens(queue);
+            }
+            ChannelMessage::End(ending) => {
+                self.channels.end(queue, ending);
+                self.note_tokens(queue);
+            }
+            ChannelMessage::Credit(credit) => {
+                self.channels.take_credit(queue, credit);
+                self.send_tokens(queue);
+                self.note_room(queue);
+            }
+            ChannelMessage::Close => {
+                let useless = self.close(queue);
+                self.end_processes(useless.into_iter().collect());
+            }
+            ChannelMessage::Wave(number, message) => {
+                self.with_snapshots(|snapshots, cx| snapshots.receive(cx, queue, number, message))
+            }
+        }
+    }
+
+    /// A queue has more tokens, or has ended.
+    #[inline]
+    pub(crate) fn note_tokens(&mut self, index: QueueIndex) {
+        self.channels.note_fill(index);
+        let (end, queue) = (&self.channels[index], self.channels.queue(index));
+        let Some(reader) = end.reader else {
+            return match end.far {
+                Far::Store(_) => self.stage_output(index),
+                _ => self.send_tokens(index),
+            };
+        };
+        let is_next = match self.processes[reader].wait {
+            Wait::Read(awaited) => {
+                awaited == index && (queue.pushed() >= queue.wanted() || queue.ending().is_some())
+            }
+            wait => wait == Wait::Ready && end.writer != Some(reader),
+        };
+        if is_next {
+            self.wake(reader);
+        }
+        self.save_tokens(index);
+    }
+
+    /// A queue may have more room.
+    #[inline]
+    pub(crate) fn note_room(&mut self, queue: QueueIndex) {
+        let Some(writer) = self.channels[queue].writer else { return self.channels.owe_credit(queue) };
+        if self.processes[writer].wait == Wait::Write(queue)
+            && !self.channels.is_overfull(queue)
+            && !self.block_if_overfull(writer)
+        {
+            self.wake_later(writer);
+        }
+    }
+
+    fn send_tokens(&mut self, queue: QueueIndex) {
+        if self.snapshots.holds_tokens(queue, self.channels.queue(queue)) {
+            return;
+        }
+        let has_sent = self.channels.send_tokens(queue, &mut self.outbox);
+        self.save_tokens(queue);
+        let writer = self.channels[queue].owner();
+        if has_sent && self.processes[writer].wait == Wait::Write(queue) {
+            self.processes.renew_wait(writer, self.now);
+            self.watch(writer);
+        }
+    }
+
+    fn stage_output(&mut self, queue: QueueIndex) {
+        let sink = self.processes[self.channels[queue].owner()].id;
+        if self.channels.stage_output(queue, sink, &mut self.staging, &mut self.outbox).is_err() {
+            self.halt(Notice::Diverged(sink));
+        }
+    }
+
+    #[inline]
+    fn save_tokens(&mut self, queue: QueueIndex) {
+        if self.snapshots.is_active() {
+            self.with_snapshots(|snapshots, cx| snapshots.save_tokens(cx, queue));
+        }
+    }
+
+    /// Serves those who waited for staging room, longest first.
+    pub(crate) fn resume_staging(&mut self) {
+        while let Some(waiter) = self.staging.next_admitted() {
+            match waiter {
+                Waiter::Output(queue) => {
+                    self.channels.admit_output(queue);
+                    self.stage_output(queue);
+                    self.note_room(queue);
+                    self.with_snapshots(|snapshots, cx| snapshots.resume(cx.channels[queue].owner()));
+                }
+                Waiter::Tokens(queue) => {
+                    self.with_snapshots(|snapshots, cx| snapshots.resume_saving(cx, queue))
+                }
+                Waiter::Snapshot(process) => self.with_snapshots(|snapshots, _| snapshots.resume(process)),
+            }
+        }
+    }
+
+    /// Calls the checkpoint's part, and then sets going whatever that has stopped holding up.
+    pub(crate) fn with_snapshots<T>(&mut self, call: impl FnOnce(&mut Snapshots, &mut Context) -> T) -> T {
+        let Self { now, processes, channels, capacity, staging, alarms, outbox, snapshots, .. } = self;
+        let result = call(
+            snapshots,
+            &mut Context { now: *now, processes, channels, capacity, staging, alarms, outbox },
+        );
+        while let Some(released) = self.snapshots.pop_released() {
+            let process = match released {
+                Released::Process(process) => process,
+                Released::Queue(queue) if self.channels[queue].reader.is_none() => {
+                    self.send_tokens(queue);
+                    self.note_room(queue);
+                    continue;
+                }
+                Released::Queue(queue) => self.channels[queue].owner(),
+            };
+            if self.processes[process].wait == Wait::Saving {
+                self.wake_later(process);
+            }
+        }
+        result
+    }
+
+    /// Makes a process the next to run.
+    #[inline]
+    pub(crate) fn wake(&mut self, process: ProcessIndex) {
+        self.processes.make_ready(process, self.now);
+        self.agenda.add_next(process);
+    }
+
+    /// Lets a process run when the others have had their turn.
+    #[inline]
+    pub(crate) fn wake_later(&mut self, process: ProcessIndex) {
+        self.processes.make_ready(process, self.now);
+        self.agenda.add_later(process);
+    }
+
+    #[inline]
+    pub(crate) fn block(&mut self, process: ProcessIndex, wait: Wait) {
+        self.processes.block(process, wait, self.now);
+        self.watch(process);
+    }
+
+    #[inline]
+    pub(crate) fn block_if_overfull(&mut self, process: ProcessIndex) -> bool {
+        let overfull = self.processes.first_overfull(process, |queue| self.channels.is_overfull(queue));
+        overfull.inspect(|&queue| self.block(process, Wait::Write(queue))).is_some()
+    }
+
+    /// Ends processes, or leaves them stuck, and then any whose every reader is over. One that is still open
+    /// must be synced first, so it is left for the shard's own thread.
+    pub(crate) fn end_processes(&mut self, mut pending: Vec<(ProcessIndex, Ending)>) {
+        // Those given go first, so that none of them is taken for useless and given the wrong ending.
+        let (mut useless, mut over) = (vec![], vec![]);
+        while let Some((index, ending)) = pending.pop().or_else(|| useless.pop()) {
+            if self.processes[index].is_open() {
+                self.closing.push((index, ending));
+            } else if self.processes[index].ending().is_none() {
+                self.processes.set_over(index, ending, self.now);
+                let process = &self.processes[index];
+                over.push(process.id);
+                if ending == Ending::Ended && process.inputs().any(|queue| !self.channels[queue].is_channel())
+                {
+                    self.outbox.notify(Notice::InputUsed(process.id));
+                }
+                for port in 0..self.processes[index].ports.inputs.len() {
+                    useless.extend(self.close(self.processes[index].input(port)));
+                }
+                for port in 0..self.processes[index].ports.outputs.len() {
+                    let queue = self.processes[index].output(port);
+                    self.channels.end(queue, ending);
+                    self.note_tokens(queue);
+                }
+                self.snapshots.consider(index);
+            }
+        }
+        self.outbox.report_over(over);
+    }
+
+    /// Drops a queue's tokens, now and for ever. Returns its writer if that is left with no reader at all.
+    fn close(&mut self, queue: QueueIndex) -> Option<(ProcessIndex, Ending)> {
+        if self.channels[queue].closed {
+            return None;
+        }
+        self.with_snapshots(|snapshots, cx| snapshots.close(cx, queue));
+        self.channels.close(queue, &mut self.outbox);
+        self.capacity.shrink(&mut self.channels, queue, 0);
+        let writer = self.channels[queue].writer?;
+        self.note_room(queue);
+        self.processes.close_output(writer).then_some((writer, Ending::Stuck))
+    }
+}

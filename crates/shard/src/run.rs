@@ -1,0 +1,274 @@
+//! What only the shard's own thread does, because it runs kinds' code: restoring, firing, saving and closing.
+//!
+//! There are two ways to fire. A quick process fires many times in a burst, and a slow one once, outside the
+//! shard, so that other threads can attend to the shard meanwhile.
+
+use std::time::Duration;
+
+use kahn_network::ProcessId;
+use kahn_process::Start;
+use kahn_process::engine::{Blocked, Ending, Quantum};
+use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, Time};
+
+use crate::alarms::Alarm;
+use crate::index::ProcessIndex;
+use crate::message::Report;
+use crate::processes::{Firing, Limit, Wait};
+use crate::restore::Restore;
+use crate::{Phase, Shard};
+
+/// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
+pub(crate) const QUANTUM: Time = 100 * MICROSECOND;
+const QUANTUM_FIRINGS: u64 = 4096;
+/// A source's burst is what travels down a chain together. Short tokens fill one page, and long ones the
+/// first-level cache.
+const SHORT_SOURCE_BURST_BYTES: u32 = 15 << 10;
+const LONG_SOURCE_BURST_BYTES: u32 = 31 << 10;
+const STAGE_BURST_BYTES: u32 = 128 << 10;
+/// [`Shard::run`] returns after this long or this many turns, for messages to be sent and taken.
+const SLICE: Time = 200 * MICROSECOND;
+const SLICE_TURNS: u32 = 256;
+
+/// What [`Shard::run`] leaves to its driver.
+pub enum Turn {
+    /// Nothing can run until a message or the next alarm.
+    Idle,
+    /// There is more to run.
+    Busy,
+    /// A firing that may be long. Call [`Firing::fire`], during which other threads may attend to the
+    /// shard, and then [`Shard::complete`].
+    Fire(Firing),
+}
+
+impl Shard {
+    /// Runs processes for a short while. `entering` is told of each process before its code runs, so that
+    /// one that never returns can be named.
+    pub fn run(&mut self, clock: &impl Clock, entering: impl Fn(ProcessId)) -> Turn {
+        assert!(self.processes.firing().is_none(), "a shard runs on one thread at a time");
+        self.restore_states(&entering);
+        self.attend(clock);
+        self.report_growths();
+        if !matches!(self.phase, Phase::Running { .. }) {
+            return Turn::Idle;
+        }
+        self.agenda.set_idle(self.now, false);
+        let until = self.now + SLICE;
+        let mut turn = Turn::Busy;
+        for _ in 0..SLICE_TURNS {
+            if !self.closing.is_empty() || self.snapshots.has_candidates() {
+                self.close_processes(&entering);
+                self.take_snapshots(&entering);
+                self.now = clock.now();
+            }
+            let (processes, is_running) = (&self.processes, matches!(self.phase, Phase::Running { .. }));
+            let is_ready = |process| is_running && processes[process].wait == Wait::Ready;
+            let Some(process) = self.agenda.choose(self.now, is_ready) else {
+                self.agenda.set_idle(self.now, true);
+                turn = Turn::Idle;
+                break;
+            };
+            entering(self.processes[process].id);
+            if !self.may_fire(process) {
+                continue;
+            }
+            if self.processes[process].firing_time < QUANTUM {
+                self.fire_burst(process, clock);
+            } else if let Some(firing) = self.begin_firing(process) {
+                turn = Turn::Fire(firing);
+                break;
+            }
+            if self.now >= until {
+                break;
+            }
+        }
+        self.channels.send_credit(&mut self.outbox);
+        turn
+    }
+
+    /// Takes back a firing, with what it wrote.
+    pub fn complete(&mut self, now: Time, firing: Firing) {
+        self.now = now;
+        let process = self.processes.firing().expect("a firing is out");
+        match self.processes.end_firing(firing, self.channels.queues_mut(), now) {
+            Ok(()) => self.settle(process, None),
+            Err(error) => self.fail(process, &error),
+        }
+    }
+
+    fn restore_states(&mut self, entering: impl Fn(ProcessId)) {
+        let Phase::Restoring(restore) = &mut self.phase else { return };
+        while let Some((process, cut, _staged)) = restore.pop_snapshot() {
+            restore.place_ports(process, &self.processes[process], &cut, &mut self.channels);
+            entering(self.processes[process].id);
+            if cut.ending.is_none()
+                && let Err(error) = self.processes.restore(process, &cut.state)
+            {
+                return self.fail(process, &error.context("its saved state cannot be restored"));
+            }
+        }
+        if restore.is_complete {
+            let restore = std::mem::take(&mut **restore);
+            self.start_processes(restore, entering);
+        }
+    }
+
+    /// A process that has ended is not started: a sink would take its complete output for an old job's.
+    fn start_processes(&mut self, mut restore: Restore, entering: impl Fn(ProcessId)) {
+        let resumed = std::mem::take(&mut restore.resumed);
+        let over = restore.finish(&mut self.channels, &mut self.capacity);
+        for &(process, _) in &over {
+            entering(self.processes[process].id);
+            self.processes.discard(process);
+        }
+        for process in self.processes.indexes() {
+            entering(self.processes[process].id);
+            let start = if resumed.contains(&process) { Start::Restored } else { Start::Fresh };
+            if self.processes[process].is_open()
+                && let Err(error) = self.processes.start(process, start)
+            {
+                return self.fail(process, &error);
+            }
+        }
+        self.phase = Phase::Ready { over };
+        self.outbox.reports.push(Report::Ready);
+    }
+
+    fn close_processes(&mut self, entering: impl Fn(ProcessId)) {
+        while !self.closing.is_empty() {
+            let closing = std::mem::take(&mut self.closing);
+            for &(process, _) in &closing {
+                entering(self.processes[process].id);
+                if let Err(error) = self.processes.close(process) {
+                    return self.fail(process, &error);
+                }
+            }
+            // The first ending that a process was given is the one that counts.
+            self.end_processes(closing.into_iter().rev().collect());
+        }
+    }
+
+    fn take_snapshots(&mut self, entering: impl Fn(ProcessId)) {
+        while let Some((process, may_wait)) = self.with_snapshots(|snapshots, cx| snapshots.next_due(cx)) {
+            entering(self.processes[process].id);
+            if (may_wait && !self.processes.is_cheap_to_save(process))
+                || !self.with_snapshots(|snapshots, cx| snapshots.admit(cx, process))
+            {
+                continue;
+            }
+            match self.processes.save(process) {
+                Ok(state) => self.with_snapshots(|snapshots, cx| snapshots.record(cx, process, state)),
+                Err(error) => return self.fail(process, &error),
+            }
+        }
+    }
+
+    /// If a ready process may not fire, this also sets what it waits for.
+    #[inline]
+    fn may_fire(&mut self, index: ProcessIndex) -> bool {
+        if self.block_if_overfull(index) {
+            return false;
+        }
+        let process = &self.processes[index];
+        if process.firings_allowed(self.channels.queues()) == 0 {
+            match process.limit {
+                Limit::End(_) => self.closing.push((index, Ending::Ended)),
+                _ => self.block(index, Wait::Timer),
+            }
+        } else if self.snapshots.is_active()
+            && self.with_snapshots(|snapshots, cx| snapshots.holds_process(cx, index))
+        {
+            self.block(index, Wait::Saving);
+        } else if self.is_auditing
+            && let Err(error) = self.processes.audit(index, self.channels.queues_mut())
+        {
+            self.fail(index, &error);
+        } else {
+            return true;
+        }
+        false
+    }
+
+    /// A source that knows its end goes there at full speed.
+    #[inline]
+    fn age_for_pacing(&self, index: ProcessIndex) -> Duration {
+        if matches!(self.processes[index].limit, Limit::End(_)) { Duration::MAX } else { self.job_age() }
+    }
+
+    #[inline]
+    fn fire_burst(&mut self, index: ProcessIndex, clock: &impl Clock) {
+        let (began, process) = (self.now, &self.processes[index]);
+        let most = if self.snapshots.is_saving_inputs(index) || self.is_auditing {
+            1
+        } else {
+            QUANTUM_FIRINGS.min(process.firings_allowed(self.channels.queues()))
+        };
+        let bytes = match process.outputs().next() {
+            _ if !process.ports.inputs.is_empty() => STAGE_BURST_BYTES,
+            Some(output) if !self.channels[output].has_short_tokens() => LONG_SOURCE_BURST_BYTES,
+            _ => SHORT_SOURCE_BURST_BYTES,
+        };
+        let firings = (QUANTUM / process.firing_time.max(1)).clamp(1, most) as u32;
+        let quantum = Quantum { firings, bytes, elapsed: self.age_for_pacing(index) };
+        let burst = self.processes.burst(index, self.channels.queues_mut(), quantum);
+        self.now = clock.now();
+        match burst {
+            Ok(burst) => {
+                self.processes.count_firings(index, burst.firings, self.now - began);
+                self.settle(index, burst.blocked);
+            }
+            Err(error) => self.fail(index, &error),
+        }
+    }
+
+    fn begin_firing(&mut self, index: ProcessIndex) -> Option<Firing> {
+        let elapsed = self.age_for_pacing(index);
+        match self.processes.begin_firing(index, self.channels.queues_mut(), elapsed, self.now) {
+            Ok(Ok(firing)) => {
+                self.settle_inputs(index);
+                return Some(firing);
+            }
+            Ok(Err(blocked)) => self.settle(index, Some(blocked)),
+            Err(error) => self.fail(index, &error),
+        }
+        None
+    }
+
+    #[inline]
+    fn settle_inputs(&mut self, process: ProcessIndex) {
+        while let Some(queue) = self.processes.pop_consumed(process) {
+            self.channels.note_moved(queue, self.now);
+            self.note_room(queue);
+        }
+    }
+
+    /// Tells a process's neighbours what it read and wrote, and decides what it waits for next.
+    fn settle(&mut self, process: ProcessIndex, blocked: Option<Blocked>) {
+        self.settle_inputs(process);
+        while let Some(queue) = self.processes.pop_written(process) {
+            self.note_tokens(queue);
+            if self.channels.is_overfull(queue) {
+                self.processes.note_overfull(process, queue);
+            }
+        }
+        if let Some(Blocked::Reading(port)) = blocked {
+            // A blocked reader has room for the token that it wants, whatever the capacity.
+            self.note_room(self.processes[process].input(port));
+        }
+        match blocked {
+            Some(Blocked::Ended) => self.closing.push((process, Ending::Ended)),
+            Some(Blocked::Stuck) => self.closing.push((process, Ending::Stuck)),
+            _ if self.block_if_overfull(process) => {}
+            Some(Blocked::Reading(port)) => {
+                self.block(process, Wait::Read(self.processes[process].input(port)))
+            }
+            Some(Blocked::Until(due)) => {
+                let delay = u64::try_from(due.saturating_sub(self.job_age()).as_nanos()).unwrap_or(Time::MAX);
+                self.block(process, Wait::Timer);
+                // Fast paced sources are woken for several tokens at a time.
+                self.alarms.set(self.now.saturating_add(delay.max(MILLISECOND / 2)), Alarm::Due(process));
+            }
+            None => self.wake_later(process),
+        }
+        self.snapshots.consider(process);
+    }
+}

@@ -1,0 +1,258 @@
+//! The shard's part of a checkpoint.
+//!
+//! Each process takes a snapshot at a firing boundary of its own. The snapshots make a checkpoint if, on each
+//! channel, the tokens from the reader's position up to the writer's (the marker) are saved too. A process
+//! therefore waits to read up to its markers, and then nothing need be saved. It never holds an input back: a
+//! reader that is ahead just drops some tokens after a restore.
+//!
+//! This file has the checkpoint's progress, `process` each snapshot, and `tokens` what lies between them.
+
+mod process;
+mod tokens;
+
+use index_vec::IndexVec;
+use kahn_network::ProcessId;
+use kahn_process::engine::Queue;
+use kahn_protocol::checkpoint::{Piece, TokenSpan};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+
+use self::process::ProcessState;
+use self::tokens::{Duty, QueueState};
+use crate::alarms::{Alarm, Alarms};
+use crate::capacity::Capacity;
+use crate::channels::Channels;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::message::{ChannelMessage, Outbox, Report, WaveMessage};
+use crate::processes::Processes;
+use crate::staging::Staging;
+
+/// A shard waits a second for its queues to be read, and a second more for each this many bytes in them...
+const DRAIN_BYTES_PER_SECOND: u64 = 10 << 20;
+/// ...or for its worker's share of this many, since a backlog that is spread thin still goes to one store.
+const JOB_DRAIN_BYTES_PER_SECOND: u64 = 100 << 20;
+/// An urgent checkpoint saves a backlog at once only if the worker's memory is this many times as large.
+const URGENT_PARTS: u64 = 32;
+/// The longest wait, for queues or for a state to be cheap to save.
+const LONGEST_WAIT: Time = 120 * SECOND;
+const REVIEW_PERIOD: Time = 250 * MILLISECOND;
+
+/// What a checkpoint reads of the shard, and where its results go.
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub processes: &'a Processes,
+    pub channels: &'a Channels,
+    pub capacity: &'a Capacity,
+    pub staging: &'a mut Staging,
+    pub alarms: &'a mut Alarms,
+    pub outbox: &'a mut Outbox,
+}
+
+/// Something that the checkpoint may have stopped holding up.
+pub(crate) enum Released {
+    /// It may fire.
+    Process(ProcessIndex),
+    /// Its tokens may be sent.
+    Queue(QueueIndex),
+}
+
+/// The latest checkpoint.
+#[derive(Default)]
+struct Checkpoint {
+    number: u64,
+    is_active: bool,
+    /// The last one that was committed, once the order for this one has come.
+    committed: Option<u64>,
+    began: Time,
+    /// When the shard's sources had all taken snapshots. Before that, readers have no marker to read up to.
+    draining_since: Time,
+    drain_bytes_per_second: u64,
+    /// The first second of draining is waived.
+    is_urgent: bool,
+    /// Queues have had their time to drain, and what is left in them is saved.
+    saves_backlogs: bool,
+    /// States are saved even if that is dear.
+    is_overdue: bool,
+    /// Snapshots still to take, and queues with tokens still to save.
+    unfinished: usize,
+    fed: Vec<(ProcessId, u64)>,
+}
+
+pub(crate) struct Snapshots {
+    checkpoint: Checkpoint,
+    processes: IndexVec<ProcessIndex, ProcessState>,
+    queues: IndexVec<QueueIndex, QueueState>,
+    /// Processes whose time may have come. Saving runs a kind's code, so it waits for the shard's own thread.
+    candidates: Vec<ProcessIndex>,
+    released: Vec<Released>,
+}
+
+impl Snapshots {
+    pub fn new(processes: usize, queues: usize) -> Self {
+        Self {
+            checkpoint: Checkpoint::default(),
+            processes: std::iter::repeat_with(Default::default).take(processes).collect(),
+            queues: std::iter::repeat_with(Default::default).take(queues).collect(),
+            candidates: vec![],
+            released: vec![],
+        }
+    }
+
+    /// Whether a checkpoint is under way. Otherwise nothing here holds anything up.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.checkpoint.is_active
+    }
+
+    pub fn pop_released(&mut self) -> Option<Released> {
+        self.released.pop()
+    }
+
+    /// Takes the leader's order.
+    pub fn begin(&mut self, cx: &mut Context, number: u64, committed: u64, workers: u32) {
+        if self.join(cx.now, number) {
+            self.checkpoint.committed = Some(committed);
+            self.checkpoint.drain_bytes_per_second =
+                DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(workers));
+            cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
+            self.consider_all();
+        }
+    }
+
+    /// A marker can overtake the order, so either begins a checkpoint. Returns whether it is under way.
+    fn join(&mut self, now: Time, number: u64) -> bool {
+        if number > self.checkpoint.number {
+            self.clear(true);
+            self.checkpoint = Checkpoint {
+                number,
+                is_active: true,
+                began: now,
+                draining_since: now,
+                unfinished: self.processes.len(),
+                ..Checkpoint::default()
+            };
+        }
+        number == self.checkpoint.number && self.checkpoint.is_active
+    }
+
+    pub fn urge(&mut self, cx: &mut Context, number: u64) {
+        if self.join(cx.now, number) {
+            self.checkpoint.is_urgent = true;
+            self.review(cx);
+        }
+    }
+
+    pub fn abandon(&mut self, now: Time, number: u64) {
+        if self.join(now, number) {
+            self.checkpoint.is_active = false;
+            self.clear(false);
+        }
+    }
+
+    /// After a failure nothing of the shard may be saved.
+    pub fn void(&mut self) {
+        (self.checkpoint.number, self.checkpoint.is_active) = (u64::MAX, false);
+        self.queues.iter_mut().for_each(QueueState::clear);
+    }
+
+    fn clear(&mut self, is_pending: bool) {
+        for (index, queue) in self.queues.iter_mut_enumerated() {
+            if queue.duty != Duty::None {
+                self.released.push(Released::Queue(index));
+            }
+            queue.clear();
+        }
+        for (index, process) in self.processes.iter_mut_enumerated() {
+            if process.may_be_held() {
+                self.released.push(Released::Process(index));
+            }
+            *process = ProcessState::new(is_pending);
+        }
+        self.candidates.clear();
+    }
+
+    /// Sees whether the checkpoint has waited long enough for queues to drain.
+    pub fn review(&mut self, cx: &mut Context) {
+        let checkpoint = &mut self.checkpoint;
+        if !checkpoint.is_active || checkpoint.committed.is_none() || checkpoint.is_overdue {
+            return;
+        }
+        let queued: u64 = cx.channels.queues().iter().map(Queue::weight).sum();
+        let mut processes = self.processes.iter().zip(cx.processes.iter());
+        if processes.any(|(state, process)| state.is_pending && process.ports.inputs.is_empty()) {
+            checkpoint.draining_since = cx.now;
+        }
+        let waited = (cx.now - checkpoint.draining_since) / SECOND
+            + u64::from(checkpoint.is_urgent && queued <= cx.capacity.budget().limit() / URGENT_PARTS);
+        checkpoint.is_overdue = cx.now - checkpoint.began >= LONGEST_WAIT;
+        checkpoint.saves_backlogs =
+            checkpoint.is_overdue || waited > queued / checkpoint.drain_bytes_per_second;
+        if checkpoint.saves_backlogs {
+            self.consider_all();
+        }
+        cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
+    }
+
+    /// Takes a message from the other end of a channel.
+    pub fn receive(&mut self, cx: &mut Context, queue: QueueIndex, number: u64, message: WaveMessage) {
+        if !self.join(cx.now, number) {
+            return;
+        }
+        match message {
+            WaveMessage::Marker(position) | WaveMessage::Handoff(position) => {
+                self.take_marker(cx, queue, position)
+            }
+            WaveMessage::Hurry => self.hurry(cx, queue),
+            WaveMessage::SaveRest if self.queues[queue].duty == Duty::Sending => {
+                self.tell(cx, queue, WaveMessage::Handoff(cx.channels.queue(queue).head()));
+                self.begin_saving(cx, queue);
+            }
+            WaveMessage::SaveRest => {}
+        }
+    }
+
+    fn take_marker(&mut self, cx: &mut Context, queue: QueueIndex, position: u64) {
+        self.queues[queue].until = Some(position);
+        self.save_tokens(cx, queue);
+        let reader = cx.channels[queue].reader.expect("markers go to readers");
+        self.released.push(Released::Process(reader));
+        self.consider(reader);
+    }
+
+    fn hurry(&mut self, cx: &mut Context, queue: QueueIndex) {
+        match cx.channels[queue].writer {
+            Some(writer) => {
+                self.processes[writer].is_hurried = true;
+                self.consider(writer);
+            }
+            None => self.tell(cx, queue, WaveMessage::Hurry),
+        }
+    }
+
+    fn tell(&self, cx: &mut Context, queue: QueueIndex, message: WaveMessage) {
+        cx.channels[queue].tell(ChannelMessage::Wave(self.checkpoint.number, message), cx.outbox);
+    }
+
+    fn report_piece(
+        &self,
+        cx: &mut Context,
+        process: ProcessIndex,
+        tokens: Option<TokenSpan>,
+        piece: Piece,
+        bytes: u64,
+    ) {
+        let (wave, process, staged) =
+            (self.checkpoint.number, cx.processes[process].id, cx.staging.charge(bytes));
+        cx.outbox.reports.push(Report::Piece { wave, process, tokens, piece, staged });
+    }
+
+    fn finish_one(&mut self, cx: &mut Context) {
+        let checkpoint = &mut self.checkpoint;
+        assert!(checkpoint.is_active && checkpoint.unfinished > 0, "each duty is counted once");
+        checkpoint.unfinished -= 1;
+        if checkpoint.unfinished == 0 {
+            checkpoint.is_active = false;
+            let fed = std::mem::take(&mut checkpoint.fed);
+            cx.outbox.reports.push(Report::WaveDone { wave: checkpoint.number, fed });
+        }
+    }
+}

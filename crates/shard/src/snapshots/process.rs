@@ -1,0 +1,179 @@
+//! When one process takes its snapshot, and what that holds.
+
+use kahn_protocol::checkpoint::{Cut, Piece, PortCut};
+
+use super::tokens::Duty;
+use super::{Context, Released, Snapshots};
+use crate::channels::Far;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::message::WaveMessage;
+use crate::staging::Waiter;
+
+/// Saving this little is cheaper than waiting for it to be read.
+const TRIFLING_WEIGHT: u64 = 512;
+
+/// A process's part in the checkpoint.
+#[derive(Default)]
+pub(super) struct ProcessState {
+    /// It has yet to take its snapshot.
+    pub is_pending: bool,
+    /// A reader cannot go on without its marker.
+    pub is_hurried: bool,
+    is_candidate: bool,
+    awaits_staging: bool,
+    /// The inputs before this one need no more waiting for.
+    next_input: usize,
+    /// How many of its inputs have tokens still to save.
+    pub saving: usize,
+}
+
+impl ProcessState {
+    pub fn new(is_pending: bool) -> Self {
+        Self { is_pending, ..Self::default() }
+    }
+
+    pub fn may_be_held(&self) -> bool {
+        self.awaits_staging || self.saving > 0
+    }
+}
+
+impl Snapshots {
+    /// Notes that a process's time may have come.
+    #[inline]
+    pub fn consider(&mut self, index: ProcessIndex) {
+        if self.is_active() {
+            let state = &mut self.processes[index];
+            if state.is_pending && !std::mem::replace(&mut state.is_candidate, true) {
+                self.candidates.push(index);
+            }
+        }
+    }
+
+    pub(super) fn consider_all(&mut self) {
+        (0..self.processes.len()).rev().for_each(|index| self.consider(index.into()));
+    }
+
+    #[inline]
+    pub fn has_candidates(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
+    /// A process that has read up to its markers, and whether it may wait for a moment when saving is cheap.
+    pub fn next_due(&mut self, cx: &Context) -> Option<(ProcessIndex, bool)> {
+        while let Some(index) = self.candidates.pop() {
+            let state = &mut self.processes[index];
+            state.is_candidate = false;
+            if !self.checkpoint.is_active || self.checkpoint.committed.is_none() || state.awaits_staging {
+                continue;
+            }
+            if state.is_hurried || !cx.processes[index].is_open() {
+                return Some((index, false));
+            }
+            if self.has_reached_markers(cx, index) {
+                return Some((index, !self.checkpoint.is_overdue));
+            }
+        }
+        None
+    }
+
+    fn has_reached_markers(&mut self, cx: &Context, index: ProcessIndex) -> bool {
+        let (process, next_input) = (&cx.processes[index], &mut self.processes[index].next_input);
+        while *next_input < process.ports.inputs.len() {
+            let input = process.input(*next_input);
+            let (end, head) = (&cx.channels[input], cx.channels.queue(input).head());
+            let is_reached = self.queues[input].until.is_some_and(|marker| {
+                let unread = marker.saturating_sub(head).saturating_mul(end.footprint.sizes.heaviest());
+                self.checkpoint.saves_backlogs || unread <= TRIFLING_WEIGHT
+            });
+            if !is_reached && !end.feedback && end.is_channel() {
+                return false;
+            }
+            *next_input += 1;
+        }
+        true
+    }
+
+    /// Whether there is room for a snapshot that is due. If not, the process waits for [`Snapshots::resume`].
+    pub fn admit(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
+        // A sink's position is only known once its queue to the store is empty.
+        let process = &cx.processes[index];
+        let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
+        let has_room = !has_output && cx.staging.admit(Waiter::Snapshot(index));
+        self.processes[index].awaits_staging = !has_room;
+        has_room
+    }
+
+    pub fn resume(&mut self, index: ProcessIndex) {
+        self.processes[index].awaits_staging = false;
+        self.consider(index);
+        self.released.push(Released::Process(index));
+    }
+
+    /// Whether tokens that a process reads now may have to be saved first.
+    #[inline]
+    pub fn is_saving_inputs(&self, index: ProcessIndex) -> bool {
+        self.is_active() && self.processes[index].saving > 0
+    }
+
+    /// Whether a process must not fire yet: its snapshot is due but has no room, or it would consume tokens
+    /// that are still to be saved.
+    pub fn holds_process(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
+        let process = &cx.processes[index];
+        self.processes[index].awaits_staging
+            || (self.is_saving_inputs(index) && process.inputs().any(|input| self.holds_reader(cx, input)))
+    }
+
+    /// Reports a process's snapshot, sends its markers, and begins to save its inputs.
+    pub fn record(&mut self, cx: &mut Context, index: ProcessIndex, state: Vec<u8>) {
+        assert!(std::mem::take(&mut self.processes[index].is_pending), "a process is saved once");
+        let (process, channels, capacity) = (&cx.processes[index], cx.channels, cx.capacity);
+        let input = |queue: QueueIndex| PortCut {
+            position: channels.queue(queue).head(),
+            grown_share: capacity.grown_share(channels, queue),
+        };
+        let output = |queue: QueueIndex| PortCut {
+            position: channels.queue(queue).pushed(),
+            grown_share: if channels[queue].reader.is_none() {
+                capacity.grown_share(channels, queue)
+            } else {
+                0
+            },
+        };
+        let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
+        let cut = Cut {
+            ending: process.ending(),
+            inputs: process.inputs().map(input).collect(),
+            outputs: process.outputs().map(output).collect(),
+            written: sink.map(|sink| sink.written).unwrap_or_default(),
+            state: state.into(),
+        };
+        let bytes = cut.state.len() + size_of::<PortCut>() * (cut.inputs.len() + cut.outputs.len());
+        self.report_piece(cx, index, None, Piece::Cut(cut), bytes as u64);
+
+        for queue in process.outputs() {
+            let marker = channels.queue(queue).pushed();
+            match channels[queue].far {
+                Far::Nothing => self.take_marker(cx, queue, marker),
+                Far::Reader(_) => {
+                    self.tell(cx, queue, WaveMessage::Marker(marker));
+                    (self.queues[queue].until, self.queues[queue].duty) = (Some(marker), Duty::Sending);
+                    self.checkpoint.unfinished += 1;
+                    self.save_tokens(cx, queue);
+                }
+                _ => {}
+            }
+        }
+        for queue in process.inputs() {
+            let end = &channels[queue];
+            if !end.is_channel() {
+                let offset = channels.queue(queue).head().saturating_mul(end.footprint.sizes.heaviest());
+                self.checkpoint.fed.push((process.id, offset));
+            } else if !end.closed {
+                self.processes[index].saving += 1;
+                self.checkpoint.unfinished += 1;
+                self.begin_saving(cx, queue);
+            }
+        }
+        self.finish_one(cx);
+    }
+}

@@ -1,0 +1,154 @@
+//! Saving the tokens that lie between a reader's snapshot and its writer's.
+//!
+//! The reader saves those that it has received, and the writer the rest. No token leaves its queue before
+//! it is saved, so a checkpoint needs no memory but staging room.
+
+use kahn_process::engine::Queue;
+use kahn_protocol::checkpoint::{Piece, TokenSpan};
+use kahn_protocol::directive::Notice;
+
+use super::{Context, Released, Snapshots};
+use crate::index::QueueIndex;
+use crate::message::{Report, WaveMessage};
+use crate::staging::Waiter;
+
+/// How much a process may read past its snapshot while it lacks a marker. All of it must be restored at once.
+const LOGGED_WEIGHT: u64 = 16 << 10;
+/// A piece is at most this heavy, and a small part of the staging room: each thread may pass that by one.
+const PIECE_WEIGHT: u64 = 1 << 20;
+
+/// A queue's part in the checkpoint.
+#[derive(Default)]
+pub(super) struct QueueState {
+    /// It saves no token from here on: the marker, or where the writer took over.
+    pub until: Option<u64>,
+    pub duty: Duty,
+    has_asked: bool,
+    awaits_staging: bool,
+    /// A checkpoint in which it saved tokens, and up to where.
+    saved: (u64, u64),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Duty {
+    #[default]
+    None,
+    /// The writer has taken its snapshot. What it sends becomes the reader's to save.
+    Sending,
+    Saving {
+        next: u64,
+        consumed_before: u64,
+    },
+}
+
+impl QueueState {
+    /// Forgets the checkpoint, but not what was saved in it.
+    pub fn clear(&mut self) {
+        *self = Self { saved: self.saved, ..Self::default() };
+    }
+
+    /// The first token in the queue that must be saved before it leaves.
+    fn first_unsaved(&self, queue: &Queue) -> Option<u64> {
+        let Duty::Saving { next, .. } = self.duty else { return None };
+        (next < queue.pushed().min(self.until.unwrap_or(u64::MAX))).then_some(next)
+    }
+}
+
+impl Snapshots {
+    /// Whether a queue holds tokens that must be saved before they leave it.
+    #[inline]
+    pub fn holds_tokens(&self, index: QueueIndex, queue: &Queue) -> bool {
+        self.is_active() && self.queues[index].first_unsaved(queue).is_some()
+    }
+
+    pub(super) fn holds_reader(&mut self, cx: &mut Context, index: QueueIndex) -> bool {
+        let (state, queue) = (&self.queues[index], cx.channels.queue(index));
+        let next_read = cx.channels[index].footprint.read_weight();
+        let lacks_marker = matches!(state.duty, Duty::Saving { consumed_before, .. } if state.until.is_none()
+            && queue.consumed_weight() - consumed_before + next_read > LOGGED_WEIGHT);
+        if lacks_marker {
+            self.hurry(cx, index);
+        }
+        lacks_marker || self.holds_tokens(index, queue)
+    }
+
+    /// Goes on saving, now that staging has room.
+    pub fn resume_saving(&mut self, cx: &mut Context, index: QueueIndex) {
+        self.queues[index].awaits_staging = false;
+        self.save_tokens(cx, index);
+        self.released.push(Released::Queue(index));
+    }
+
+    pub(super) fn begin_saving(&mut self, cx: &mut Context, index: QueueIndex) {
+        let (state, end, queue) = (&mut self.queues[index], &cx.channels[index], cx.channels.queue(index));
+        let mut next = queue.head();
+        // What the last checkpoint saved of this backlog need not be written again.
+        if Some(state.saved.0) == self.checkpoint.committed && state.saved.1 > next {
+            let (wave, process) = (self.checkpoint.number, cx.processes[end.owner()].id);
+            cx.outbox.reports.push(Report::Keep { wave, process, channel: end.channel, first: next });
+            next = state.saved.1;
+        }
+        state.duty = Duty::Saving { next, consumed_before: queue.consumed_weight() };
+        self.save_tokens(cx, index);
+    }
+
+    /// Saves the tokens that are this queue's to save, as far as they have come and there is room.
+    pub fn save_tokens(&mut self, cx: &mut Context, index: QueueIndex) {
+        if self.queues[index].duty == Duty::None {
+            return;
+        }
+        let (end, queue) = (&cx.channels[index], cx.channels.queue(index));
+        while let Some(first) = self.queues[index].first_unsaved(queue) {
+            let state = &mut self.queues[index];
+            if state.awaits_staging || !cx.staging.admit(Waiter::Tokens(index)) {
+                state.awaits_staging = true;
+                break;
+            }
+            let most = PIECE_WEIGHT.min(cx.staging.budget().staging_limit() / 32);
+            let batch = queue.copy(first, state.until.unwrap_or(u64::MAX), 1, most);
+            let indexes = first..first + batch.len();
+            if let Duty::Saving { next, .. } = &mut state.duty {
+                *next = indexes.end;
+            }
+            let weight =
+                batch.runs().map(|run| run.shape()).map(|(len, count)| queue.weigh(len) * count as u64).sum();
+            let span = TokenSpan { channel: end.channel, indexes, weight };
+            let piece = Piece::Tokens { channel: end.channel, first, batch };
+            self.report_piece(cx, end.owner(), Some(span), piece, end.footprint.staged(weight));
+        }
+        let state = &mut self.queues[index];
+        let Some(until) = state.until else { return };
+        let done_up_to = if let Duty::Saving { next, .. } = state.duty { next } else { queue.head() };
+        if done_up_to >= until {
+            if state.duty != Duty::Sending {
+                state.saved = (self.checkpoint.number, done_up_to);
+            }
+            state.duty = Duty::None;
+            if let Some(reader) = end.reader {
+                self.processes[reader].saving -= 1;
+            }
+            self.finish_one(cx);
+        } else if end.writer.is_none()
+            && queue.pushed() < until
+            && !std::mem::replace(&mut state.has_asked, true)
+        {
+            // The rest may never get credit, so the writer must save it.
+            self.tell(cx, index, WaveMessage::SaveRest);
+        }
+    }
+
+    /// A reader that goes away between its snapshot and the saving of its input takes needed tokens with it.
+    pub fn close(&mut self, cx: &mut Context, index: QueueIndex) {
+        match self.queues[index].duty {
+            Duty::None => {}
+            Duty::Sending => {
+                self.queues[index].duty = Duty::None;
+                self.finish_one(cx);
+            }
+            Duty::Saving { .. } => {
+                cx.outbox.reports.push(Report::Notice(Notice::Spoiled(self.checkpoint.number)));
+                self.abandon(cx.now, self.checkpoint.number);
+            }
+        }
+    }
+}
