@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -16,12 +16,55 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// A file system commits syncs that wait together as one.
 const SYNCS_AT_ONCE: usize = 16;
 
-/// A file `NAME.bin` for each of any number of sinks. Until [`SinkFiles::finish`] they are called
-/// `NAME.bin.partial`, so a failed export neither looks whole nor spoils an earlier one.
+/// A file `NAME.bin` for each of any number of sinks. Until [`SinkFiles::finish`] they are in a folder
+/// of their own, so an export neither looks whole before it is, nor spoils another.
 pub struct SinkFiles {
     /// The directory, and those above it up to the first that was there before.
     directories: Vec<PathBuf>,
     files: BTreeMap<ProcessId, SinkFile>,
+    /// Kept for its removal.
+    _folder: PartialFolder,
+}
+
+/// The folder of one export's unfinished files. It is locked while its export lives, and then deleted.
+struct PartialFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl PartialFolder {
+    const PREFIX: &str = ".kahn-partial-";
+    const LOCK: &str = "lock";
+
+    fn create(directory: &Path) -> io::Result<Self> {
+        let path = directory.join(format!("{}{:016x}", Self::PREFIX, fastrand::u64(..)));
+        fs::create_dir(&path)?;
+        let lock = File::create(path.join(Self::LOCK))?;
+        // It is empty until it is locked. On a file system without locks it stays so, and is never cleared away.
+        if lock.try_lock().is_ok() {
+            lock.set_len(1)?;
+        }
+        Ok(Self { path, _lock: lock })
+    }
+
+    /// Clears away the folders of exports that were killed.
+    fn remove_abandoned(directory: &Path) {
+        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(Self::PREFIX)
+                && let Ok(lock) = File::options().write(true).open(entry.path().join(Self::LOCK))
+                && lock.metadata().is_ok_and(|lock| lock.len() > 0)
+                && lock.try_lock().is_ok()
+            {
+                fs::remove_dir_all(entry.path()).ok();
+            }
+        }
+    }
+}
+
+impl Drop for PartialFolder {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.path).ok();
+    }
 }
 
 struct SinkFile {
@@ -49,13 +92,16 @@ impl SinkFiles {
         let missing = absolute.ancestors().take_while(|path| !path.exists()).count();
         let directories = absolute.ancestors().take(missing + 1).map(Path::to_owned).collect();
         fs::create_dir_all(directory).map_err(refused)?;
+        PartialFolder::remove_abandoned(directory);
+        let folder = PartialFolder::create(directory).with_context(|| directory.display().to_string())?;
         let create = |(id, name)| {
             check_name(name).map_err(anyhow::Error::msg)?;
-            let partial = directory.join(format!("{name}.bin.partial"));
+            let partial = folder.path.join(format!("{name}.bin"));
             File::create(&partial).with_context(|| partial.display().to_string())?;
             Ok((id, SinkFile { partial, buffer: Vec::new() }))
         };
-        Ok(Self { directories, files: sinks.into_iter().map(create).collect::<Result<_>>()? })
+        let files = sinks.into_iter().map(create).collect::<Result<_>>()?;
+        Ok(Self { directories, files, _folder: folder })
     }
 
     /// Adds bytes to a sink's file.
@@ -74,7 +120,7 @@ impl SinkFiles {
         let partials: Vec<_> = self.files.into_values().map(|file| file.partial).collect();
         durability.ensure(&partials)?;
         for partial in partials {
-            let whole = partial.with_extension("");
+            let whole = self.directories[0].join(partial.file_name().expect("it was given a name"));
             fs::rename(partial, &whole).with_context(|| whole.display().to_string())?;
         }
         durability.ensure(&self.directories)
@@ -124,5 +170,50 @@ impl Client {
         self.read_output(job, selection, &mut Cursor::default(), |sink, bytes| files.append(sink, bytes))
             .await?;
         files.finish(durability)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_two_exports_at_once_leaves_its_own_whole_file() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let begin = |byte| {
+            let mut files = SinkFiles::create(directory.path(), [(0, "out")])?;
+            files.append(0, &[byte; 2 * BUFFER_BYTES]).map(|()| (files, byte))
+        };
+        for (files, byte) in [begin(1)?, begin(2)?] {
+            files.finish(Durability::Scratch)?;
+            assert!(fs::read(directory.path().join("out.bin"))? == [byte; 2 * BUFFER_BYTES]);
+        }
+        assert_eq!(fs::read_dir(&directory)?.count(), 1);
+        Ok(())
+    }
+
+    #[test]
+    fn what_a_killed_export_left_is_cleared_away() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let left = directory.path().join(format!("{}0", PartialFolder::PREFIX));
+        fs::create_dir(&left)?;
+        fs::write(left.join(PartialFolder::LOCK), [0])?;
+        SinkFiles::create(directory.path(), [])?.finish(Durability::Scratch)?;
+        assert_eq!(fs::read_dir(&directory)?.count(), 0);
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_synced_gets_no_name() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        for (durability, is_named) in [(Durability::Synced, false), (Durability::Scratch, true)] {
+            let files = SinkFiles::create(directory.path(), [(0, "out")])?;
+            // It takes writes, but refuses a sync.
+            fs::remove_file(&files.files[&0].partial)?;
+            std::os::unix::fs::symlink("/dev/null", &files.files[&0].partial)?;
+            assert_eq!(files.finish(durability).is_ok(), is_named);
+            assert_eq!(directory.path().join("out.bin").exists(), is_named);
+        }
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Submitting, cancelling and removing jobs.
+//! Submitting and cancelling jobs.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,8 @@ use crate::{Client, bad_input};
 
 impl Client {
     /// Records a job; `graph` is `network`, resolved against `registry`. If the name is in use for the same
-    /// network, that job takes the new options, and resumes if it had stopped before its end.
+    /// network, that job takes the new options, and resumes if it had stopped before its end. Relative
+    /// paths are taken from the current directory.
     pub async fn submit(
         &mut self,
         network: &Network,
@@ -20,6 +21,36 @@ impl Client {
         registry: &Registry,
         options: JobOptions,
     ) -> Result<&Job> {
+        self.submit_build(network, graph, registry, options, false).await
+    }
+
+    /// As [`Client::submit`], but resumes a job whose kinds had other code. The caller vouches that the new
+    /// code reads the old states rightly.
+    pub async fn submit_with_new_build(
+        &mut self,
+        network: &Network,
+        graph: &Graph,
+        registry: &Registry,
+        options: JobOptions,
+    ) -> Result<&Job> {
+        self.submit_build(network, graph, registry, options, true).await
+    }
+
+    async fn submit_build(
+        &mut self,
+        network: &Network,
+        graph: &Graph,
+        registry: &Registry,
+        options: JobOptions,
+        accepts_new_build: bool,
+    ) -> Result<&Job> {
+        let as_given = network;
+        let absolute = match network.with_absolute_paths(registry)? {
+            Some(network) => Some((network.resolve(registry).map_err(bad_input)?, network)),
+            None => None,
+        };
+        let (graph, network) =
+            absolute.as_ref().map_or((graph, network), |(graph, network)| (graph, network));
         let (name, json) = (&network.name, Bytes::from(network.to_json()));
         let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
         let submission = Submission::new(folder, network, &json, graph, registry);
@@ -38,7 +69,8 @@ impl Client {
         let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
         // It changes no output, and the job keeps its own.
         new.lockstep = old.lockstep;
-        let conflict = if old != new {
+        // Earlier builds stored paths as they were given.
+        let conflict = if old != new && old != *as_given {
             Some(format!("a different network: {}", difference(&old, &new)))
         } else {
             let mut kinds = submission.kinds.iter().filter(|_| !job.state.is_final());
@@ -52,6 +84,21 @@ impl Client {
                 self.store
             )));
         }
+        if let Some(kind) = job.submission.kind_with_other_code(&submission.code)
+            && !job.state.is_final()
+            && !accepts_new_build
+        {
+            return Err(bad_input(format!(
+                "job `{name}` was submitted by another build, whose kind `{kind}` may have other code\n\
+                 if its state and its output still mean the same, add --accept-new-build; otherwise use the old \
+                 binary, or start again after `kahn rm {name}`"
+            )));
+        }
+        self.change_job(name, |job| {
+            let is_news = job.submission.code != submission.code && !job.state.is_final();
+            Ok(is_news.then(|| Change::Job(name.into(), JobChange::AcceptCode(submission.code.clone()))))
+        })
+        .await?;
         self.resubmit(name, options).await?;
         self.job(name)
     }
@@ -77,20 +124,6 @@ impl Client {
         .await
     }
 
-    /// Forgets a job that has stopped, and deletes all of its objects.
-    pub async fn remove(&mut self, name: &str) -> Result<()> {
-        let folder = self.job(name)?.submission.folder.clone();
-        self.change_job(name, |job| match job.state.has_stopped() {
-            true => Ok(Some(Change::Remove(name.into()))),
-            false => Err(bad_input(format!(
-                "job `{name}` has not stopped; run `kahn stop {name}` or `kahn cancel {name}` first"
-            ))),
-        })
-        .await?;
-        self.patience.retry(|| self.store.remove_named_logs(&folder)).await?;
-        self.delete_folder(&folder).await
-    }
-
     /// Changes the job that now has this name, and never a later one that takes the name over.
     pub(crate) async fn change_job(
         &mut self,
@@ -104,7 +137,7 @@ impl Client {
         .await
     }
 
-    async fn delete_folder(&self, folder: &str) -> Result<()> {
+    pub(crate) async fn delete_folder(&self, folder: &str) -> Result<()> {
         Ok(self.patience.retry(|| self.store.remove_folder(folder)).await?)
     }
 }

@@ -20,6 +20,7 @@ mod history;
 mod jobs;
 mod output;
 mod patience;
+mod removal;
 mod status;
 mod stopping;
 #[cfg(test)]

@@ -211,3 +211,18 @@ async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_removal_that_was_interrupted_is_finished_by_the_next() -> Result<()> {
+    let (directory, mut client) = with_job(1).await?;
+    save(&mut client, &["saved"]).await?;
+    client.cancel(JOB).await?;
+    client.commit(|_| Ok(Some(Change::Remove(JOB.into())))).await?;
+    assert!(!client.store().list("jobs").await?.is_empty());
+
+    let mut client = open(&directory).await?;
+    client.remove(JOB).await?;
+    assert!(client.store().list("jobs").await?.is_empty() && client.ledger().removed.is_empty());
+    assert!(client.remove(JOB).await.unwrap_err().is::<BadInput>());
+    Ok(())
+}

@@ -10,15 +10,17 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 mod commands;
+mod ending;
 mod exit;
 mod journal_events;
 mod journal_status;
 mod local_workers;
+mod log;
 mod progress;
 mod terminal;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -29,8 +31,6 @@ pub use kahn_process as process;
 pub use kahn_process::Registry;
 pub use kahn_radio as radio;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 /// Everything that writing and testing a kind usually needs.
 pub mod prelude {
@@ -52,12 +52,8 @@ pub fn registry() -> Registry {
 /// starts the same executable again for each worker.
 pub fn main(registry: Registry) -> ExitCode {
     let command = commands::Command::parse();
-    let filter =
-        EnvFilter::builder().with_env_var("KAHN_LOG").with_default_directive(LevelFilter::WARN.into());
-    let logger =
-        tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(std::io::stderr);
-    // A binary that has set up its own logging keeps it.
-    logger.with_ansi(std::io::stderr().is_terminal()).try_init().ok();
+    log::start();
+    ending::end_at_a_panic();
     raise_file_limit();
     command.run(registry).unwrap_or_else(exit::of_error).into()
 }

@@ -12,6 +12,8 @@ use kahn_client::ledger::JobState;
 use kahn_network::{ByteSize, stage_of};
 use serde::Serialize;
 
+use crate::log::Log;
+
 /// Whoever read standard output has closed it, as `head` does. That is no failure.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output was closed")]
@@ -46,13 +48,18 @@ pub fn print(text: impl Display) -> Result<()> {
     Output::open()?.line(text)
 }
 
+/// Prints that something is done, which it is whether or not that can be printed.
+pub fn confirm(text: impl Display) {
+    print(text).ok();
+}
+
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     print(serde_json::to_string(value)?)
 }
 
 /// Writes a line to standard error, if anybody is there.
 pub fn note(text: impl Display) {
-    io::stderr().write_all(format!("{text}\n").as_bytes()).ok();
+    Log.write_all(format!("{text}\n").as_bytes()).ok();
 }
 
 /// A state as it is spelled in JSON.

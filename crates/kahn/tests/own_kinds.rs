@@ -1,5 +1,7 @@
 //! A binary with faulty kinds of its own. This program is both the test and that binary, so it has no harness.
 
+#[path = "own_kinds/mistakes.rs"]
+mod mistakes;
 #[path = "commands/scene.rs"]
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod scene;
@@ -47,6 +49,11 @@ impl Kind for Faulty {
         self.unsaved += 1;
         let added = if self.counts { self.unsaved } else { std::process::id().into() };
         writes.write(OUT, Token::from_slice(&[token[0] + added]));
+        Ok(())
+    }
+
+    /// Having one spares it the trial at its first checkpoint, so only a replay can find it out.
+    fn sync(&mut self, (): &()) -> Result<()> {
         Ok(())
     }
 }
@@ -161,12 +168,35 @@ fn a_replay_differs(counts: bool, words: &[&str]) {
     scene.expect(1, "wait job").complains_of(words);
 }
 
+const DOOMED: &str = "KAHN_TEST_DOOMED";
+
+/// It panics once the command is under way.
+fn start_doomed_thread() {
+    let doomed = || {
+        eventually("the store", || std::path::Path::new("kahn-store").exists().then_some(()));
+        panic!("a thread has died");
+    };
+    std::thread::Builder::new().name("doomed".into()).spawn(doomed).unwrap();
+}
+
+fn no_command_outlives_a_thread() {
+    let mut scene = scene(0, false);
+    scene.set_variable(DOOMED, "1".into());
+    scene.expect(1, "worker --threads 1 --memory 128MiB").complains_of(&["a thread has died"]);
+}
+
 fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
-    if ["run", "worker", "wait", "status", "cat", "events", "workers"].contains(&command.as_str()) {
+    if ["run", "submit", "reference", "worker", "wait", "status", "cat", "events", "workers"]
+        .contains(&command.as_str())
+    {
         let mut registry = kahn::registry();
         registry.add::<Faulty>();
         registry.add::<Timetable>();
+        mistakes::register(&mut registry);
+        if std::env::var_os(DOOMED).is_some() {
+            start_doomed_thread();
+        }
         return kahn::main(registry);
     }
     let test = |name: &str, body: fn()| {
@@ -176,6 +206,24 @@ fn main() -> ExitCode {
         })
     };
     let tests = vec![
+        test("a_count_outside_the_state_fails", || {
+            mistakes::fails_at_a_checkpoint("OwnField", "keep in `State`")
+        }),
+        test("a_list_outside_the_state_fails", || {
+            mistakes::fails_at_a_checkpoint("OwnList", "keep in `State`")
+        }),
+        test("hash_order_fails", || mistakes::fails_at_a_checkpoint("HashOrder", "not deterministic")),
+        test("an_unrestorable_state_fails", || {
+            mistakes::fails_at_a_checkpoint("SkippedField", "cannot be restored")
+        }),
+        test("a_large_unrestorable_state_fails", || {
+            mistakes::fails_at_a_checkpoint("LargeSkippedField", "cannot be restored")
+        }),
+        test("scratch_space_is_no_mistake", mistakes::scratch_space_is_no_mistake),
+        test("a_process_is_told_how_it_starts", mistakes::a_process_is_told_how_it_starts),
+        test("a_relative_path_is_the_submitters", mistakes::a_relative_path_is_the_submitters),
+        test("another_build_needs_accepting", mistakes::another_build_needs_accepting),
+        test("no_command_outlives_a_thread", no_command_outlives_a_thread),
         test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),
         test(
             "a_worker_that_lacks_the_kind_gives_up_the_lead",

@@ -97,7 +97,7 @@ impl ChannelSpec {
 
     /// Puts 8-byte tokens of these values in the queue at the start.
     pub fn initial(&mut self, values: impl IntoIterator<Item = u64>) -> &mut Self {
-        self.initial = values.into_iter().collect();
+        self.initial = values.into_iter().map(Into::into).collect();
         self
     }
 }

@@ -30,6 +30,7 @@ mod graph;
 pub mod limits;
 mod names;
 mod network;
+mod paths;
 pub mod placement;
 pub mod reference;
 mod resolve;

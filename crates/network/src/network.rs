@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::de::{self, MapAccess, Visitor};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::Value;
+use serde_json::{Number, Value};
 
 use crate::error::Item;
 use crate::names::natural_order;
@@ -67,9 +67,9 @@ pub struct ChannelSpec {
     /// The starting capacity, in bytes of tokens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub capacity: Option<ByteSize>,
-    /// The values of 8-byte tokens that are in the queue at the start.
+    /// The values of 8-byte tokens that are in the queue at the start, in the channel's type.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub initial: Vec<u64>,
+    pub initial: Vec<Number>,
 }
 
 impl Network {

@@ -6,9 +6,12 @@ use anyhow::{Context, anyhow, bail, ensure};
 use kahn_process::engine::{
     Blocked, Ending, InputPort, OutputPort, Ports, Process, Quantum, Queue, Run, TokenSizes, guarded,
 };
-use kahn_process::{Declaration, Element, In, Kind, Out, Params, PortCounts, Registry, Result, Size, Token};
+use kahn_process::{
+    Declaration, Element, In, Kind, KindEntry, Out, Params, PortCounts, Registry, Result, Size, Start, Token,
+};
 
 use crate::builder::params_of;
+use crate::checked::UNRESTORABLE;
 use crate::resolve::params::Declarer;
 
 /// What a state may take without declaring it.
@@ -33,6 +36,8 @@ pub struct Trial {
     outputs: usize,
     ending: Option<Ending>,
     most_firings: u64,
+    /// Whether a job's process is running with the same parameters, and must not be disturbed.
+    is_beside_a_job: bool,
 }
 
 /// What a process did in a [`Trial`].
@@ -60,9 +65,24 @@ impl Trial {
     /// worker, and pacing is ignored.
     pub fn new<K: Kind>(kind: K) -> Self {
         let mut registry = Registry::default();
-        registry.add::<K>();
-        let (params, ending) = (params_of(&kind), Some(Ending::Ended));
-        Self { registry, kind: K::NAME, params, inputs: vec![], outputs: 1, ending, most_firings: 100_000 }
+        let entry = *registry.add::<K>().get(K::NAME).expect("the kind was added");
+        Self { is_beside_a_job: false, ..Self::of_entry(entry, params_of(&kind), vec![]) }
+    }
+
+    /// A trial of a process that is running in a job.
+    pub(crate) fn of_entry(kind: KindEntry, params: Params, inputs: Vec<Vec<Token>>) -> Self {
+        let (mut registry, ending) = (Registry::default(), Some(Ending::Ended));
+        registry.add_entry(kind);
+        Self {
+            registry,
+            kind: kind.name,
+            params,
+            inputs,
+            outputs: 1,
+            ending,
+            most_firings: 100_000,
+            is_beside_a_job: true,
+        }
     }
 
     /// Adds tokens to an input. A kind that takes any number of inputs has all up to the last one fed.
@@ -94,7 +114,7 @@ impl Trial {
 
     /// Runs the process until it ends or waits. It fails if the process breaks what it declared of its ports.
     pub fn run(&self) -> Result<Outcome> {
-        self.run_with(fire_as_in_a_burst, |_, _| Ok(()))
+        self.run_with(fire_as_in_a_burst, |_, _, _| Ok(()))
     }
 
     /// As [`Trial::run`], and checks what recovery from a crash relies on: a second run does the same, so
@@ -102,55 +122,84 @@ impl Trial {
     /// larger than declared. A kind that edits in place must give the same by [`Kind::fire`].
     pub fn check(&self) -> Result<Outcome> {
         let outcome = self.run()?;
-        if let Some(difference) = difference(&outcome, &self.run()?) {
-            bail!("`{}` is not deterministic: in a second run, {difference}", self.kind);
-        }
-        let longest_tokens: usize = self.inputs.iter().map(|tokens| longest(tokens)).sum();
-        let restored = self.run_with(fire_as_in_a_burst, |process, declaration| {
-            process.sync()?;
-            let saved = process.save().context("the state cannot be saved")?;
-            let held = if declaration.holds_input_tokens { longest_tokens } else { 0 };
-            let (bytes, declared) = (saved.len(), declaration.state_bytes);
-            ensure!(
-                bytes <= declared + held + FREE_STATE_BYTES,
-                "the state is {bytes} bytes, but `state_bytes` is {declared}"
-            );
-            *process = self.start()?;
-            process.restore(&saved).context("the saved state cannot be restored")
-        })?;
-        if let Some(difference) = difference(&outcome, &restored) {
-            bail!(
-                "`{}` does not survive a restore: {difference}; keep in `State` all that one firing leaves for the next",
-                self.kind
-            );
-        }
-        if self.start()?.edits_in_place()
-            && let Some(difference) = difference(&outcome, &self.run_with(fire_in_phases, |_, _| Ok(()))?)
+        self.check_repeats(&outcome, |_| true)?;
+        if self.instantiate()?.edits_in_place()
+            && let Some(difference) = difference(&outcome, &self.run_with(fire_in_phases, |_, _, _| Ok(()))?)
         {
             bail!("`{}` does not do the same in `edit` and `fire`: {difference}", self.kind);
         }
         Ok(outcome)
     }
 
-    fn start(&self) -> Result<Box<dyn Process>> {
-        let entry = self.registry.get(self.kind).expect("the kind was added");
-        let mut process = (entry.instantiate)(&self.params)?;
-        process.open().map(|()| process)
+    /// As [`Trial::check`], with two restores. A first run that fails proves nothing, since a kind may refuse
+    /// input that ends early.
+    pub(crate) fn check_briefly(&self) -> Result<()> {
+        let Ok(outcome) = self.run() else { return Ok(()) };
+        let restores = [outcome.firings.div_ceil(2), outcome.firings.saturating_sub(1)];
+        self.check_repeats(&outcome, |firings| restores.contains(&firings))
+    }
+
+    fn check_repeats(&self, outcome: &Outcome, restores_after: impl Fn(u64) -> bool) -> Result<()> {
+        if let Some(difference) = difference(outcome, &self.run()?) {
+            bail!(
+                "`{}` is not deterministic: in a second run, {difference}; use no clock, unseeded random numbers or `HashMap` order",
+                self.kind
+            );
+        }
+        let longest_tokens: usize = self.inputs.iter().map(|tokens| longest(tokens)).sum();
+        let restored = self.run_with(fire_as_in_a_burst, |process, declaration, firings| {
+            if !restores_after(firings) {
+                return Ok(());
+            }
+            process.sync()?;
+            let saved = process.save().context("the state cannot be saved")?;
+            let held = if declaration.holds_input_tokens { longest_tokens } else { 0 };
+            let (bytes, declared) = (saved.len(), declaration.state_bytes);
+            ensure!(
+                self.is_beside_a_job || bytes <= declared + held + FREE_STATE_BYTES,
+                "the state is {bytes} bytes, but `state_bytes` is {declared}"
+            );
+            *process = self.start(Some(&saved))?;
+            Ok(())
+        })?;
+        if let Some(difference) = difference(outcome, &restored) {
+            bail!(
+                "`{}` does not survive a restore: {difference}; keep in `State` all that one firing leaves for the next",
+                self.kind
+            );
+        }
+        Ok(())
+    }
+
+    fn instantiate(&self) -> Result<Box<dyn Process>> {
+        (self.registry.get(self.kind).expect("the kind was added").instantiate)(&self.params)
+    }
+
+    fn start(&self, saved: Option<&[u8]>) -> Result<Box<dyn Process>> {
+        let mut process = self.instantiate()?;
+        process.open()?;
+        saved.map_or(Ok(()), |saved| process.restore(saved)).context(UNRESTORABLE)?;
+        let start = match saved {
+            _ if self.is_beside_a_job => Start::Reference,
+            Some(_) => Start::Restored,
+            None => Start::Fresh,
+        };
+        process.start(start).map(|()| process)
     }
 
     fn run_with(
         &self,
         fire: impl Fn(&mut dyn Process, &mut [Queue], &mut Ports) -> Result<Option<Blocked>>,
-        before_firing: impl Fn(&mut Box<dyn Process>, &Declaration) -> Result<()>,
+        before_firing: impl Fn(&mut Box<dyn Process>, &Declaration, u64) -> Result<()>,
     ) -> Result<Outcome> {
         let connected = PortCounts { inputs: self.inputs.len(), outputs: self.outputs };
         let declared = Declarer::new(&self.registry).declare(self.kind, &self.params, connected);
         let declaration = declared.map_err(|(_, message)| anyhow!(message))?;
         let (mut ports, mut queues) = self.connect(&declaration)?;
         let stopped = guarded(|| {
-            let (mut process, mut stopped) = (self.start()?, None);
+            let (mut process, mut stopped) = (self.start(None)?, None);
             while stopped.is_none() && ports.firings() < self.most_firings {
-                before_firing(&mut process, &declaration)?;
+                before_firing(&mut process, &declaration, ports.firings())?;
                 stopped = fire(&mut *process, &mut queues, &mut ports)?;
             }
             process.sync().map(|()| stopped)
@@ -218,7 +267,7 @@ fn longest(tokens: &[Token]) -> usize {
     tokens.iter().map(|token| token.len()).max().unwrap_or(0)
 }
 
-fn tokens_of(run: Run<'_>) -> impl Iterator<Item = Token> {
+pub(crate) fn tokens_of(run: Run<'_>) -> impl Iterator<Item = Token> {
     let (len, count) = run.shape();
     (0..count).map(move |index| Token::from_slice(&run.bytes()[index * len..][..len]))
 }

@@ -23,15 +23,14 @@ pub enum Start {
 }
 
 thread_local! {
-    static HAS_USED_DEFAULT_SYNC: Cell<bool> = const { Cell::new(false) };
+    static HAS_USED_DEFAULT: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs `sync`, which calls some kind's [`Kind::sync`], and tells whether the kind defines that method. If it
-/// does not, it writes nothing outside the store.
+/// Makes a call to some kind's [`Kind::open`] or [`Kind::sync`], and tells whether the kind defines that method.
 #[doc(hidden)]
-pub fn has_own_sync(sync: impl FnOnce() -> Result<()>) -> Result<bool> {
-    HAS_USED_DEFAULT_SYNC.set(false);
-    sync().map(|()| !HAS_USED_DEFAULT_SYNC.get())
+pub fn is_defined(call: impl FnOnce() -> Result<()>) -> Result<bool> {
+    HAS_USED_DEFAULT.set(false);
+    call().map(|()| !HAS_USED_DEFAULT.get())
 }
 
 /// A kind of process. The implementing type holds the parameters, as they stand in a network file. It
@@ -64,6 +63,7 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
 
     /// Builds tables or opens files, before the process first reads on a worker.
     fn open(&mut self) -> Result<()> {
+        HAS_USED_DEFAULT.set(true);
         Ok(())
     }
 
@@ -99,7 +99,7 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// For a sink that writes outside the store: makes all that it has written durable. It is called
     /// before the state is saved and before the process ends.
     fn sync(&mut self, _state: &Self::State) -> Result<()> {
-        HAS_USED_DEFAULT_SYNC.set(true);
+        HAS_USED_DEFAULT.set(true);
         Ok(())
     }
 }

@@ -53,7 +53,7 @@ pub use anyhow::{Error, Result};
 pub use buffer::{Buffer, Filling};
 pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCounts, Role, Size};
 pub use firing::{Halt, Read, Reads, Writes};
-pub use kind::{Kind, Start, has_own_sync};
+pub use kind::{Kind, Start, is_defined};
 pub use port::{FED, In, Out, SAVED};
 pub use registry::{KindEntry, Params, Registry, Yardstick};
 pub use token::{Element, Token};

@@ -66,7 +66,11 @@ async fn serve(
     budget: Arc<Budget>,
     bulk: &Handle,
 ) -> Result<()> {
-    let store = open_patiently(&config.store).await?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    let store = tokio::select! {
+        store = open_patiently(&config.store) => store?,
+        _ = terminations.recv() => return Ok(()),
+    };
     let credentials = store.credentials();
     let listener = bulk.spawn(Listener::bind(config.listen, credentials.clone())).await?;
     let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
@@ -84,7 +88,7 @@ async fn serve(
     bulk.spawn(accept(listener, lanes.peers.clone(), inputs.clone()));
 
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
-    tokio::spawn(drain_when_terminated(signal(SignalKind::terminate())?, inputs.clone()));
+    tokio::spawn(drain_when_terminated(terminations, inputs.clone()));
     let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));
     let mut node = Node::new(
         NodeConfig {

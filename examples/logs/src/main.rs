@@ -3,11 +3,11 @@
 //!
 //! `cargo run -- run network.toml`
 //!
-//! On a cluster, both paths must lead to the same files on every worker.
+//! On a cluster, both files must be on a file system that every worker has.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read as _, Seek};
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read as _, Seek};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use kahn::prelude::*;
@@ -94,13 +94,27 @@ impl Kind for Containing {
     }
 }
 
-/// Writes its tokens to a new file outside the store.
+/// Writes its tokens to a file outside the store, in place of any that is there.
 #[derive(Default, Serialize, Deserialize, JsonSchema)]
 struct WriteFile {
     /// The file.
     path: PathBuf,
+    /// There is none in a reference run.
     #[serde(skip)]
     file: Option<File>,
+}
+
+impl WriteFile {
+    /// It unlinks the old file and doesn't truncate it, since an earlier process may still be writing there.
+    fn create(&self) -> io::Result<File> {
+        if self.path.exists() {
+            fs::remove_file(&self.path)?;
+        }
+        let file = File::create_new(&self.path)?;
+        // A new file's name is durable only once its directory is.
+        File::open(self.path.canonicalize()?.with_file_name(""))?.sync_all()?;
+        Ok(file)
+    }
 }
 
 impl Kind for WriteFile {
@@ -111,16 +125,18 @@ impl Kind for WriteFile {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input(LINE_IN);
-        declare.sink(Size::AtMost(1));
+        declare.sink(Size::LikeInputs { first: 0 });
         Ok(())
     }
 
-    /// It never truncates, since a restored process goes on from the middle.
-    fn open(&mut self) -> Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
+    fn start(&mut self, _: &u64, start: Start) -> Result<()> {
+        let file = match start {
+            Start::Fresh => self.create(),
+            Start::Restored => File::options().write(true).open(&self.path),
+            Start::Reference => return Ok(()),
+        };
         self.file = Some(file.with_context(|| self.path.display().to_string())?);
-        // A new file's name is durable only once its directory is.
-        Ok(File::open(self.path.canonicalize()?.with_file_name(""))?.sync_all()?)
+        Ok(())
     }
 
     fn read(&self, _: &u64, reads: &mut Reads) -> Read<Token<u8>> {
@@ -128,16 +144,21 @@ impl Kind for WriteFile {
     }
 
     /// Writing at an offset makes a replay harmless: it puts the same bytes in the same place.
-    fn fire(&mut self, offset: &mut u64, line: Token<u8>, _: &mut Writes) -> Result<()> {
-        self.file.as_ref().context("not open")?.write_all_at(&line, *offset)?;
-        *offset += line.len() as u64;
+    fn fire(&mut self, offset: &mut u64, line: Token<u8>, writes: &mut Writes) -> Result<()> {
+        let length = line.len() as u64;
+        match &self.file {
+            Some(file) => file.write_all_at(&line, *offset)?,
+            None => writes.write(SAVED, line),
+        }
+        *offset += length;
         Ok(())
     }
 
     /// The acknowledgement: no checkpoint passes a line until this has returned.
     fn sync(&mut self, &written: &u64) -> Result<()> {
-        let file = self.file.as_ref().context("not open")?;
-        ensure!(file.metadata()?.len() >= written, "{} has lost bytes", self.path.display());
+        let Some(file) = &self.file else { return Ok(()) };
+        let metadata = file.metadata()?;
+        ensure!(metadata.nlink() > 0 && metadata.len() >= written, "{} has lost bytes", self.path.display());
         Ok(file.sync_data()?)
     }
 }
@@ -152,11 +173,12 @@ fn main() -> std::process::ExitCode {
 fn each_kind_survives_a_replay_and_a_restore_at_every_line() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let (log, errors) = (directory.path().join("log"), directory.path().join("errors"));
-    std::fs::write(&log, "ok\nerror 1\nok\nerror 2")?;
+    fs::write(&errors, "the longer output of an earlier job")?;
+    fs::write(&log, "ok\nerror 1\nok\nerror 2")?;
     let lines = Trial::new(ReadLines { path: log, ..Default::default() }).check()?.tokens(LINE_OUT);
     let picked =
         Trial::new(Containing { text: "error".into() }).feed(LINE_IN, lines).check()?.tokens(LINE_OUT);
     Trial::new(WriteFile { path: errors.clone(), file: None }).feed(LINE_IN, picked).check()?;
-    assert_eq!(std::fs::read_to_string(errors)?, "error 1\nerror 2");
+    assert_eq!(fs::read_to_string(errors)?, "error 1\nerror 2");
     Ok(())
 }

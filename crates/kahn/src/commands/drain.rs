@@ -8,11 +8,13 @@ use kahn_client::bad_input;
 
 use super::StoreArgument;
 use super::ask::ask_leader;
-use crate::terminal::{note, print};
+use crate::address;
+use crate::terminal::{confirm, note};
 
 #[derive(Args)]
 pub struct Drain {
     /// The worker's address, as `kahn workers` lists it
+    #[arg(value_parser = address::socket)]
     worker: SocketAddr,
     #[command(flatten)]
     store: StoreArgument,
@@ -30,6 +32,7 @@ impl Drain {
         })?;
         note(format!("draining {address}: it exits after its jobs' next checkpoint"));
         kahn_runtime::drain(client.store(), worker).await?;
-        print(format!("worker {address} has left"))
+        confirm(format!("worker {address} has left"));
+        Ok(())
     }
 }

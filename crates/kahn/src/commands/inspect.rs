@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::ask::usage_now;
 use super::{JobArgument, StoreArgument};
 use crate::journal_status::JournalStatus;
-use crate::terminal::{Output, local_time, print, print_json, sink_table, state_name, table};
+use crate::terminal::{Output, local_time, note, print, print_json, sink_table, state_name, table};
 
 #[derive(Args)]
 pub struct Status {
@@ -103,6 +103,9 @@ impl Jobs {
         let client = self.store.open().await?.look_for_leader().await?;
         let jobs: Vec<_> =
             client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
+        for name in client.ledger().removed.values() {
+            note(format!("the removed job `{name}` may still have objects; `kahn rm {name}` deletes them"));
+        }
         if self.json {
             return jobs.iter().try_for_each(print_json);
         }

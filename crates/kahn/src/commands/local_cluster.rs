@@ -17,7 +17,7 @@ use super::watch::Http;
 use crate::exit::{self, Exit};
 use crate::local_workers::LocalWorkers;
 use crate::progress::{Progress, Seen};
-use crate::terminal::{counted, note, print, sink_table, state_name};
+use crate::terminal::{confirm, counted, note, sink_table, state_name};
 
 const USUAL_THREADS: u32 = 4;
 
@@ -64,7 +64,7 @@ impl LocalCluster {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create(&self.store.location).await?;
         let _server = self.http.start(&self.store.location)?;
-        let job = client.submit(network, graph, registry, self.switches.options(Some(count))).await?;
+        let job = self.switches.submit(&mut client, (network, graph), registry, Some(count)).await?;
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());
         if !job.state.has_stopped() {
@@ -89,8 +89,7 @@ impl LocalCluster {
             effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
         }
         let exit = exit::of_job(&client, name, &seen.reports).await?;
-        // The exit code tells of the job, whether or not anybody reads this.
-        print(summary(&client, name, &effort)?).ok();
+        confirm(summary(&client, name, &effort)?);
         Ok(Outcome { exit, client, was_resumed })
     }
 }

@@ -21,7 +21,9 @@ use clap::{Args, Parser};
 use kahn_client::{Client, bad_input};
 use kahn_network::{Graph, Network};
 use kahn_process::Registry;
+use tokio::signal::unix::SignalKind;
 
+use crate::ending::end_at_signals;
 use crate::exit::{self, Exit};
 
 const EXAMPLES: &str = "\
@@ -104,6 +106,9 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, registry: Registry) -> Result<Exit> {
+        // A worker takes SIGTERM as a request to drain.
+        let signals = [SignalKind::interrupt(), SignalKind::terminate()];
+        end_at_signals(if matches!(self, Self::Worker(_)) { &signals[..1] } else { &signals })?;
         let done = match self {
             Self::Run(run) => return block_on(run.run(&registry)),
             Self::Observe(observe) => return block_on(observe.run(&registry)),

@@ -7,9 +7,10 @@ use anyhow::Result;
 use clap::Args;
 use kahn_client::{Cursor, Durability, Selection, bad_input};
 use kahn_network::ByteSize;
+use kahn_process::engine::Ending;
 
 use super::JobArgument;
-use crate::terminal::Output;
+use crate::terminal::{Output, counted, note, state_name};
 
 #[derive(Args)]
 struct ByteRange {
@@ -84,9 +85,20 @@ impl Export {
         let job = client.job(&self.job.name)?;
         let sinks =
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
+        let unended = sinks.sinks.iter().filter(|id| job.sinks[id].ending != Some(Ending::Ended)).count();
         let durability = if self.no_sync { Durability::Scratch } else { Durability::Synced };
         client
             .export_as(job, &Selection { bytes: self.range.bytes(), ..sinks }, &self.directory, durability)
-            .await
+            .await?;
+        let state = state_name(job.state);
+        match unended {
+            0 => {}
+            _ => note(format!(
+                "job `{}` has not finished (it is {state}): the files hold what is saved so far, and {} had not ended",
+                self.job.name,
+                counted(unended as u64, "sink")
+            )),
+        }
+        Ok(())
     }
 }

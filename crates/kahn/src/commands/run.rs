@@ -3,13 +3,14 @@
 use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::Client;
-use kahn_client::ledger::JobOptions;
+use kahn_client::ledger::{Job, JobOptions};
+use kahn_network::{Graph, Network};
 use kahn_process::Registry;
 
 use super::local_cluster::LocalCluster;
 use super::{NetworkFile, StoreArgument};
 use crate::exit::Exit;
-use crate::terminal::{print, state_name};
+use crate::terminal::{confirm, state_name};
 
 #[derive(Args)]
 pub struct Switches {
@@ -19,11 +20,24 @@ pub struct Switches {
     /// Never move processes to even the load
     #[arg(long)]
     no_balancing: bool,
+    /// Resume the job although your own kinds have been rebuilt; their states must still mean the same
+    #[arg(long)]
+    accept_new_build: bool,
 }
 
 impl Switches {
-    pub fn options(&self, workers: Option<u32>) -> JobOptions {
-        JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing }
+    pub async fn submit<'a>(
+        &self,
+        client: &'a mut Client,
+        (network, graph): (&Network, &Graph),
+        registry: &Registry,
+        workers: Option<u32>,
+    ) -> Result<&'a Job> {
+        let options = JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing };
+        match self.accept_new_build {
+            true => client.submit_with_new_build(network, graph, registry, options).await,
+            false => client.submit(network, graph, registry, options).await,
+        }
     }
 }
 
@@ -44,8 +58,9 @@ impl Submit {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (network, graph) = self.network.load(registry)?;
         let mut client = Client::open_or_create(&self.store.location).await?;
-        let job = client.submit(&network, &graph, registry, self.switches.options(self.workers)).await?;
-        print(format!("job `{}` is {}", network.name, state_name(job.state)))
+        let job = self.switches.submit(&mut client, (&network, &graph), registry, self.workers).await?;
+        confirm(format!("job `{}` is {}", network.name, state_name(job.state)));
+        Ok(())
     }
 }
 

@@ -12,8 +12,9 @@ use kahn_store::{InitOptions, Store, is_log_cached};
 
 use super::StoreArgument;
 use super::watch::Http;
+use crate::address;
 use crate::local_workers::die_with;
-use crate::terminal::print;
+use crate::terminal::confirm;
 
 const LEAST_MEMORY: ByteSize = ByteSize(64 << 20);
 
@@ -29,7 +30,8 @@ pub struct Init {
 impl Init {
     pub async fn run(self) -> Result<()> {
         let store = Store::init(&self.store.location, InitOptions { etcd: self.etcd }).await;
-        print(format!("{} is ready", store.map_err(opening_error)?))
+        confirm(format!("{} is ready", store.map_err(opening_error)?));
+        Ok(())
     }
 }
 
@@ -63,7 +65,7 @@ pub struct Worker {
     #[command(flatten)]
     store: StoreArgument,
     /// Where other workers reach this one; across machines use 0.0.0.0:PORT. Port 0 picks a free one
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0", value_parser = address::socket)]
     listen: SocketAddr,
     #[command(flatten)]
     size: WorkerSize,

@@ -1,7 +1,7 @@
 //! `watch`, and the `--http` flag with which other commands start it.
 
 use std::io::{self, Read};
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -13,6 +13,7 @@ use kahn_client::bad_input;
 use kahn_watch::Access;
 
 use super::StoreArgument;
+use crate::address;
 use crate::local_workers::die_with;
 use crate::terminal::note;
 
@@ -100,8 +101,7 @@ fn parse_address(text: &str) -> Result<SocketAddr, String> {
     if let Ok(port) = text.parse::<u16>() {
         return Ok(([127, 0, 0, 1], port).into());
     }
-    let mut addresses = text.to_socket_addrs().map_err(|error| format!("{error}; give PORT or HOST:PORT"))?;
-    addresses.next().ok_or("that host has no address".into())
+    address::socket(text).map_err(|message| format!("{message} or PORT"))
 }
 
 #[derive(Args)]

@@ -8,6 +8,7 @@ mod moving;
 mod nights;
 mod observation;
 mod offline;
+mod operations;
 mod outages;
 mod recovery;
 mod scale;

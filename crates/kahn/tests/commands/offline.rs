@@ -67,15 +67,3 @@ fn a_closed_pipe_ends_a_command_quietly() {
     let ended = scene.command("schema").stdout(writer).output().unwrap();
     assert!(ended.status.success() && ended.stderr.is_empty(), "{ended:?}");
 }
-
-#[test]
-fn an_export_that_cannot_be_synced_gets_no_name() {
-    let scene = scene(UNEVEN);
-    scene.expect(0, "submit network.toml");
-    // It takes writes, but refuses a sync.
-    std::os::unix::fs::symlink("/dev/null", scene.path("out.bin.partial")).unwrap();
-    scene.expect(1, "export uneven .").complains_of(&["out.bin.partial"]);
-    assert!(!scene.path("out.bin").exists());
-    scene.expect(0, "export uneven . --no-sync");
-    assert!(scene.path("out.bin").exists());
-}

@@ -1,6 +1,6 @@
 //! The sizes and types of tokens, carried through the processes that pass them on.
 
-use std::collections::VecDeque;
+use std::collections::BinaryHeap;
 
 use kahn_process::engine::TokenSizes;
 use kahn_process::{Element, Role, Size};
@@ -50,6 +50,11 @@ impl Flows {
         self.channels[channel].sizes()
     }
 
+    /// The type of its tokens, unless it carries plain bytes or several types.
+    pub(super) fn element(&self, channel: usize) -> Option<&'static str> {
+        self.channels[channel].element.filter(|&element| element != u8::TYPE)
+    }
+
     pub(super) fn saved(&self, sink: usize) -> TokenSizes {
         self.outputs[sink][0].sizes()
     }
@@ -76,8 +81,11 @@ impl Resolver<'_> {
             }
         }
 
-        let mut changed: VecDeque<usize> = (0..channels.len()).collect();
-        while let Some(channel) = changed.pop_front() {
+        // The largest tokens go first, so that a flow takes its final size at once, and not a little at a time.
+        let entry = |channel: usize, flow: Flow| (flow.sizes.map(|sizes| sizes.largest), channel);
+        let mut changed: BinaryHeap<_> =
+            (0..).zip(&channels).map(|(channel, &flow)| entry(channel, flow)).collect();
+        while let Some((_, channel)) = changed.pop() {
             let to = self.wires[channel].to;
             for (output, flow) in self.declarations[to.process].outputs.iter().zip(&mut outputs[to.process]) {
                 // An output that names its own type takes only the sizes.
@@ -87,7 +95,11 @@ impl Resolver<'_> {
                 {
                     let row =
                         self.outputs[to.process].iter().skip(output.first).take(output.row.unwrap_or(1));
-                    changed.extend(row.filter(|&&next| channels[next].widen(*flow)));
+                    for &next in row {
+                        if channels[next].widen(*flow) {
+                            changed.push(entry(next, channels[next]));
+                        }
+                    }
                 }
             }
         }

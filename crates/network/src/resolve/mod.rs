@@ -1,6 +1,7 @@
 //! Checking a network against the kinds of a build, and turning it into a graph.
 
 mod flow;
+mod initial;
 pub(crate) mod params;
 pub(crate) mod ports;
 mod topology;
@@ -139,6 +140,8 @@ impl<'a> Resolver<'a> {
 
     fn into_graph(self) -> Result<Graph, NetworkError> {
         let flows = self.propagate()?;
+        let initial = (0..self.wires.len()).map(|channel| self.initial_tokens(channel, &flows));
+        let mut initial: Vec<_> = initial.collect::<Result<_, _>>()?;
         let Self { network, declarations, inputs, outputs, wires, .. } = &self;
 
         let mut process_order: Vec<usize> = (0..network.processes.len()).collect();
@@ -157,7 +160,7 @@ impl<'a> Resolver<'a> {
                 reader: process_ids[to.process],
                 reader_port: to.number as u32,
                 capacity: spec.capacity.or(network.capacity).map(|capacity| capacity.0),
-                initial: spec.initial.clone(),
+                initial: std::mem::take(&mut initial[index]),
                 sizes,
                 write_tokens: output.tokens,
                 read_tokens: declarations[to.process].inputs[to.declared].tokens,

@@ -8,5 +8,5 @@ mod queue;
 pub use batch::{Batch, Run};
 pub use ports::{InputPort, OutputPort, Ports};
 pub(crate) use process::Instance;
-pub use process::{Blocked, Burst, Process, Quantum, guarded};
+pub use process::{Blocked, Burst, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes};

@@ -1,5 +1,6 @@
 //! A running process, with its kind erased.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -75,7 +76,7 @@ pub trait Process: Send {
     fn sync(&mut self) -> Result<()>;
 
     /// Serializes the state.
-    fn save(&self) -> Result<Vec<u8>>;
+    fn save(&mut self) -> Result<Vec<u8>>;
 
     /// Checks that a saved state can be read back, which briefly takes the memory of another state.
     fn can_restore(&self, saved: &[u8]) -> Result<()>;
@@ -84,9 +85,21 @@ pub trait Process: Send {
     fn restore(&mut self, saved: &[u8]) -> Result<()>;
 }
 
+thread_local! {
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is in [`guarded`], so that a panic would fail only a job.
+pub fn is_guarded() -> bool {
+    IS_GUARDED.get()
+}
+
 /// Runs a kind's code, turning a panic into an error.
 pub fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+    let was_guarded = IS_GUARDED.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_GUARDED.set(was_guarded);
+    outcome.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().copied();
         let text = text.or_else(|| panic.downcast_ref::<String>().map(String::as_str));
         Err(anyhow!("panicked: {}", text.unwrap_or("no message")))
@@ -215,7 +228,7 @@ impl<K: Kind> Process for Instance<K> {
         self.kind.sync(&self.state)
     }
 
-    fn save(&self) -> Result<Vec<u8>> {
+    fn save(&mut self) -> Result<Vec<u8>> {
         // Sized first: a vector that doubles would briefly take three times a large state.
         let size = postcard::serialize_with_flavor(&self.state, postcard::ser_flavors::Size::default())?;
         Ok(postcard::to_extend(&self.state, Vec::with_capacity(size))?)

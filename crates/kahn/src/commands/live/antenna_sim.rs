@@ -16,7 +16,7 @@ use super::{Streams, blame, parse_seconds};
 #[derive(Args)]
 pub struct AntennaSim {
     /// Where to send each packet, with commas between
-    #[arg(long, value_name = "ADDRS", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "ADDRS", value_delimiter = ',', required = true, value_parser = crate::address::socket)]
     to: Vec<SocketAddr>,
     #[command(flatten)]
     streams: Streams,

@@ -11,6 +11,7 @@ use kahn_ingest::Journal;
 use kahn_network::{ByteSize, Network};
 
 use super::{Streams, blame, check_source, parse_seconds};
+use crate::address;
 use crate::commands::JobArgument;
 use crate::commands::observe::instrument_of;
 use crate::journal_events::with_stall_events;
@@ -24,14 +25,14 @@ pub struct Capture {
     #[command(flatten)]
     job: JobArgument,
     /// Where to take packets, and over TCP the peer's questions
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = address::socket)]
     listen: SocketAddr,
     /// Where the other capture of these stations listens
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = address::socket)]
     peer: Option<SocketAddr>,
-    /// The only addresses from which to take packets, with commas between
-    #[arg(long, value_name = "IPS", value_delimiter = ',', required = true)]
-    senders: Vec<IpAddr>,
+    /// The only hosts from which to take packets, with commas between
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true, value_parser = address::host)]
+    senders: Vec<std::vec::Vec<IpAddr>>,
     #[command(flatten)]
     streams: Streams,
     /// The live source of each station, with {} for its number
@@ -64,7 +65,7 @@ impl Capture {
         let capture = kahn_ingest::Capture {
             listen: self.listen,
             peer: self.peer,
-            senders: self.senders,
+            senders: self.senders.concat(),
             stations: stations.iter().map(source).collect(),
             sample_rate: self.streams.sample_rate,
             start: choose_start(&client.network(job).await?, self.start)?,

@@ -20,7 +20,7 @@ pub struct Spool {
     #[command(flatten)]
     store: StoreArgument,
     /// Where others reach it; across machines use 0.0.0.0:PORT. Port 0 picks a free one
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0", value_parser = crate::address::socket)]
     listen: SocketAddr,
     /// Spools with the same name never count as two copies [default: one for each running kernel]
     #[arg(long, value_name = "NAME")]

@@ -1,0 +1,59 @@
+//! Removing a job, in steps that can each be taken again.
+
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use kahn_protocol::ledger::{Change, Job};
+
+use crate::{Client, bad_input};
+
+impl Client {
+    /// Forgets a job that has stopped, and deletes all of its objects. The log keeps the job's folder until
+    /// that is empty, so any later call finishes what an interrupted one has left.
+    pub async fn remove(&mut self, name: &str) -> Result<()> {
+        let is_half_removed = self.ledger().removed.values().any(|removed| removed == name);
+        match self.job(name).cloned() {
+            Ok(job) => self.forget(name, &job).await?,
+            Err(_) if is_half_removed => {}
+            Err(unknown) => return Err(unknown),
+        }
+        for (folder, name) in self.ledger().removed.clone() {
+            let emptied = self.empty(&folder).await;
+            emptied.with_context(|| {
+                format!("some objects of job `{name}` are left; run `kahn rm {name}` again")
+            })?;
+        }
+        Ok(())
+    }
+
+    async fn forget(&mut self, name: &str, job: &Job) -> Result<()> {
+        let removal = |job: &Job| match job.state.has_stopped() {
+            true => Ok(Some(Change::Remove(name.into()))),
+            false => Err(bad_input(format!(
+                "job `{name}` has not stopped; run `kahn stop {name}` or `kahn cancel {name}` first"
+            ))),
+        };
+        // On a full disk the log has no room until the objects have gone. Nobody can resume the job there either.
+        if is_full(self.store.to_string().as_ref()) && removal(job).is_ok() {
+            self.delete_folder(&job.submission.folder).await?;
+        }
+        self.change_job(name, removal).await
+    }
+
+    async fn empty(&mut self, folder: &str) -> Result<()> {
+        self.patience.retry(|| self.store.remove_named_logs(folder)).await?;
+        self.delete_folder(folder).await?;
+        let emptied = || Change::Emptied(folder.into());
+        self.commit(|client| Ok(client.ledger().removed.contains_key(folder).then(emptied))).await
+    }
+}
+
+/// Whether this is a directory whose disk or quota may have no room for a record of the log.
+fn is_full(store: &Path) -> bool {
+    let probe = tempfile::tempfile_in(store).and_then(|mut file| {
+        file.write_all(&[1; 16 << 10])?;
+        file.sync_data()
+    });
+    probe.is_err_and(|error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}

@@ -1,0 +1,125 @@
+//! Checks for ordinary mistakes in users' kinds, made while they run.
+
+mod sample;
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue};
+use kahn_process::{KindEntry, Params, Result, Start, is_defined};
+
+use self::sample::Sample;
+
+/// A second copy of a state up to this size is no burden.
+const SMALL_STATE_BYTES: usize = 1 << 20;
+
+pub(crate) const UNRESTORABLE: &str = "its state cannot be restored from what it saves. A state is stored \
+    without names or types, so leave out serde's `skip_serializing_if`, `flatten`, `tag` and `untagged`, and \
+    `serde_json::Value`";
+
+/// Makes a process for a worker. Unless its kind is trusted, it fails at its first checkpoint if its state
+/// cannot be restored, or if a [`Trial`](crate::Trial) on its first tokens shows that a restore would change
+/// its output.
+pub fn instantiate_checked(kind: &KindEntry, params: Params) -> Result<Box<dyn Process>> {
+    let process = (kind.instantiate)(&params)?;
+    Ok(match kind.is_trusted {
+        true => process,
+        false => Box::new(Checked { process, sample: Sample::new(kind, params), has_restored_large: false }),
+    })
+}
+
+struct Checked {
+    process: Box<dyn Process>,
+    /// Gone once there is no more to learn from it.
+    sample: Option<Sample>,
+    has_restored_large: bool,
+}
+
+impl Checked {
+    fn sampled<T>(
+        &mut self,
+        queues: &mut [Queue],
+        ports: &mut Ports,
+        work: impl FnOnce(&mut dyn Process, &mut [Queue], &mut Ports) -> T,
+    ) -> T {
+        let Some(sample) = &mut self.sample else { return work(&mut *self.process, queues, ports) };
+        sample.copy_tokens(queues, ports);
+        let began = Instant::now();
+        let outcome = work(&mut *self.process, queues, ports);
+        sample.busy += began.elapsed();
+        sample.note_progress(queues, ports);
+        outcome
+    }
+}
+
+impl Process for Checked {
+    fn open(&mut self) -> Result<()> {
+        let began = Instant::now();
+        let has_own_open = is_defined(|| self.process.open())?;
+        self.sample.iter_mut().for_each(|sample| sample.opening = has_own_open.then(|| began.elapsed()));
+        Ok(())
+    }
+
+    fn start(&mut self, start: Start) -> Result<()> {
+        self.sample.take_if(|_| start != Start::Fresh);
+        self.process.start(start)
+    }
+
+    fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
+        self.sampled(queues, ports, |process, queues, ports| process.run(queues, ports, quantum))
+    }
+
+    fn edits_in_place(&self) -> bool {
+        self.process.edits_in_place()
+    }
+
+    fn edit(&mut self, token: &mut [u8]) {
+        self.process.edit(token);
+    }
+
+    fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked> {
+        self.sampled(queues, ports, |process, queues, ports| process.read(queues, ports, elapsed))
+    }
+
+    fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()> {
+        let began = Instant::now();
+        self.process.fire(queues, ports)?;
+        self.sample.iter_mut().for_each(|sample| sample.busy += began.elapsed());
+        Ok(())
+    }
+
+    fn is_repeatable(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<bool> {
+        self.process.is_repeatable(queues, ports)
+    }
+
+    fn is_cheap_to_save(&self) -> bool {
+        self.process.is_cheap_to_save()
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        // A kind with a `sync` writes outside the store, where a trial would do harm.
+        let writes_outside = is_defined(|| self.process.sync())?;
+        if let Some(sample) = self.sample.take().filter(|_| !writes_outside) {
+            self.sample = sample.try_out()?;
+        }
+        Ok(())
+    }
+
+    fn save(&mut self) -> Result<Vec<u8>> {
+        let saved = self.process.save()?;
+        if saved.len() <= SMALL_STATE_BYTES {
+            self.process.can_restore(&saved).context(UNRESTORABLE)?;
+        } else if !std::mem::replace(&mut self.has_restored_large, true) {
+            self.process.restore(&saved).context(UNRESTORABLE)?;
+        }
+        Ok(saved)
+    }
+
+    fn can_restore(&self, saved: &[u8]) -> Result<()> {
+        self.process.can_restore(saved)
+    }
+
+    fn restore(&mut self, saved: &[u8]) -> Result<()> {
+        self.process.restore(saved)
+    }
+}
