@@ -7,12 +7,14 @@ use std::path::Path;
 
 use kahn_process::Registry;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use toml::de::DeTable;
 use toml::value::Datetime;
 
 use crate::error::Item;
+use crate::unique_keys::UniqueKeys;
 use crate::{ByteSize, Graph, Network, NetworkError, did_you_mean, limits};
 
 /// Characters of a line that an error quotes.
@@ -49,6 +51,9 @@ impl Network {
         let source = Source::new(text, format);
         let network = source.parse()?;
         let graph = network.resolve(registry).map_err(|error| source.locate_in_expanded(error))?;
+        if format == Format::Json {
+            source.read::<UniqueKeys>()?;
+        }
         Ok((network, graph))
     }
 
@@ -107,6 +112,10 @@ impl<'a> Source<'a> {
     }
 
     fn as_written(&self) -> Result<Network, NetworkError> {
+        self.read()
+    }
+
+    fn read<T: DeserializeOwned>(&self) -> Result<T, NetworkError> {
         let parsed = match self.format {
             Format::Toml => toml::from_str(self.text).map_err(|error| {
                 (error.message().to_owned(), error.span().map(|span| self.line_at(span.start)))

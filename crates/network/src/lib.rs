@@ -38,6 +38,7 @@ mod size;
 mod stages;
 mod template;
 mod trial;
+mod unique_keys;
 
 pub use builder::{Inlet, Outlet, ProcessHandle};
 pub use checked::instantiate_checked;

@@ -39,7 +39,8 @@ pub struct Network {
     #[schemars(with = "Params")]
     pub processes: Vec<ProcessSpec>,
     /// The channels. Every port has exactly one.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_channels")]
+    #[schemars(with = "Vec<ChannelSpec>")]
     pub channels: Vec<ChannelSpec>,
 }
 
@@ -58,7 +59,7 @@ pub struct ProcessSpec {
 
 /// A queue from one process's output to another's input.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields, expecting = "a table with `from` and `to`")]
+#[serde(deny_unknown_fields)]
 pub struct ChannelSpec {
     /// The writer, as `process.port`. A port is a number or a name; a bare `process` means port 0.
     pub from: String,
@@ -164,6 +165,32 @@ fn deserialize_processes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<V
     }
 
     deserializer.deserialize_map(Processes)
+}
+
+/// Takes only tables. Serde would also fill a channel from a list, and TOML drop the values left over.
+fn deserialize_channels<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ChannelSpec>, D::Error> {
+    struct Table(ChannelSpec);
+    struct TableVisitor;
+
+    impl<'de> Visitor<'de> for TableVisitor {
+        type Value = Table;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a table with `from` and `to`")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, table: A) -> Result<Table, A::Error> {
+            ChannelSpec::deserialize(de::value::MapAccessDeserializer::new(table)).map(Table)
+        }
+    }
+
+    impl<'de> Deserialize<'de> for Table {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            deserializer.deserialize_map(TableVisitor)
+        }
+    }
+
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(|Table(channel)| channel).collect())
 }
 
 struct ProcessSeed {

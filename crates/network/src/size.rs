@@ -28,8 +28,16 @@ impl FromStr for ByteSize {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let size = text.trim().parse::<bytesize::ByteSize>().map(|size| Self(size.0));
-        size.map_err(|_| format!("{text:?} is not a size; write bytes like 4096, \"4KiB\" or \"1.5GiB\""))
+        // The parser would round "1.024" down to one byte, and stop at the largest number.
+        let is_fraction = text
+            .trim()
+            .trim_end_matches(['B', 'b', ' '])
+            .parse()
+            .is_ok_and(|bytes: f64| bytes.fract() != 0.0);
+        let size = text.trim().parse::<bytesize::ByteSize>().ok().map(|size| Self(size.0));
+        let size =
+            size.filter(|size| !is_fraction && (size.0 < u64::MAX || text.trim().parse::<u64>().is_ok()));
+        size.ok_or_else(|| format!("{text:?} is not a size; write bytes like 4096, \"4KiB\" or \"1.5GiB\""))
     }
 }
 

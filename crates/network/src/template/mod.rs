@@ -86,6 +86,7 @@ impl<'a> Repeats<'a> {
 impl Network {
     /// The network with every template written out. Its size is checked first.
     pub(crate) fn expanded(self) -> Result<Network, NetworkError> {
+        self.check_ranges()?;
         if !self.has_templates() {
             return Ok(Network { ranges: Ranges::new(), ..self });
         }
@@ -126,6 +127,19 @@ impl Network {
                 .map_err(|(key, message): (_, String)| self.channel_error(index, key, message))?;
         }
         Ok(expanded)
+    }
+
+    fn check_ranges(&self) -> Result<(), NetworkError> {
+        let mistake = self.ranges.iter().find_map(|(name, range)| match range {
+            _ if name == "capacity" => {
+                Some("`capacity` is among the ranges; move it above the first `[table]`".into())
+            }
+            Range::Span { first, last } if first.saturating_sub(*last) > 1 => {
+                Some(format!("range `{name}` runs backwards, from {first} to {last}"))
+            }
+            _ => None,
+        });
+        mistake.map_or(Ok(()), |message: String| Err(NetworkError::new(Item::Whole, Some("ranges"), message)))
     }
 
     fn has_templates(&self) -> bool {

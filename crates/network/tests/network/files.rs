@@ -236,3 +236,22 @@ fn the_builder_makes_what_a_file_would() {
                 a = { kind = 'count', group = 'g', start = 0, step = 3, size = 8 }\nb.kind = 'sink'";
     assert_eq!(built, parse(text).unwrap().0);
 }
+
+#[test]
+fn a_surplus_or_misplaced_value_is_refused() {
+    let with = |top: &str, channel: &str| {
+        parse(&format!(
+            "name = 'x'\nchannels = [{channel}]\n{top}\n[processes]\na.kind = 'count'\no.kind = 'sink'"
+        ))
+    };
+    let table = "{ from = 'a', to = 'o' }";
+    assert!(with("", table).is_ok());
+    assert_refused(with("", "['a', 'o', 8, [1], 99]"), 2, "a table with `from` and `to`");
+    assert_refused(with("[ranges]\ncapacity = 4096", table), 3, "move it above");
+    assert_refused(with("ranges.i = { first = 5, last = 1 }", table), 3, "runs backwards");
+    for size in ["1.024", "1.5 B", "99999999999PB"] {
+        assert_refused(with(&format!("capacity = '{size}'"), table), 3, "is not a size");
+    }
+    let twice = JSON.replace(r#""capacity": 4096"#, r#""ranges": {"i": 1, "i": 2}"#);
+    assert_refused(Network::parse(&twice, Format::Json, &registry()), 13, "`i` is there twice");
+}

@@ -3,6 +3,7 @@
 mod catalog;
 mod files;
 mod graph;
+mod initial;
 mod placement;
 mod reference;
 mod shapes;
