@@ -1,9 +1,12 @@
 //! Seeing to it that the OS process ends when it should.
 
-use std::{panic, process, thread};
+use std::{env, panic, process, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kahn_process::engine::is_guarded;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Exit;
@@ -39,5 +42,25 @@ pub fn end_at_signals(kinds: &[SignalKind]) -> Result<()> {
     thread::Builder::new()
         .name("signals".into())
         .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(())
+}
+
+/// Ends the process when the one named by `KAHN_OWNER` ends. The kernel's signal at a parent's death won't
+/// do: it comes when the *thread* that started the command ends.
+pub fn end_with_owner() -> Result<()> {
+    let Ok(owner) = env::var("KAHN_OWNER") else { return Ok(()) };
+    let owner = owner.trim().parse().ok().filter(|&id| id > 0).and_then(Pid::from_raw);
+    let owner = match pidfd_open(owner.context("KAHN_OWNER is not a process's id")?, PidfdFlags::empty()) {
+        Ok(owner) => owner,
+        Err(Errno::SRCH) => anyhow::bail!("the process that KAHN_OWNER names has ended"),
+        Err(error) => {
+            tracing::warn!("this command may outlive the process that KAHN_OWNER names: {error}");
+            return Ok(());
+        }
+    };
+    thread::Builder::new().name("owner".into()).spawn(move || {
+        retry_on_intr(|| poll(&mut [PollFd::new(&owner, PollFlags::IN)], None)).ok();
+        process::exit(Exit::Failure as i32)
+    })?;
     Ok(())
 }

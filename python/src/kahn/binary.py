@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import threading
+import weakref
 from collections import deque
 from collections.abc import Iterator
 from typing import Any, Self, cast
@@ -20,14 +21,30 @@ MOST_MESSAGE_LINES = 100
 
 log = logging.getLogger("kahn")
 
+_inputs: weakref.WeakSet[io.FileIO] = weakref.WeakSet()
+
+
+def _close_inputs() -> None:
+    """A command would never see the end of an input that a forked child holds open."""
+    for pipe in _inputs:
+        pipe.close()
+
+
+os.register_at_fork(after_in_child=_close_inputs)
+
 
 class Command:
-    """One running command. Leaving its `with` block ends it, if it has not ended by itself."""
+    """One running command. It ends with its `with` block, or with this program, however that ends."""
 
     def __init__(self, arguments: list[str], note_level: int) -> None:
         pipe = subprocess.PIPE
-        self._process = subprocess.Popen(arguments, bufsize=0, stdin=pipe, stdout=pipe, stderr=pipe)
+        settings = os.environ | {"KAHN_OWNER": str(os.getpid())}
+        # In a session of its own it misses the SIGINT that interrupts some other cell of a notebook.
+        self._process = subprocess.Popen(
+            arguments, bufsize=0, stdin=pipe, stdout=pipe, stderr=pipe, env=settings, start_new_session=True
+        )
         self.input = cast(io.FileIO, self._process.stdin)
+        _inputs.add(self.input)
         self.output = cast(io.FileIO, self._process.stdout)
         self._notes: deque[str] = deque(maxlen=MOST_MESSAGE_LINES)
         self._listener = threading.Thread(target=self._listen, args=[note_level], daemon=True)
@@ -42,6 +59,11 @@ class Command:
                     self._notes.clear()
                 self._notes.append(line.removeprefix("error: "))
                 log.log(level, "%s", line)
+
+    @property
+    def last_note(self) -> str:
+        """The latest line on its standard error, if any."""
+        return self._notes[-1] if self._notes else ""
 
     def read_into(self, buffer: memoryview) -> int:
         """Fills the buffer unless the output ends first, and returns the number of bytes."""
@@ -81,7 +103,7 @@ class Binary:
     """A `kahn` executable. Keyword arguments become flags, and those that are None or False are left out."""
 
     def __init__(self, path: PathLike | None) -> None:
-        name = os.path.expanduser(path or os.environ.get("KAHN") or "kahn")
+        name = os.path.expanduser(path or os.environ.get("KAHN", "").strip() or "kahn")
         found = shutil.which(name)
         if found is None:
             raise KahnError(f"there is no program `{name}`: put kahn on the PATH, or set KAHN to its path")

@@ -24,7 +24,11 @@ class Cluster:
     """
 
     def __init__(self, store: PathLike | None = None, *, binary: PathLike | None = None) -> None:
-        self.store = None if store is None else os.path.expanduser(store)
+        given = os.environ.get("KAHN_STORE", "kahn-store") if store is None else os.fspath(store)
+        location = os.path.expanduser(given.strip())
+        if not location:
+            raise BadInput("the store's location is empty")
+        self.store = location if "://" in location else os.path.abspath(location)
         self.binary = Binary(binary)
 
     def job(self, name: str) -> Job:

@@ -22,7 +22,7 @@ class Job:
     A sink is read as an array of rows, each one `dtype`: `"<u8"`, a structured type, or `("<f4", 256)`.
     """
 
-    def __init__(self, binary: Binary, store: str | None, name: str) -> None:
+    def __init__(self, binary: Binary, store: str, name: str) -> None:
         self._binary, self._store, self.name = binary, store, name
 
     def __repr__(self) -> str:
@@ -40,9 +40,11 @@ class Job:
 
     def wait(self, timeout: float | None = None) -> Status:
         """Returns once the job has finished. Raises `JobStopped` if it stops otherwise, or `TimeoutError`."""
-        waiting = self._binary.start("wait", self.name, quiet=True, store=self._store)
-        with waiting, self.explaining_stop():
-            waiting.finish(timeout)
+        with self._binary.start("wait", self.name, store=self._store) as waiting, self.explaining_stop():
+            try:
+                waiting.finish(timeout)
+            except TimeoutError as error:
+                raise TimeoutError(f"{error}: {waiting.last_note}" if waiting.last_note else error) from None
         return self.status()
 
     @contextmanager

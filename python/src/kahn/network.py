@@ -42,7 +42,12 @@ class Network:
         return name
 
     def connect(
-        self, writer: str, reader: str, *, capacity: Size | None = None, initial: Iterable[int] | None = None
+        self,
+        writer: str,
+        reader: str,
+        *,
+        capacity: Size | None = None,
+        initial: Iterable[float] | None = None,
     ) -> None:
         """Adds a channel. Each end is `process.port`, or `process` for port 0."""
         tokens = None if initial is None else list(initial)

@@ -15,6 +15,7 @@ mod stop;
 mod watch;
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::{Args, Parser};
@@ -23,8 +24,12 @@ use kahn_network::{Graph, Network};
 use kahn_process::Registry;
 use tokio::signal::unix::SignalKind;
 
-use crate::ending::end_at_signals;
+use crate::ending::{end_at_signals, end_with_owner};
 use crate::exit::{self, Exit};
+use crate::terminal::note;
+
+/// `wait` says what holds a job up once that has lasted this long.
+const QUIET_HOLD: Duration = Duration::from_secs(5);
 
 const EXAMPLES: &str = "\
 To begin:
@@ -109,6 +114,7 @@ impl Command {
         // A worker takes SIGTERM as a request to drain.
         let signals = [SignalKind::interrupt(), SignalKind::terminate()];
         end_at_signals(if matches!(self, Self::Worker(_)) { &signals[..1] } else { &signals })?;
+        end_with_owner()?;
         let done = match self {
             Self::Run(run) => return block_on(run.run(&registry)),
             Self::Observe(observe) => return block_on(observe.run(&registry)),
@@ -154,8 +160,13 @@ fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
 #[derive(Args)]
 pub struct StoreArgument {
     /// Where the cluster keeps its jobs and output: a directory, or s3://bucket/prefix
-    #[arg(long = "store", value_name = "STORE", env = "KAHN_STORE", default_value = "kahn-store")]
+    #[arg(long = "store", value_name = "STORE", env = "KAHN_STORE", default_value = "kahn-store", value_parser = trimmed)]
     location: String,
+}
+
+/// A value from a file of settings often ends in a stray space or line end.
+fn trimmed(text: &str) -> Result<String> {
+    Ok(text.trim().into())
 }
 
 impl StoreArgument {
@@ -176,7 +187,19 @@ pub struct JobArgument {
 impl JobArgument {
     async fn wait(&self) -> Result<Exit> {
         let mut client = self.store.open().await?;
-        client.wait(&self.name).await?;
+        let (mut held, mut told) = ((None, Instant::now()), None);
+        while !client.job(&self.name)?.state.has_stopped() {
+            let cause = client.status(&self.name)?.cause.map(String::from);
+            if cause != held.0 {
+                held = (cause, Instant::now());
+            } else if let Some(why) =
+                cause.as_ref().filter(|_| cause != told && held.1.elapsed() > QUIET_HOLD)
+            {
+                note(format!("still waiting for job `{}`: {why}", self.name));
+                told = cause;
+            }
+            client.poll(&self.name).await?;
+        }
         exit::of_job(&client, &self.name, &Default::default()).await
     }
 }
