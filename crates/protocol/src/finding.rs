@@ -1,11 +1,11 @@
 //! What the detector tells the leader about waits.
 
+use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::GrowthReason;
-use crate::plan::Place;
-use crate::time::{Time, scramble};
+use crate::time::Time;
 
 /// What a blocked process knew of its channel. The far end judges whether the wait really holds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Hop {
     /// The process.
     pub process: ProcessId,
     /// Where it is.
-    pub place: Place,
+    pub seat: Seat,
     /// Differs for every wait of the process.
     pub wait_number: u32,
     /// How long it had waited.
@@ -43,18 +43,6 @@ pub struct Hop {
     pub full: Option<Box<Full>>,
 }
 
-impl Hop {
-    /// Names this wait.
-    pub fn signature(&self) -> u64 {
-        wait_signature(self.process, self.wait_number)
-    }
-}
-
-/// These are summed, so that a set of waits has one signature wherever a lap begins.
-pub fn wait_signature(process: ProcessId, wait_number: u32) -> u64 {
-    scramble(u64::from(process) << 32 | u64::from(wait_number))
-}
-
 /// A full queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Full {
@@ -62,6 +50,8 @@ pub struct Full {
     pub near: Side,
     /// The reader's end, if that is in another shard.
     pub far: Option<Side>,
+    /// The writer's index in its shard.
+    pub writer: u32,
     /// What the writer knew.
     pub evidence: Evidence,
     /// The weight of the whole tokens that must leave the writer's end, for it to go on.
@@ -93,8 +83,8 @@ impl Full {
 /// One end of a full queue.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Side {
-    /// The end.
-    pub place: Place,
+    /// Its shard.
+    pub seat: Seat,
     /// Its share of the capacity.
     pub share: u64,
     /// The weight that it holds.
@@ -103,11 +93,24 @@ pub struct Side {
     pub room: u64,
 }
 
+/// A proven cycle of waits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cycle {
+    /// Every member, each waiting on the next. The least is first.
+    pub processes: Vec<ProcessId>,
+    /// Their waits. Of a long cycle, only the first.
+    pub hops: Vec<Hop>,
+    /// The weight in all of its full queues.
+    pub backlog: u64,
+}
+
 /// A chain of waits, each on the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chain {
-    /// The waits.
+    /// The waits. Of a long chain, only the first.
     pub hops: Vec<Hop>,
+    /// How many more waits follow them.
+    pub omitted: u32,
     /// What the last one waits on.
     pub end: ChainEnd,
 }
@@ -117,12 +120,12 @@ pub struct Chain {
 pub enum ChainEnd {
     /// Tokens or credit on their way.
     InFlight,
-    /// The hop with this index.
-    Cycle(u32),
+    /// The waits come round to this process.
+    Cycle(ProcessId),
     /// A process that doesn't wait on a channel: what it does instead, and for how long it has.
     Process(ProcessId, Activity, Time),
-    /// A reader beyond which there was no need to look.
-    Unexplored,
+    /// A process that has just moved, so there was no need to look further.
+    Moving,
     /// No answer came.
     Unknown,
 }
@@ -164,26 +167,37 @@ pub struct Grew {
 pub enum Finding {
     /// Queues have grown.
     Grew(Vec<Grew>),
-    /// A cycle of empty reads.
-    Deadlock(Vec<Hop>),
-    /// A sink waits on a cycle whose full queues have no room to grow.
+    /// A cycle of empty reads. Repeated while it stands.
+    Deadlock(Cycle),
+    /// A sink needs a cycle to move, and none of its full queues has room to grow. Repeated while that lasts.
+    Parked {
+        /// Changes if any process on the cycle has moved.
+        signature: u64,
+        /// The cycle.
+        cycle: Cycle,
+    },
+    /// Nothing but a parked cycle keeps a sink waiting. Repeated while that lasts.
     Held {
         /// The sink.
         sink: ProcessId,
-        /// Changes if the sink or any process on the cycle has moved.
-        signature: u64,
-        /// The cycle.
-        cycle: Vec<Hop>,
+        /// Changes if the sink has moved.
+        wait_number: u32,
+        /// The cycle's signature.
+        cycle: u64,
     },
-    /// A sink has waited long on something that doesn't move.
+    /// A sink has waited long on something that doesn't move, or the cause of that has changed.
     Stall {
         /// The sink.
         sink: ProcessId,
+        /// How long it has waited.
+        waited: Time,
         /// Its chain of waits.
         chain: Chain,
         /// Whether a queue on the chain would grow if there were memory.
         lacks_memory: bool,
     },
+    /// This sink's stall is over.
+    Resumed(ProcessId),
     /// The answer to the question with this number.
     Why(u64, Chain),
 }

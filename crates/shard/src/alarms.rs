@@ -11,8 +11,6 @@ use crate::index::ProcessIndex;
 pub(crate) enum Alarm {
     /// A paced source is due.
     Due(ProcessIndex),
-    /// See whether a process is still waiting.
-    Watch(ProcessIndex),
     /// See whether a checkpoint has waited long enough.
     Checkpoint,
     /// Let grown queues decay, and report usage.
@@ -31,8 +29,8 @@ impl Alarms {
         self.0.peek().map_or(NEVER, |Reverse((due, _))| *due)
     }
 
-    /// The earliest that is due, with the time for which it was set.
-    pub fn pop_due(&mut self, now: Time) -> Option<(Time, Alarm)> {
-        if self.next() <= now { self.0.pop().map(|Reverse(alarm)| alarm) } else { None }
+    /// The earliest that is due.
+    pub fn pop_due(&mut self, now: Time) -> Option<Alarm> {
+        if self.next() <= now { self.0.pop().map(|Reverse((_, alarm))| alarm) } else { None }
     }
 }

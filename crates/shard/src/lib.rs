@@ -12,7 +12,7 @@
 //! | `capacity` | each queue's share, and the memory behind it |
 //! | `snapshots` | the checkpoint under way |
 //! | `staging` | who waits for room on the way to the store |
-//! | `detector` | probes |
+//! | `detection` | the deadlock detector, and its view of the rest |
 //!
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
 //! and its own thread's work in `run`.
@@ -23,7 +23,7 @@ mod agenda;
 mod alarms;
 mod capacity;
 mod channels;
-pub mod detector;
+mod detection;
 mod index;
 mod inspect;
 mod load;
@@ -53,7 +53,7 @@ use self::agenda::Agenda;
 use self::alarms::{Alarm, Alarms};
 use self::capacity::Capacity;
 use self::channels::Channels;
-use self::detector::Detector;
+use self::detection::Detection;
 use self::index::ProcessIndex;
 pub use self::inspect::{ProcessView, QueueView, WaitView};
 pub use self::message::*;
@@ -104,7 +104,7 @@ pub struct Shard {
     capacity: Capacity,
     snapshots: Snapshots,
     staging: Staging,
-    detector: Detector,
+    detection: Detection,
     alarms: Alarms,
     outbox: Outbox,
 }
@@ -117,6 +117,7 @@ impl Shard {
         entering: impl Fn(ProcessId),
     ) -> Self {
         let processes = Processes::new(&plan, run::QUANTUM);
+        let channels = Channels::new(&plan);
         let mut shard = Shard {
             seat: plan.seat,
             phase: Phase::Restoring(Box::default()),
@@ -124,11 +125,11 @@ impl Shard {
             is_auditing: plan.audit,
             closing: vec![],
             agenda: Agenda::new(processes.len()),
-            channels: Channels::new(&plan),
             staging: Staging::new(account.budget().clone()),
             capacity: Capacity::new(&plan, account),
             snapshots: Snapshots::new(processes.len(), plan.ends.len()),
-            detector: Detector::new(plan.detect, &processes),
+            detection: Detection::new(&plan, &processes, &channels),
+            channels,
             processes,
             alarms: Alarms::default(),
             outbox: Outbox::default(),
@@ -148,7 +149,7 @@ impl Shard {
         self.now = now;
         match message {
             Message::Channel(queue, message) => self.receive_on_channel((queue as usize).into(), message),
-            Message::Detector(message) => self.detector.inbox.push_back(*message),
+            Message::Detector(message) => self.detection.detector.receive(message),
         }
     }
 
@@ -190,19 +191,22 @@ impl Shard {
             }
             Directive::Survey { holds } => self.survey(holds),
             Directive::EndSourcesAt(positions) => self.end_sources_at(&positions),
-            Directive::Predict(prediction) => self.predict(prediction),
-            Directive::Why(process, number) => self.explain(process, number),
+            Directive::Predict(prediction) => self.detection.detector.predict(prediction),
+            Directive::Why(process, number) => {
+                if let Some(process) = self.processes.find(process) {
+                    self.detection.detector.explain(process.raw(), number);
+                }
+            }
         }
     }
 
     /// Does everything that is due, except what needs a kind's code.
     pub fn attend(&mut self, clock: &impl Clock) {
         self.now = clock.now();
-        while let Some((due, alarm)) = self.alarms.pop_due(self.now) {
+        while let Some(alarm) = self.alarms.pop_due(self.now) {
             match alarm {
                 Alarm::Due(process) if self.processes[process].wait == Wait::Timer => self.wake(process),
                 Alarm::Due(_) => {}
-                Alarm::Watch(process) => self.detector.due.push((due, process)),
                 Alarm::Checkpoint => self.with_snapshots(Snapshots::review),
                 Alarm::Housekeeping => {
                     self.keep_house();
@@ -216,7 +220,7 @@ impl Shard {
 
     /// When [`Shard::attend`] next has something to do, if nothing arrives before.
     pub fn next_alarm(&self) -> Time {
-        self.alarms.next()
+        self.alarms.next().min(self.detection.detector.next_alarm())
     }
 
     /// Where it runs.
@@ -233,8 +237,8 @@ impl Shard {
     pub fn usage(&self) -> Usage {
         Usage {
             shard_nanoseconds: self.running_time(),
-            detector_nanoseconds: self.detector.nanoseconds,
-            detector_bytes: self.detector.bytes,
+            detector_nanoseconds: self.detection.nanoseconds,
+            detector_bytes: self.detection.bytes,
             ..usage::count(&self.processes, &self.channels, self.job_age())
         }
     }
@@ -278,7 +282,7 @@ impl Shard {
         if let Some((sink, bytes)) = self.replaying_sink().filter(|_| self.running_time() >= SLOW_REPLAY) {
             self.outbox.notify(Notice::Replaying(sink, bytes));
         }
-        self.report_held_up_sinks();
+        self.detection.detector.review();
         self.outbox.reports.push(Report::Usage(self.usage()));
         self.alarms.set(self.now + SECOND, Alarm::Housekeeping);
     }

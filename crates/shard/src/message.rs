@@ -10,8 +10,6 @@ use kahn_protocol::ledger::SinkPosition;
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
 
-use super::detector::DetectorMessage;
-
 /// A message from one shard of a run to another. Those between two shards must arrive in order, and none
 /// may be lost: a broken connection ends the run.
 #[derive(Debug, Serialize, Deserialize)]
@@ -19,7 +17,7 @@ pub enum Message {
     /// About the channel whose end in the receiving shard has this index.
     Channel(u32, ChannelMessage),
     /// About waits.
-    Detector(Box<DetectorMessage>),
+    Detector(kahn_detector::Message),
 }
 
 impl Message {

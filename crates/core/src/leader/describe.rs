@@ -19,14 +19,14 @@ impl Describer<'_> {
         self.graph.processes[process as usize].name.clone()
     }
 
-    pub fn names(&self, hops: &[Hop]) -> Vec<String> {
-        hops.iter().map(|hop| self.name(hop.process)).collect()
+    pub fn names(&self, processes: &[ProcessId]) -> Vec<String> {
+        processes.iter().map(|&process| self.name(process)).collect()
     }
 
     pub fn waits(&self, hops: &[Hop]) -> Vec<WaitReport> {
         let report = |hop: &Hop| WaitReport {
             process: self.name(hop.process),
-            worker: self.workers[hop.place.seat.worker as usize].address.to_string(),
+            worker: self.workers[hop.seat.worker as usize].address.to_string(),
             channel: self.graph.channel_name(hop.channel),
             position: hop.position,
             waited_ms: milliseconds(hop.age),
@@ -52,12 +52,19 @@ impl Describer<'_> {
 
     /// What the chain's last wait is for.
     pub fn end(&self, chain: &Chain) -> String {
-        match chain.end {
+        match chain.omitted {
+            0 => self.cause(chain.end),
+            omitted => format!("{} (after {omitted} waits that are not listed)", self.cause(chain.end)),
+        }
+    }
+
+    fn cause(&self, end: ChainEnd) -> String {
+        match end {
             ChainEnd::InFlight => "tokens or credit are on their way".into(),
-            ChainEnd::Cycle(start) => {
-                format!("the waits come round to `{}`", self.name(chain.hops[start as usize].process))
+            ChainEnd::Cycle(process) => {
+                format!("the waits come round to `{}`", self.name(process))
             }
-            ChainEnd::Unexplored => "a process that waits for a token".into(),
+            ChainEnd::Moving => "the processes on the way are moving".into(),
             ChainEnd::Unknown => "a worker that it depends on cannot be reached or doesn't answer".into(),
             ChainEnd::Process(process, activity, time) => {
                 let (name, seconds) = (self.name(process), time as f64 / SECOND as f64);

@@ -1,15 +1,15 @@
 //! Judging when a job is out of memory: every running sink stays behind a cycle that has no room to grow.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
-use kahn_protocol::finding::Hop;
+use kahn_protocol::finding::Cycle;
 use kahn_protocol::ledger::{EventKind, JobState};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::describe::Describer;
-use super::findings::least_process;
 use super::job::{Context, Driver, Phase};
 use super::launch::CROWDED_OUT;
 
@@ -22,15 +22,18 @@ const PARKED_REPORT: Time = 3 * SECOND;
 
 /// A sink that waits on a cycle which cannot grow.
 struct Held {
-    signature: u64,
+    /// The number of its wait, and the cycle's signature.
+    waits: (u32, u64),
     since: Time,
     seen_at: Time,
-    cycle: Vec<Hop>,
+    cycle: Arc<Cycle>,
 }
 
 #[derive(Default)]
 pub(super) struct Exhaustion {
     held: BTreeMap<ProcessId, Held>,
+    /// Cycles that cannot grow, by signature, with when each was last reported.
+    parked: BTreeMap<u64, (Arc<Cycle>, Time)>,
     /// When a process last ended, and so gave memory back.
     over_at: Time,
     /// Cycles by their least process.
@@ -38,10 +41,19 @@ pub(super) struct Exhaustion {
 }
 
 impl Exhaustion {
-    pub fn note_held(&mut self, now: Time, sink: ProcessId, signature: u64, cycle: Vec<Hop>) {
-        let known = self.held.get(&sink).filter(|held| held.signature == signature);
+    pub fn note_parked(&mut self, now: Time, signature: u64, cycle: Cycle) {
+        if self.parked.insert(signature, (Arc::new(cycle), now)).is_none() {
+            self.parked.retain(|_, (_, seen_at)| now < *seen_at + PARKED_REPORT);
+        }
+    }
+
+    pub fn note_held(&mut self, now: Time, sink: ProcessId, wait_number: u32, signature: u64) {
+        // Both findings are repeated, so one that comes before its cycle can be dropped.
+        let Some((cycle, _)) = self.parked.get(&signature) else { return };
+        let (waits, cycle) = ((wait_number, signature), cycle.clone());
+        let known = self.held.get(&sink).filter(|held| held.waits == waits);
         let since = known.map_or(now, |held| held.since);
-        self.held.insert(sink, Held { signature, since, seen_at: now, cycle });
+        self.held.insert(sink, Held { waits, since, seen_at: now, cycle });
     }
 
     pub fn note_over(&mut self, now: Time, processes: &[ProcessId]) {
@@ -59,8 +71,8 @@ impl Driver {
             return;
         };
         let job = &context.writer.ledger().jobs[&self.name];
-        let hops = exhaustion.held.values().flat_map(|held| &held.cycle);
-        let involved = BTreeSet::from_iter(hops.map(|hop| placed.workers[hop.place.seat.worker as usize]));
+        let hops = exhaustion.held.values().flat_map(|held| &held.cycle.hops);
+        let involved = BTreeSet::from_iter(hops.map(|hop| placed.workers[hop.seat.worker as usize]));
         let members = context.members.iter().map(|(_, member)| member);
         let shared =
             members.filter(|member| member.reserved.len() > 1 && involved.contains(&member.profile.contact));
@@ -83,17 +95,15 @@ impl Driver {
         let mut events = vec![];
         let is_lasting = |held: &Held| crowded.is_empty() && held.seen_at >= held.since + PARKED_REPORT;
         for held in exhaustion.held.values().filter(|held| is_out || is_lasting(held)) {
-            if exhaustion.reported.insert(least_process(&held.cycle)) {
-                let backlog = ByteSize(
-                    held.cycle.iter().filter_map(|hop| hop.full.as_ref()).map(|full| full.fill()).sum(),
-                );
+            if exhaustion.reported.insert(held.cycle.processes[0]) {
+                let backlog = ByteSize(held.cycle.backlog);
                 let advice = format!(
                     "The full queues hold {backlog}. Give their workers a larger --memory, or the job more workers, \
                      and run or submit it again: it resumes from its checkpoint."
                 );
                 events.push(EventKind::OutOfMemory {
-                    cycle: describe.names(&held.cycle),
-                    waits: describe.waits(&held.cycle),
+                    cycle: describe.names(&held.cycle.processes),
+                    waits: describe.waits(&held.cycle.hops),
                     advice,
                 });
             }

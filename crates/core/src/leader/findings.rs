@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::ProcessId;
 use kahn_protocol::control::{Answer, Control, Why};
 use kahn_protocol::directive::Directive;
-use kahn_protocol::finding::{Finding, Grew, Hop};
+use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::ledger::{EventKind, GrowthReason};
 use kahn_protocol::time::milliseconds;
 
@@ -23,10 +23,6 @@ pub(super) struct Findings {
     stuck: BTreeSet<ProcessId>,
     questions: BTreeMap<u64, Link>,
     pub stalls: Stalls,
-}
-
-pub(super) fn least_process(cycle: &[Hop]) -> ProcessId {
-    cycle.iter().map(|hop| hop.process).min().expect("a cycle has a member")
 }
 
 impl Driver {
@@ -65,27 +61,28 @@ impl Driver {
                     });
                 }
             }
-            Finding::Deadlock(cycle) if findings.stuck.insert(least_process(&cycle)) => {
-                if !self.deadlocks.contains(&cycle.iter().map(|hop| hop.process).collect()) {
+            Finding::Deadlock(cycle) if findings.stuck.insert(cycle.processes[0]) => {
+                if !self.deadlocks.contains(&cycle.processes.iter().copied().collect()) {
                     events.push(EventKind::Deadlock {
-                        cycle: describe.names(&cycle),
-                        waits: describe.waits(&cycle),
+                        cycle: describe.names(&cycle.processes),
+                        waits: describe.waits(&cycle.hops),
                     });
                 }
                 // Its members stop only once the report is durable, so no sink is ever stuck without one.
-                context.writer.then(self.run, Sequel::Stick(cycle.iter().map(|hop| hop.process).collect()));
+                context.writer.then(self.run, Sequel::Stick(cycle.processes));
             }
-            Finding::Deadlock(_) => {}
-            Finding::Held { sink, signature, cycle } => {
-                placed.exhaustion.note_held(now, sink, signature, cycle)
+            Finding::Deadlock(_) | Finding::Resumed(_) => {}
+            Finding::Parked { signature, cycle } => placed.exhaustion.note_parked(now, signature, cycle),
+            Finding::Held { sink, wait_number, cycle } => {
+                placed.exhaustion.note_held(now, sink, wait_number, cycle)
             }
-            Finding::Stall { sink, chain, lacks_memory } => {
+            Finding::Stall { sink, chain, lacks_memory, .. } => {
                 let memory =
                     if lacks_memory { ", and there is no memory to grow the full queues" } else { "" };
                 let cause = format!("sink `{}` waits: {}{memory}", describe.name(sink), describe.end(&chain));
                 let mut names = describe.chain(&chain);
-                if names.is_empty() {
-                    names.push(describe.name(sink));
+                if names.first() != Some(&describe.name(sink)) {
+                    names.insert(0, describe.name(sink));
                 }
                 let stall = EventKind::Stall { chain: names, cause, waits: describe.waits(&chain.hops) };
                 events.extend(findings.stalls.admit(now, stall));

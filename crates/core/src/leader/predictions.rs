@@ -10,6 +10,8 @@ use kahn_protocol::time::{SECOND, Time};
 /// This many like channels must need a capacity, within this time, before the rest are given it.
 const PROOFS: usize = 3;
 const PROOF_LIFE: Time = 2 * SECOND;
+/// Every predicted growth repeats the cycle, so a long one is cut to this.
+const MOST_NAMED: usize = 256;
 
 /// By class: each channel's latest proven capacity, and the latest prediction.
 #[derive(Default)]
@@ -32,7 +34,7 @@ impl Predictor {
             .is_some_and(|&(known, at)| capacity <= known && now < at + PROOF_LIFE / 2);
         (!is_known).then(|| {
             self.predicted.insert(class, (capacity, now));
-            Prediction { class, capacity, cycle: grew.cycle.clone() }
+            Prediction { class, capacity, cycle: grew.cycle.iter().copied().take(MOST_NAMED).collect() }
         })
     }
 }

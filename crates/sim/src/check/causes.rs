@@ -26,8 +26,8 @@ impl Checker<'_> {
                     self.tally.add(judge_growth(picture, grew, index > 0), 1);
                 }
             }
-            Finding::Deadlock(hops) => {
-                let cycle = from_least(hops.iter().map(|hop| hop.process).collect());
+            Finding::Deadlock(cycle) => {
+                let cycle = from_least(cycle.processes.clone());
                 let is_real =
                     picture.episodes.iter().any(|episode| episode.is_true && episode.cycle == cycle);
                 assert!(is_real, "a false deadlock is reported: {cycle:?}");

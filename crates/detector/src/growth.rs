@@ -1,0 +1,143 @@
+//! Growing the first of some queues that has room, and reporting it.
+
+use kahn_network::placement::Seat;
+use kahn_network::{ChannelId, ProcessId};
+use kahn_protocol::budget::Claim;
+use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::ledger::GrowthReason;
+use kahn_protocol::time::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::choice::Candidate;
+use crate::context::Context;
+use crate::message::Body;
+use crate::view::{Judgement, Local, Need, Queues};
+
+/// Who asked for a growth.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Requester {
+    /// The least member of a proven cycle.
+    Cycle(Local),
+    /// A starved sink, in the wait with this number.
+    Sink(Local, u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// A queue has grown, or a wait had ended so that none needed to.
+    Moved,
+    NoRoom,
+}
+
+/// A decision to grow one queue. It goes from candidate to candidate until one has room.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Growth {
+    /// The best is last.
+    candidates: Vec<Candidate>,
+    spared: Vec<ChannelId>,
+    claim: Claim,
+    processes: Vec<ProcessId>,
+    requester: (Seat, Requester),
+    timing: Timing,
+}
+
+/// When the waits were seen. No two workers share a clock, so each is taken to have been seen in its turn.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    /// How long it took to see them all.
+    pub lap_time: Time,
+    /// The position and the age of the wait that began last.
+    pub youngest: (u32, Time),
+}
+
+impl Growth {
+    pub fn request(
+        cx: &mut Context<impl Queues>,
+        requester: Requester,
+        candidates: Vec<Candidate>,
+        claim: Claim,
+        processes: Vec<ProcessId>,
+        timing: Timing,
+    ) {
+        assert!(!candidates.is_empty(), "a growth needs a full queue");
+        let spared = candidates.iter().map(|candidate| candidate.channel).collect();
+        let requester = (cx.post.seat, requester);
+        Box::new(Self { candidates, spared, claim, processes, requester, timing }).pass_on(cx);
+    }
+
+    fn pass_on(self: Box<Self>, cx: &mut Context<impl Queues>) {
+        match self.candidates.last() {
+            Some(best) => cx.post.send(best.side.seat, Body::Grow(self)),
+            None => self.answer(cx, Outcome::NoRoom),
+        }
+    }
+
+    fn answer(&self, cx: &mut Context<impl Queues>, outcome: Outcome) {
+        let (seat, requester) = self.requester;
+        cx.post.send(seat, Body::Outcome(requester, outcome));
+    }
+
+    /// Tries the best candidate, which is in this shard. If its wait has ended, so has the decision.
+    pub fn try_best(mut self: Box<Self>, cx: &mut Context<impl Queues>) {
+        let best = self.candidates.pop().expect("a growth is sent to a candidate");
+        let Candidate { channel, full, side, backlog, .. } = &best;
+        assert_eq!(side.seat, cx.post.seat, "a growth came to the wrong shard");
+        let is_writers_end = side.seat == full.near.seat;
+        let still_holds = if is_writers_end {
+            cx.blocked(full.writer).is_some_and(|blocked| blocked.number == best.wait_number)
+        } else {
+            matches!(cx.shard.judge(*channel, full.evidence), Judgement::Holds(_))
+        };
+        if !still_holds {
+            return self.answer(cx, Outcome::Moved);
+        }
+        let before = cx.shard.queue(*channel);
+        let least = before.fill + if is_writers_end { 0 } else { full.excess };
+        let need = Need { least, backlog: *backlog, claim: self.claim, spared: &self.spared };
+        let Some(share) = cx.shard.grow(*channel, need) else { return self.pass_on(cx) };
+        assert!(share >= least, "channel {channel} grew to {share}, but its writer needs {least}");
+        self.answer(cx, Outcome::Moved);
+
+        let other_share = full.capacity() - side.share;
+        let grew = Grew {
+            channel: *channel,
+            from: other_share + before.share,
+            to: other_share + share,
+            reason: match self.requester.1 {
+                Requester::Cycle(_) => GrowthReason::Deadlock,
+                Requester::Sink(..) => GrowthReason::Starvation,
+            },
+            stalled: self.stalled_when_seen(best.position),
+            cycle: self.processes,
+        };
+        cx.post.send(full.near.seat, Body::Grown(Box::new(grew), full.seen_at));
+    }
+
+    /// For how long everything had been blocked when the wait at this position was seen.
+    fn stalled_when_seen(&self, position: u32) -> Time {
+        let length = self.processes.len() as Time;
+        let seen = |position: u32| self.timing.lap_time * (Time::from(position) % length) / length;
+        let (youngest, age) = self.timing.youngest;
+        (seen(position) + age).saturating_sub(seen(youngest))
+    }
+}
+
+/// Growths whose writers have yet to run. A stall lasts until they can.
+#[derive(Default)]
+pub(crate) struct Unreported(Vec<(Grew, Option<Time>)>);
+
+impl Unreported {
+    /// `seen_at` is when the writer was seen blocked, unless the growth was predicted.
+    pub fn push(&mut self, grew: Grew, seen_at: Option<Time>) {
+        self.0.push((grew, seen_at));
+    }
+
+    pub fn take(&mut self, now: Time) -> Option<Finding> {
+        let timed = |(grew, seen_at): (Grew, Option<Time>)| Grew {
+            stalled: grew.stalled + seen_at.map_or(0, |seen_at| now.saturating_sub(seen_at)),
+            ..grew
+        };
+        (!self.0.is_empty())
+            .then(|| Finding::Grew(std::mem::take(&mut self.0).into_iter().map(timed).collect()))
+    }
+}

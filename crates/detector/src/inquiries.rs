@@ -1,0 +1,325 @@
+//! Finding where a chain of waits ends, once for all who share it.
+//!
+//! An inquiry has a fixed size, and goes only as far as the next *junction*: a process whose wait leaves the
+//! shard, or one in every 64 on the way. A junction sends one inquiry of its own onwards, however many wait for
+//! it, and gives them all the answer. So a round of inquiries passes each wait about once.
+//!
+//! On a cycle, junctions would wait for each other for ever. So each inquiry has a random label, and a junction
+//! asks again when a higher label comes. The highest then goes all the way round, and meets itself.
+
+use std::collections::BTreeMap;
+
+use kahn_network::ChannelId;
+use kahn_network::placement::Seat;
+use kahn_protocol::finding::{Activity, ChainEnd, Evidence};
+use kahn_protocol::time::{NEVER, Time, scramble};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::limits::*;
+use crate::message::{Address, Body, Lap, Probe};
+use crate::proofs::{Proofs, Refusal};
+use crate::scouts::Scout;
+use crate::view::{Blocked, Local, Peer, Wait, Waits};
+
+/// What an inquiry does on its way. Only inquiries of one mode share an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Mode {
+    /// It has come from a sink by reads alone. It marks each writer as awaited, and stops at a reader that has
+    /// just moved. At a full queue it becomes plain, since growing that may be all that the sink needs.
+    Demand,
+    /// It goes to the end.
+    Plain,
+    /// It comes from a sink whose full queues cannot grow, and marks every process as wanted.
+    Insistent,
+    /// It comes from a root and looks only for a cycle, so it stops at a bridge.
+    Root,
+}
+
+/// Who is to be answered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Asker {
+    /// A sink, in the wait with this number.
+    Sink(Local, u32),
+    /// A root, likewise.
+    Root(Local, u32),
+    /// A person who asks about this process, with the number of the question.
+    Person(Local, u64),
+    /// A junction, with the label that it sent.
+    Junction(Local, Mode, u64),
+}
+
+/// A chain of waits, in a fixed size.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub length: u32,
+    /// The age of its youngest wait.
+    pub still_for: Time,
+    pub first_full: Option<FirstFull>,
+    /// The longest that any full queue on it has not been read.
+    pub unmoved: Time,
+    pub end: ChainEnd,
+    /// Set if it ends in a parked cycle.
+    pub refusal: Option<Refusal>,
+    /// How long junctions have kept it.
+    kept_for: Time,
+}
+
+/// The first process on a chain that waits to write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FirstFull {
+    pub writer: Address,
+    /// How many waits come before it.
+    pub distance: u32,
+    /// The signature of the last proof that passed it.
+    pub cycle: u64,
+}
+
+impl Summary {
+    /// Of no waits.
+    pub fn ending(end: ChainEnd) -> Self {
+        Self { length: 0, still_for: NEVER, first_full: None, unmoved: 0, end, refusal: None, kept_for: 0 }
+    }
+
+    /// These waits, and then the rest.
+    fn then(self, rest: Self) -> Self {
+        let later = |full: FirstFull| FirstFull { distance: self.length + full.distance, ..full };
+        Self {
+            length: self.length + rest.length,
+            still_for: self.still_for.min(rest.still_for),
+            first_full: self.first_full.or(rest.first_full.map(later)),
+            unmoved: self.unmoved.max(rest.unmoved),
+            ..rest
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    asker: (Seat, Asker),
+    mode: Mode,
+    label: u64,
+    /// In [`Mode::Demand`], a reader that has waited less than this has just moved.
+    youth: Time,
+    /// The waits that its label has passed, and the last parked cycle that it has met.
+    lap: Lap,
+    refusal: Option<Refusal>,
+}
+
+impl Inquiry {
+    pub fn send(cx: &mut Context<impl Waits>, process: Local, asker: Asker, mode: Mode, youth: Time) {
+        let label = cx.post.unique(cx.id(process));
+        let (asker, lap) = ((cx.post.seat, asker), Lap::default());
+        let inquiry = Self { asker, mode, label: scramble(label), youth, lap, refusal: None };
+        cx.visit(cx.address(process), Probe::Inquiry(inquiry));
+    }
+
+    pub fn answer(&self, cx: &mut Context<impl Waits>, summary: Summary) {
+        let (seat, asker) = self.asker;
+        cx.post.send(seat, Body::Answer(asker, summary));
+    }
+
+    /// Passes a process's wait, and returns what is known of it at this end of its channel.
+    fn pass(
+        &mut self,
+        cx: &mut Context<impl Waits>,
+        proofs: &Proofs,
+        process: Local,
+        wait: &Blocked,
+    ) -> Summary {
+        cx.allowance.spend_step();
+        self.lap.add(cx.id(process), wait.number);
+        self.refusal = proofs.refusal(process).or(self.refusal);
+        match self.mode {
+            Mode::Demand if wait.is_write() => self.mode = Mode::Plain,
+            Mode::Insistent => cx.marks(process).wanted_until = cx.now + WANTED_FOR,
+            _ => {}
+        }
+        let (writer, cycle) = (cx.address(process), cx.marks(process).cycle);
+        Summary {
+            length: 1,
+            still_for: cx.age(wait.since),
+            first_full: wait.is_write().then_some(FirstFull { writer, distance: 0, cycle }),
+            ..Summary::ending(ChainEnd::Unknown)
+        }
+    }
+
+    /// Comes to the process at the other end of a wait that holds, and returns what is known of it there.
+    pub fn reach(
+        &self,
+        cx: &mut Context<impl Waits>,
+        process: Local,
+        channel: ChannelId,
+        wait: Evidence,
+    ) -> Summary {
+        let mut summary = Summary::ending(ChainEnd::Unknown);
+        match wait {
+            Evidence::Read { wanted } if self.mode == Mode::Demand => {
+                cx.marks(process).awaited = Some((channel, wanted));
+            }
+            Evidence::Read { .. } => {}
+            Evidence::Write { .. } => summary.unmoved = cx.unmoved(&cx.shard.queue(channel)),
+        }
+        summary
+    }
+}
+
+struct Junction {
+    /// The wait that it asked about.
+    wait_number: u32,
+    state: State,
+}
+
+enum State {
+    Asking {
+        label: u64,
+        /// What the label had passed before it came here.
+        lap: Lap,
+        /// Its own wait.
+        own: Summary,
+        /// Inquiries, with the waits that each has passed since its asker.
+        waiting: Vec<(Inquiry, Summary)>,
+    },
+    Answered {
+        summary: Summary,
+        /// When the end of the chain was seen.
+        seen_at: Time,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    junctions: BTreeMap<(Local, Mode), Junction>,
+}
+
+impl Inquiries {
+    /// Follows waits from a process to the end of the chain, or to a junction. `passed` is the way so far.
+    pub fn follow(
+        &mut self,
+        cx: &mut Context<impl Waits>,
+        proofs: &Proofs,
+        mut process: Local,
+        mut inquiry: Inquiry,
+        mut passed: Summary,
+    ) {
+        let end = loop {
+            let wait = match cx.shard.wait(process) {
+                Wait::Channel(wait) => wait,
+                Wait::Outside(activity, since) => break outside(cx, process, activity, since),
+            };
+            let has_moved = !wait.is_write() && cx.age(wait.since) < inquiry.youth;
+            match inquiry.mode {
+                Mode::Demand if has_moved => break ChainEnd::Moving,
+                Mode::Root if !wait.on_cycle => break ChainEnd::Moving,
+                _ => {}
+            }
+            let is_junction =
+                passed.length >= JUNCTION_SPACING || self.junctions.contains_key(&(process, inquiry.mode));
+            let (Peer::Here(next), false) = (wait.peer, is_junction) else {
+                return self.join(cx, proofs, process, &wait, inquiry, passed);
+            };
+            passed = passed.then(inquiry.pass(cx, proofs, process, &wait));
+            passed = passed.then(inquiry.reach(cx, next, wait.channel, wait.evidence));
+            process = next;
+        };
+        inquiry.answer(cx, passed.then(Summary::ending(end)));
+    }
+
+    fn join(
+        &mut self,
+        cx: &mut Context<impl Waits>,
+        proofs: &Proofs,
+        process: Local,
+        wait: &Blocked,
+        inquiry: Inquiry,
+        passed: Summary,
+    ) {
+        let key = (process, inquiry.mode);
+        let mut waiting = vec![];
+        if let Some(Junction { wait_number, state }) = self.junctions.get_mut(&key) {
+            let is_same_wait = *wait_number == wait.number;
+            match state {
+                State::Answered { summary, seen_at }
+                    if is_same_wait && cx.now <= expiry(summary, *seen_at) =>
+                {
+                    let summary = Summary { kept_for: cx.age(*seen_at), ..*summary };
+                    return inquiry.answer(cx, passed.then(summary));
+                }
+                State::Answered { .. } => {}
+                State::Asking { label, lap, .. } if inquiry.label == *label => {
+                    let end = match is_same_wait {
+                        true => come_round(cx, process, inquiry.lap.since(*lap), inquiry.refusal),
+                        false => Summary::ending(ChainEnd::Moving),
+                    };
+                    return inquiry.answer(cx, passed.then(end));
+                }
+                State::Asking { label, waiting, .. } if inquiry.label < *label => {
+                    return waiting.push((inquiry, passed));
+                }
+                State::Asking { waiting: earlier, .. } => waiting = std::mem::take(earlier),
+            }
+        }
+        waiting.push((inquiry, passed));
+
+        let asker = (cx.post.seat, Asker::Junction(process, inquiry.mode, inquiry.label));
+        let mut onward = Inquiry { asker, ..inquiry };
+        let mut own = onward.pass(cx, proofs, process, wait);
+        match wait.peer {
+            Peer::Here(next) => {
+                own = own.then(onward.reach(cx, next, wait.channel, wait.evidence));
+                cx.visit(cx.address(next), Probe::Inquiry(onward));
+            }
+            Peer::There(seat) => cx.cross(seat, wait, Probe::Inquiry(onward)),
+        }
+        let state = State::Asking { label: inquiry.label, lap: inquiry.lap, own, waiting };
+        self.junctions.insert(key, Junction { wait_number: wait.number, state });
+    }
+
+    /// Gives a junction's answer to all who wait for it. An answer to a label that was overtaken is ignored.
+    pub fn take_answer(
+        &mut self,
+        cx: &mut Context<impl Waits>,
+        key: (Local, Mode),
+        sent: u64,
+        rest: Summary,
+    ) {
+        let Some(Junction { wait_number, state }) = self.junctions.get_mut(&key) else { return };
+        let State::Asking { label, own, waiting, .. } = state else { return };
+        if *label != sent {
+            return;
+        }
+        let summary = match cx.blocked(key.0) {
+            Some(wait) if wait.number == *wait_number => own.then(rest),
+            _ => Summary::ending(ChainEnd::Moving),
+        };
+        for (inquiry, passed) in waiting.drain(..) {
+            inquiry.answer(cx, passed.then(summary));
+        }
+        *state = State::Answered { summary, seen_at: cx.now.saturating_sub(summary.kept_for) };
+    }
+
+    pub fn forget_old_answers(&mut self, now: Time) {
+        self.junctions.retain(|_, junction| match &junction.state {
+            State::Asking { .. } => true,
+            State::Answered { summary, seen_at } => now <= expiry(summary, *seen_at),
+        });
+    }
+}
+
+/// The end of a chain at a process that waits on no channel.
+pub(crate) fn outside(cx: &Context<impl Waits>, process: Local, activity: Activity, since: Time) -> ChainEnd {
+    ChainEnd::Process(cx.id(process), activity, cx.age(since))
+}
+
+/// Has a cycle proven, unless it is parked: then its least member keeps trying.
+fn come_round(cx: &mut Context<impl Waits>, member: Local, lap: Lap, refusal: Option<Refusal>) -> Summary {
+    let refusal = refusal.filter(|refusal| refusal.signature == lap.signature);
+    if refusal.is_none() {
+        Scout::send_round(cx, member, lap.length);
+    }
+    Summary { refusal, ..Summary::ending(ChainEnd::Cycle(cx.id(member))) }
+}
+
+fn expiry(summary: &Summary, seen_at: Time) -> Time {
+    seen_at + (Time::from(summary.length) * ANSWER_LIFE_PER_WAIT).min(LONGEST_ANSWER_LIFE)
+}

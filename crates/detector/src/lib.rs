@@ -1,0 +1,245 @@
+//! Finding deadlocks by following waits, and breaking the artificial ones. `docs/deadlocks.md` works one through.
+//!
+//! Each shard has a [`Detector`], which sees it only through [`Waits`] and [`Queues`]. A blocked process waits on
+//! one channel, so waits form chains. A *probe* follows a chain, and each wait is judged by positions at the far
+//! end of its channel: tokens or credit in flight mean that it doesn't hold.
+//!
+//! | module | probe | what it does |
+//! | --- | --- | --- |
+//! | `scouts` | scout | looks for a cycle just after a process blocks, within an `allowance` |
+//! | `inquiries` | inquiry | finds where a chain ends, once for all the `sinks` and roots that share it |
+//! | `proofs` | proof | checks a cycle with a second lap, while `choice` picks the queue for `growth` |
+//! | `traces` | trace | lists the first waits of a chain, for a report |
+//!
+//! Messages between two shards must arrive, in order, for as long as the run lasts.
+
+#![forbid(unsafe_code)]
+
+mod alarms;
+mod allowance;
+mod choice;
+mod context;
+mod growth;
+mod inquiries;
+mod limits;
+mod message;
+mod predictions;
+mod proofs;
+mod scouts;
+mod sinks;
+mod traces;
+mod view;
+
+use kahn_network::ChannelId;
+use kahn_network::placement::Seat;
+use kahn_protocol::directive::Prediction;
+use kahn_protocol::finding::{Activity, ChainEnd, Evidence, Finding};
+use kahn_protocol::time::Time;
+
+use self::allowance::Allowance;
+pub use self::allowance::Work;
+use self::context::{Context, Marks, Post};
+use self::growth::{Requester, Unreported};
+use self::inquiries::{Asker, Inquiries, Inquiry, Mode, Summary};
+pub use self::message::Message;
+use self::message::{Body, Probe};
+use self::predictions::Predictions;
+use self::proofs::Proofs;
+use self::scouts::Scouts;
+use self::sinks::Sinks;
+use self::traces::{Purpose, Trace};
+pub use self::view::*;
+
+/// One shard's detector.
+pub struct Detector {
+    marks: Vec<Marks>,
+    post: Post,
+    allowance: Allowance,
+    parts: Parts,
+}
+
+struct Parts {
+    scouts: Scouts,
+    proofs: Proofs,
+    inquiries: Inquiries,
+    sinks: Sinks,
+    predictions: Predictions,
+    unreported: Unreported,
+}
+
+/// What a detector has to say.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// At most one message for each other shard.
+    pub messages: Vec<(Seat, Message)>,
+    /// For the leader.
+    pub findings: Vec<Finding>,
+}
+
+impl Detector {
+    /// For the shard at this seat. A process's index in `members` is its [`Local`].
+    pub fn new(seat: Seat, members: &[Member]) -> Self {
+        let parts = Parts {
+            scouts: Scouts::new(members.len()),
+            proofs: Proofs::new(members.len()),
+            inquiries: Inquiries::default(),
+            sinks: Sinks::new(members),
+            predictions: Predictions::default(),
+            unreported: Unreported::default(),
+        };
+        let marks = members.iter().copied().map(Marks::new).collect();
+        Self { marks, post: Post::new(seat), allowance: Allowance::new(), parts }
+    }
+
+    /// Notes that a process has begun a wait on a channel. A detector that is never told searches for nothing.
+    #[inline]
+    pub fn note_wait(&mut self, process: Local, blocked: &Blocked) {
+        let marks = &self.marks[process as usize];
+        if marks.is_sink {
+            self.parts.sinks.note_wait(process, blocked);
+        }
+        if blocked.on_cycle {
+            self.parts.scouts.note_wait(process, blocked, marks);
+            self.parts.predictions.note_wait(blocked);
+        }
+    }
+
+    /// Takes a message from another shard.
+    pub fn receive(&mut self, message: Message) {
+        self.post.inbox.extend(message.0);
+    }
+
+    /// Takes the leader's word of what the queues of a class need.
+    pub fn predict(&mut self, prediction: Prediction) {
+        self.post.inbox.push_back(Body::Predict(Box::new(prediction)));
+    }
+
+    /// Has it look at every sink, and forget old answers. Call it once a second.
+    pub fn review(&mut self) {
+        self.post.inbox.push_back(Body::Review);
+    }
+
+    /// Asks what a process waits on. The answer is a [`Finding::Why`] with this number.
+    pub fn explain(&mut self, process: Local, question: u64) {
+        self.post.inbox.push_back(Body::Explain(process, question));
+    }
+
+    /// When [`Self::attend`] next has something to do. It is 0 if there is something now.
+    #[inline]
+    pub fn next_alarm(&self) -> Time {
+        let Parts { scouts, proofs, sinks, predictions, .. } = &self.parts;
+        if !self.post.inbox.is_empty() || predictions.is_due() {
+            return 0;
+        }
+        scouts.alarms.next().min(proofs.alarms.next()).min(sinks.alarms.next())
+    }
+
+    /// Does what is due. Its growths may make more due at once.
+    pub fn attend(&mut self, now: Time, work: Work, shard: &mut impl Queues) -> Output {
+        let Self { marks, post, allowance, parts } = self;
+        allowance.earn(now, work);
+        let cx = &mut Context { now, shard, marks, post, allowance };
+        parts.predictions.apply(cx, &mut parts.unreported);
+        loop {
+            if let Some(body) = cx.post.inbox.pop_front() {
+                parts.handle(cx, body);
+            } else if let Some(process) = parts.proofs.alarms.pop(now) {
+                parts.proofs.wake(cx, process);
+            } else if let Some(process) = parts.scouts.alarms.pop(now) {
+                parts.scouts.wake(cx, process);
+            } else if let Some(process) = parts.sinks.alarms.pop(now) {
+                parts.sinks.wake(cx, process);
+            } else {
+                break;
+            }
+        }
+        Output { messages: post.take_messages(allowance), findings: std::mem::take(&mut post.findings) }
+    }
+
+    /// The growths to report, now that the shard's thread is free to run their writers.
+    #[inline]
+    pub fn take_growths(&mut self, now: Time) -> Option<Finding> {
+        self.parts.unreported.take(now)
+    }
+}
+
+impl Parts {
+    fn handle(&mut self, cx: &mut Context<impl Queues>, body: Body) {
+        match body {
+            Body::Cross(channel, evidence, probe) => self.judge(cx, channel, evidence, probe),
+            Body::Visit(process, probe) => self.follow(cx, process, probe),
+            Body::Prove(least, lap) => self.proofs.prove(cx, least, lap),
+            Body::Part(least, part) => self.proofs.take_part(cx, least, *part),
+            Body::Disproved(least) => self.proofs.close(cx, least),
+            Body::Grow(growth) => growth.try_best(cx),
+            Body::Grown(grew, seen_at) => self.unreported.push(*grew, Some(seen_at)),
+            Body::Outcome(Requester::Cycle(least), outcome) => self.proofs.take_outcome(cx, least, outcome),
+            Body::Outcome(Requester::Sink(sink, wait), outcome) => {
+                self.sinks.take_outcome(cx, sink, wait, outcome)
+            }
+            Body::Predict(prediction) => self.predictions.add(cx, *prediction),
+            Body::Review => {
+                self.sinks.review(cx);
+                self.inquiries.forget_old_answers(cx.now);
+            }
+            Body::Explain(process, question) => {
+                Inquiry::send(cx, process, Asker::Person(process, question), Mode::Plain, 0);
+            }
+            Body::Answer(asker, summary) => match asker {
+                Asker::Junction(process, mode, label) => {
+                    self.inquiries.take_answer(cx, (process, mode), label, summary)
+                }
+                Asker::Sink(sink, wait) => self.sinks.take_answer(cx, sink, wait, summary),
+                Asker::Root(root, wait) => self.scouts.take_answer(cx.now, root, wait),
+                Asker::Person(process, question) => {
+                    Trace::send(cx, cx.address(process), Purpose::Person(question), summary);
+                }
+            },
+            Body::Traced(Purpose::Sink(sink, wait), chain, way) => {
+                self.sinks.take_trace(cx, sink, wait, *chain, way as usize);
+            }
+            Body::Traced(Purpose::Person(question), chain, _) => cx.report(Finding::Why(question, *chain)),
+        }
+    }
+
+    /// Judges a wait at the far end of its channel. The probe goes on only if it holds.
+    fn judge(&mut self, cx: &mut Context<impl Queues>, channel: ChannelId, evidence: Evidence, probe: Probe) {
+        let end = match cx.shard.judge(channel, evidence) {
+            Judgement::Holds(process) => {
+                return match probe {
+                    Probe::Inquiry(inquiry) => {
+                        let passed = inquiry.reach(cx, process, channel, evidence);
+                        self.inquiries.follow(cx, &self.proofs, process, inquiry, passed);
+                    }
+                    Probe::Trace(mut trace) => {
+                        trace.arrive(cx);
+                        trace.follow(cx, process);
+                    }
+                    probe => self.follow(cx, process, probe),
+                };
+            }
+            Judgement::Saving(process) => ChainEnd::Process(cx.id(process), Activity::Saving, 0),
+            Judgement::InFlight => {
+                cx.shard.flush(channel);
+                ChainEnd::InFlight
+            }
+        };
+        match probe {
+            Probe::Scout(_) => {}
+            Probe::Proof(proof) => drop(proof.fail(cx)),
+            Probe::Inquiry(inquiry) => inquiry.answer(cx, Summary::ending(end)),
+            Probe::Trace(trace) => trace.finish(cx, 0, end),
+        }
+    }
+
+    fn follow(&mut self, cx: &mut Context<impl Queues>, process: Local, probe: Probe) {
+        match probe {
+            Probe::Scout(scout) => self.scouts.follow(cx, process, scout),
+            Probe::Proof(proof) => self.proofs.follow(cx, process, proof),
+            Probe::Inquiry(inquiry) => {
+                self.inquiries.follow(cx, &self.proofs, process, inquiry, Summary::ending(ChainEnd::Unknown));
+            }
+            Probe::Trace(trace) => trace.follow(cx, process),
+        }
+    }
+}

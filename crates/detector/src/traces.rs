@@ -1,0 +1,75 @@
+//! Listing the first waits of a chain, for a report or a growth. An inquiry has already found its end.
+
+use kahn_network::placement::Seat;
+use kahn_protocol::finding::{Chain, ChainEnd, Hop};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::inquiries::{Summary, outside};
+use crate::limits::MOST_HOPS;
+use crate::message::{Address, Body, Probe};
+use crate::view::{Local, Peer, Wait, Waits};
+
+/// Who wants a trace.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// A sink, in the wait with this number.
+    Sink(Local, u32),
+    /// A person, with the number of the question.
+    Person(u64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Trace {
+    origin: (Seat, Purpose),
+    /// The chain from where the trace began.
+    summary: Summary,
+    hops: Vec<Hop>,
+    /// How many of them come before the parked cycle in which the chain ends.
+    way: Option<u32>,
+}
+
+impl Trace {
+    pub fn send(cx: &mut Context<impl Waits>, from: Address, purpose: Purpose, summary: Summary) {
+        let trace = Self { origin: (cx.post.seat, purpose), summary, hops: vec![], way: None };
+        cx.visit(from, Probe::Trace(Box::new(trace)));
+    }
+
+    /// Completes the last wait, at the far end of its channel.
+    pub fn arrive(&mut self, cx: &Context<impl Waits>) {
+        cx.add_far_side(self.hops.last_mut().expect("a trace crosses along a wait"));
+    }
+
+    /// Follows waits from a process for as long as they stay in this shard.
+    pub fn follow(mut self: Box<Self>, cx: &mut Context<impl Waits>, mut process: Local) {
+        let end = loop {
+            let wait = match cx.shard.wait(process) {
+                Wait::Channel(wait) => wait,
+                Wait::Outside(activity, since) => break outside(cx, process, activity, since),
+            };
+            let id = cx.id(process);
+            if wait.on_cycle && self.hops.iter().any(|hop| hop.process == id) {
+                break ChainEnd::Cycle(id);
+            }
+            if self.hops.len() == MOST_HOPS {
+                let Summary { length, end, .. } = self.summary;
+                return self.finish(cx, length.saturating_sub(MOST_HOPS as u32), end);
+            }
+            if self.summary.refusal.is_some_and(|refusal| refusal.signature == cx.marks(process).cycle) {
+                self.way.get_or_insert(self.hops.len() as u32);
+            }
+            self.hops.push(cx.hop(process, &wait));
+            match wait.peer {
+                Peer::Here(next) => process = next,
+                Peer::There(seat) => return cx.cross(seat, &wait, Probe::Trace(self)),
+            }
+        };
+        self.finish(cx, 0, end);
+    }
+
+    pub fn finish(self, cx: &mut Context<impl Waits>, omitted: u32, end: ChainEnd) {
+        let Self { origin: (seat, purpose), hops, way, .. } = self;
+        let way = way.unwrap_or(hops.len() as u32);
+        cx.post.send(seat, Body::Traced(purpose, Box::new(Chain { hops, omitted, end }), way));
+    }
+}

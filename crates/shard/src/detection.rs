@@ -1,0 +1,278 @@
+//! The shard as its deadlock detector sees it.
+
+use kahn_detector::{
+    Blocked, Detector, Judgement, Local, Member, Need, Peer, QueueState, Queues, Waits, Work,
+};
+use kahn_network::ChannelId;
+use kahn_protocol::budget::Claim;
+use kahn_protocol::directive::Notice;
+use kahn_protocol::finding::{Activity, Evidence};
+use kahn_protocol::plan::ShardPlan;
+use kahn_protocol::time::{Clock, MILLISECOND, Time};
+
+use crate::capacity::{Capacity, Raise};
+use crate::channels::Channels;
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::processes::{Process, Processes, Wait};
+use crate::snapshots::Snapshots;
+use crate::{Message, Outbox, Phase, Shard};
+
+/// A firing that has lasted this long is taken to hold up its thread.
+const LONG_FIRING: Time = 500 * MILLISECOND;
+/// A row of full queues gains this many times what it holds.
+const GAIN: u64 = 3;
+
+/// The detector, and what it has cost.
+pub(crate) struct Detection {
+    pub detector: Detector,
+    is_enabled: bool,
+    /// The ends of channels, in order of channel.
+    ends: Vec<(ChannelId, QueueIndex)>,
+    pub nanoseconds: Time,
+    pub bytes: u64,
+}
+
+impl Detection {
+    pub fn new(plan: &ShardPlan, processes: &Processes, channels: &Channels) -> Self {
+        let member = |process: &Process| Member { id: process.id, is_sink: process.is_sink };
+        let detector = Detector::new(plan.seat, &Vec::from_iter(processes.iter().map(member)));
+        let ends = channels.indexes().filter(|&index| channels[index].is_channel());
+        let mut ends: Vec<_> = ends.map(|index| (channels[index].channel, index)).collect();
+        ends.sort_unstable();
+        Self { detector, is_enabled: plan.detect, ends, nanoseconds: 0, bytes: 0 }
+    }
+}
+
+impl Shard {
+    /// Tells the detector that a process has begun a wait.
+    #[inline]
+    pub(crate) fn watch(&mut self, index: ProcessIndex) {
+        let process = &self.processes[index];
+        if let Wait::Read(queue) | Wait::Write(queue) = process.wait
+            && (self.channels[queue].on_cycle || process.is_sink)
+            && self.detection.is_enabled
+            && let Some(blocked) = blocked(process, &self.channels)
+        {
+            self.detection.detector.note_wait(index.raw(), &blocked);
+        }
+    }
+
+    /// Lets the detector do all that is due.
+    #[inline]
+    pub(crate) fn detect(&mut self, clock: &impl Clock) {
+        if self.detection.detector.next_alarm() > self.now {
+            return;
+        }
+        let began = self.now;
+        while self.detection.detector.next_alarm() <= self.now {
+            self.attend_detector();
+        }
+        self.now = clock.now();
+        self.detection.nanoseconds += self.now - began;
+    }
+
+    fn attend_detector(&mut self) {
+        let Self { now, phase, processes, channels, capacity, snapshots, outbox, detection, .. } = self;
+        let firing_time = processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
+        let work = Work { firing_time, token_bytes: channels.token_bytes() };
+        let mut view = View {
+            now: *now,
+            is_running: matches!(phase, Phase::Running { .. }),
+            ends: &detection.ends,
+            processes,
+            snapshots,
+            channels,
+            capacity,
+            outbox,
+            grown: vec![],
+            to_flush: vec![],
+        };
+        let output = detection.detector.attend(*now, work, &mut view);
+        let View { grown, to_flush, .. } = view;
+
+        // Tokens and credit go first, so that a probe does not find them still on their way.
+        for queue in grown.into_iter().chain(to_flush) {
+            self.note_room(queue);
+        }
+        self.channels.send_credit(&mut self.outbox);
+        for (seat, message) in output.messages {
+            if seat.worker != self.seat.worker {
+                let size = postcard::serialize_with_flavor(&message, postcard::ser_flavors::Size::default());
+                self.detection.bytes += size.expect("counting bytes cannot fail") as u64;
+            }
+            self.outbox.messages.push((seat, Message::Detector(message)));
+        }
+        for finding in output.findings {
+            self.outbox.notify(Notice::Finding(finding));
+        }
+    }
+
+    /// Reports growths, now that the thread is free to run their writers.
+    pub(crate) fn report_growths(&mut self) {
+        if let Some(growths) = self.detection.detector.take_growths(self.now) {
+            self.outbox.notify(Notice::Finding(growths));
+        }
+    }
+}
+
+/// A process's wait, if it is on a channel.
+#[inline]
+fn blocked(process: &Process, channels: &Channels) -> Option<Blocked> {
+    let (Wait::Read(index) | Wait::Write(index)) = process.wait else { return None };
+    let (end, queue, is_write) =
+        (&channels[index], channels.queue(index), process.wait == Wait::Write(index));
+    let (evidence, other) = match is_write {
+        true => (
+            Evidence::Write { sent: queue.head(), next_weight: queue.first_weight().unwrap_or(0) },
+            end.reader,
+        ),
+        false => (Evidence::Read { wanted: queue.wanted() }, end.writer),
+    };
+    Some(Blocked {
+        channel: end.channel,
+        evidence,
+        number: process.wait_number,
+        since: process.since,
+        peer: match other {
+            Some(other) => Peer::Here(other.raw()),
+            None => Peer::There(end.far_place()?.seat),
+        },
+        on_cycle: end.on_cycle,
+        is_root: is_write && (process.ports.outputs.len() > 1 || end.feedback),
+        class: end.class,
+    })
+}
+
+struct View<'a> {
+    now: Time,
+    is_running: bool,
+    ends: &'a [(ChannelId, QueueIndex)],
+    processes: &'a Processes,
+    snapshots: &'a Snapshots,
+    channels: &'a mut Channels,
+    capacity: &'a mut Capacity,
+    outbox: &'a mut Outbox,
+    /// Queues whose writers may go on, or be sent credit, once the detector has returned.
+    grown: Vec<QueueIndex>,
+    to_flush: Vec<QueueIndex>,
+}
+
+impl View<'_> {
+    fn end(&self, channel: ChannelId) -> QueueIndex {
+        let position = self.ends.binary_search_by_key(&channel, |&(channel, _)| channel);
+        self.ends[position.expect("a probe names a channel of this shard")].1
+    }
+
+    fn activity(&self, process: &Process) -> (Activity, Time) {
+        let firing = self.processes.firing().map(|firing| &self.processes[firing]);
+        match (process.wait, firing.filter(|firing| self.now >= firing.since + LONG_FIRING)) {
+            _ if !self.is_running => (Activity::Running, self.now),
+            (Wait::Ready | Wait::Firing, Some(firing)) => (Activity::HeldUpBy(firing.id), firing.since),
+            (Wait::Ready | Wait::Firing, None) => (Activity::Running, process.since),
+            (Wait::Timer | Wait::Read(_), _) => (Activity::Quiet, process.since),
+            (Wait::Saving | Wait::Write(_), _) => (Activity::Saving, process.since),
+            (Wait::Over(_), _) => (Activity::Over, process.since),
+        }
+    }
+}
+
+impl Waits for View<'_> {
+    fn wait(&self, process: Local) -> kahn_detector::Wait {
+        let process = &self.processes[ProcessIndex::from_raw(process)];
+        let (activity, since) = match (blocked(process, self.channels), process.wait) {
+            // Its queue has grown within this call.
+            (Some(_), Wait::Write(queue)) if !self.channels.is_overfull(queue) => {
+                (Activity::Running, self.now)
+            }
+            (Some(blocked), _) => return kahn_detector::Wait::Channel(blocked),
+            (None, _) => self.activity(process),
+        };
+        kahn_detector::Wait::Outside(activity, since)
+    }
+
+    fn judge(&self, channel: ChannelId, evidence: Evidence) -> Judgement {
+        let index = self.end(channel);
+        let end = &self.channels[index];
+        let process = match evidence {
+            Evidence::Read { .. } => end.writer.expect("a read is judged at the writer's end"),
+            Evidence::Write { .. } => end.reader.expect("a write is judged at the reader's end"),
+        };
+        if self.channels.holds(index, evidence) {
+            Judgement::Holds(process.raw())
+        } else if end.reader.is_none() && self.snapshots.holds_tokens(index, self.channels.queue(index)) {
+            Judgement::Saving(process.raw())
+        } else {
+            Judgement::InFlight
+        }
+    }
+
+    fn queue(&self, channel: ChannelId) -> QueueState {
+        let index = self.end(channel);
+        let (end, queue) = (&self.channels[index], self.channels.queue(index));
+        QueueState {
+            share: end.share,
+            fill: queue.weight(),
+            room: self.capacity.budget().room(),
+            position: queue.pushed(),
+            written: queue.written_weight(),
+            consumed: queue.consumed_weight(),
+            read_at: (self.is_running && end.reader.is_some()).then_some(end.moved_at),
+        }
+    }
+
+    fn excess(&self, writer: Local) -> (u64, Time) {
+        let writer = &self.processes[ProcessIndex::from_raw(writer)];
+        let Wait::Write(index) = writer.wait else { panic!("only a blocked writer has an excess") };
+        let queue = self.channels.queue(index);
+        let over = queue.weight().saturating_sub(self.channels[index].share);
+        let (mut excess, mut runs) = (0, queue.runs());
+        while excess < over
+            && let Some((len, count)) = runs.next().map(|run| run.shape())
+        {
+            let each = queue.weigh(len);
+            excess += each * (over - excess).div_ceil(each).min(count as u64);
+        }
+        (excess, writer.blocked_since)
+    }
+
+    fn overfull(&self, class: u32) -> Vec<ChannelId> {
+        let is_overfull = |&&(_, index): &&(ChannelId, QueueIndex)| {
+            let end = &self.channels[index];
+            end.class == class && end.on_cycle && end.writer.is_some() && self.channels.is_overfull(index)
+        };
+        self.ends.iter().filter(is_overfull).map(|&(channel, _)| channel).collect()
+    }
+}
+
+impl Queues for View<'_> {
+    fn flush(&mut self, channel: ChannelId) {
+        self.to_flush.push(self.end(channel));
+    }
+
+    fn grow(&mut self, channel: ChannelId, Need { least, backlog, claim, spared }: Need) -> Option<u64> {
+        let (index, raise) =
+            (self.end(channel), Raise { least, step: backlog.saturating_mul(GAIN), claim, spared });
+        let share = self.capacity.raise(self.now, self.channels, index, raise, self.outbox)?;
+        self.grown.push(index);
+        Some(share)
+    }
+
+    fn grow_as_predicted(&mut self, channel: ChannelId, capacity: u64) -> Option<(u64, u64)> {
+        let index = self.end(channel);
+        let end = &self.channels[index];
+        let far_share = end.far_share();
+        let (least, wish) = (self.channels.queue(index).weight(), capacity.saturating_sub(far_share));
+        if !self.channels.is_overfull(index) || wish < least {
+            return None;
+        }
+        // If the first took all that is predicted, the last would get nothing, and need a detection each.
+        let fair = self.capacity.budget().room_for(Claim::Predicted) / u64::from(end.alike.max(1));
+        let granted = end.footprint.grant(self.capacity.granted(index));
+        let (before, share) = (end.share, end.footprint.affordable(wish, granted + fair).max(least));
+        if !self.capacity.raise_to(self.now, self.channels, index, share, Claim::Predicted) {
+            return None;
+        }
+        self.grown.push(index);
+        Some((before + far_share, share + far_share))
+    }
+}
