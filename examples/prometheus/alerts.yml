@@ -58,6 +58,17 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.kahn_job }} is over 30 s behind its live input" }
 
+      # Over one part in a thousand of the input.
+      - alert: KahnSamplesLost
+        expr: increase(kahn_job_gap_bytes_total[2m]) / increase(kahn_job_fed_bytes_total[2m]) > 0.001
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.kahn_job }} has gaps in its live input" }
+
+      - alert: KahnPacketsLost
+        expr: increase(kahn_job_events_total{event="gap"}[5m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Packets for {{ $labels.kahn_job }} are late, mistimed or missing" }
+
       - alert: KahnWorkersNearlyFull
         expr: count(kahn_worker_free_bytes / kahn_worker_budget_bytes < 0.05) > 0
         for: 1m

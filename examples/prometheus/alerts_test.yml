@@ -38,3 +38,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, kahn_job: night }
             exp_annotations: { summary: "night is over 30 s behind its live input" }
+
+  - name: gaps and dropped packets are reported
+    interval: 15s
+    input_series:
+      - { series: 'kahn_job_fed_bytes_total{kahn_job="night"}', values: 0+1000x41 }
+      - { series: 'kahn_job_gap_bytes_total{kahn_job="night"}', values: 0x36 50x4 }
+      - { series: 'kahn_job_events_total{kahn_job="night", event="gap"}', values: 0x36 1x4 }
+    alert_rule_test:
+      - { alertname: KahnSamplesLost, eval_time: 5m }
+      - { alertname: KahnPacketsLost, eval_time: 5m }
+      - alertname: KahnSamplesLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, kahn_job: night }
+            exp_annotations: { summary: "night has gaps in its live input" }
+      - alertname: KahnPacketsLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, kahn_job: night, event: gap }
+            exp_annotations: { summary: "Packets for night are late, mistimed or missing" }

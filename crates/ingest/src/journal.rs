@@ -12,6 +12,7 @@ use tokio::sync::{OnceCell, watch};
 
 use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Content, Lane, Piece, Progress, Writer};
+use crate::losses::LossTally;
 use crate::replica::Replica;
 use crate::spool::{Objects, SpoolStatus, Spools};
 use crate::troubles::{Trouble, Troubles};
@@ -31,6 +32,7 @@ pub struct Journal {
     pub(crate) store: Store,
     pub(crate) spools: Arc<Spools>,
     pub(crate) troubles: Troubles,
+    pub(crate) losses: LossTally,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
 }
@@ -42,6 +44,7 @@ impl Journal {
             spools: Arc::new(Spools::new(store.clone())),
             store,
             troubles: Troubles::default(),
+            losses: LossTally::default(),
             catalogs: Arc::new(Opened(Mutex::default())),
             lanes: Arc::new(Opened(Mutex::default())),
         }
@@ -50,6 +53,11 @@ impl Journal {
     /// Whether writes through this handle are held up, and why.
     pub fn troubles(&self) -> watch::Receiver<Trouble> {
         self.troubles.subscribe()
+    }
+
+    /// What captures that write through this handle have lost.
+    pub fn losses(&self) -> &LossTally {
+        &self.losses
     }
 
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`

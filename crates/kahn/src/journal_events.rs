@@ -5,15 +5,61 @@ use std::time::{Duration, SystemTime};
 
 use kahn_client::Client;
 use kahn_client::ledger::{Change, Event, EventKind, JobChange, JournalTrouble};
-use kahn_ingest::{Journal, Trouble};
-use tokio::sync::watch;
+use kahn_ingest::{Journal, Losses, Trouble};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The leader drops a note that is not renewed, since its writer may have died.
 const RENEW_AFTER: Duration = Duration::from_secs(2);
+const FIRST_GAP_EVENT_AFTER: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(120);
 /// How long a report may keep a command that has done its work.
 const LINGER: Duration = Duration::from_secs(2);
+
+/// Gives `capturing`'s losses to the job as events, which get rarer while losses go on.
+pub async fn with_gap_events<T>(
+    client: &Client,
+    job: &str,
+    journal: &Journal,
+    capturing: impl Future<Output = T>,
+) -> T {
+    let (losses, done) = (journal.losses(), Notify::new());
+    let report = async {
+        let (mut client, mut rest, mut is_done) = (client.clone(), FIRST_GAP_EVENT_AFTER, false);
+        while !is_done {
+            let gather = async {
+                if timeout(rest, losses.wait()).await.is_err() {
+                    losses.wait().await;
+                    rest = FIRST_GAP_EVENT_AFTER;
+                }
+                sleep(rest).await;
+                rest = LONGEST_REST.min(2 * rest);
+            };
+            tokio::select! {
+                () = gather => {}
+                () = done.notified() => is_done = true,
+            }
+            let Some(Losses { sources, gap_bytes, dropped_packets, cause }) = losses.take() else { continue };
+            let cause = cause.unwrap_or_else(|| "no packets came for that time".into());
+            let kind = EventKind::Gap { sources: Vec::from_iter(sources), gap_bytes, dropped_packets, cause };
+            let event = Event { time: now(), kind };
+            commit(&mut client, job, |_| Some(JobChange::Report(event.clone()))).await;
+        }
+    };
+    let mut report = pin!(report);
+    let outcome = tokio::select! {
+        outcome = capturing => outcome,
+        () = &mut report => unreachable!("it ends only when told"),
+    };
+    done.notify_one();
+    timeout(LINGER, report).await.ok();
+    outcome
+}
+
+fn now() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
 
 /// Does `writing`, which writes `source` to the journal, and tells the job whenever that is held up.
 pub async fn with_stall_events<T>(
@@ -48,7 +94,6 @@ async fn report(
     cause: String,
     troubles: &mut watch::Receiver<Trouble>,
 ) {
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
     let note_in = |client: &Client| client.job(job).ok().and_then(|job| job.journal_trouble.clone());
     let kind = EventKind::Stall { chain: vec![source.into()], cause, waits: vec![] };
     let event = Event { time: now(), kind };

@@ -5,7 +5,7 @@ import { bytes, clock, counted, duration, number, sum, words } from "./format.js
 
 const LANES = [
   ["growths", ["grow"]],
-  ["stalls", ["stall"]],
+  ["stalls, gaps", ["stall", "gap"]],
   ["recoveries", ["recovery"]],
   ["deadlocks", ["deadlock", "out_of_memory"]],
 ];

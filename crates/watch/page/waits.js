@@ -20,6 +20,7 @@ export function ofEvent({ event, stages }) {
     deadlock: () => ["Deadlock", "Each waits for a token from the next, so no larger queue would help."],
     out_of_memory: () => ["Out of memory", `Each waits on the next, and no queue can grow. ${event.advice}`],
     stall: () => ["Stall", event.cause],
+    gap: () => ["Gap", `${bytes(event.gap_bytes)} lost: ${event.cause}`],
     move: () => ["Move", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     recovery: () => ["Recovery", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     grow: () => [

@@ -21,10 +21,12 @@ pub enum Sort {
     Recovery,
     Deadlock,
     OutOfMemory,
+    Gap,
 }
 
 impl Sort {
-    pub const ALL: [Self; 5] = [Self::Grow, Self::Stall, Self::Recovery, Self::Deadlock, Self::OutOfMemory];
+    pub const ALL: [Self; 6] =
+        [Self::Grow, Self::Stall, Self::Recovery, Self::Deadlock, Self::OutOfMemory, Self::Gap];
 }
 
 /// Like events that came close together.
@@ -105,6 +107,8 @@ impl Episode {
             EventKind::Recovery { cause, paused_ms, .. } | EventKind::Move { cause, paused_ms } => {
                 (Sort::Recovery, cause.clone(), *paused_ms, 0)
             }
+            EventKind::Gap { sources, cause, .. } if sources.is_empty() => (Sort::Gap, cause.clone(), 0.0, 0),
+            EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
             EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
             EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),
         };

@@ -180,7 +180,7 @@ async fn episode(
         EventKind::Grow { cycle, .. }
         | EventKind::Deadlock { cycle, .. }
         | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
-        EventKind::Stall { chain, .. } => chain,
+        EventKind::Stall { chain, .. } | EventKind::Gap { sources: chain, .. } => chain,
         EventKind::Recovery { .. } | EventKind::Move { .. } => &[],
     };
     Ok(Json(json!({ "event": event, "stages": stages(&job, names) })).into_response())

@@ -1,94 +1,106 @@
 //! Receiving packets, on a thread that waits for nothing else.
 
-use std::collections::BTreeMap;
-use std::io::ErrorKind;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use kahn_journal::assembler::{Assembler, Dropped, Moment, Rate};
 
 use super::Capture;
-use super::clock::Clock;
-use super::held::Held;
-use super::packet::{self, bytes_per_second};
 use crate::Complaints;
+use crate::losses::LossTally;
+use crate::packets::{self, Expected, Socket, moment};
 
-/// The kernel grants at most `net.core.rmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 64 << 20;
-const LONGEST_PACKET: usize = 1 << 16;
-/// How soon the thread notices that the capture has been dropped.
-const WAKE_EVERY: Duration = Duration::from_millis(50);
-
-pub struct Received {
-    pub streams: BTreeMap<u16, Held>,
-    pub clock: Clock,
-}
-
-impl Received {
-    /// # Panics
-    /// If the station is not one of the capture's.
-    pub fn of(&mut self, station: u16) -> &mut Held {
-        self.streams.get_mut(&station).expect("the station is captured")
-    }
-}
+const TICK: Duration = Duration::from_millis(20);
+const SILENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
-pub struct Inbox(Arc<Mutex<Received>>);
+pub struct Inbox(Arc<Mutex<Assembler>>);
 
 impl Inbox {
     /// Receives until the last clone is dropped.
-    pub fn listen(capture: &Capture) -> Result<Self> {
-        let socket = UdpSocket::bind(capture.listen)?;
-        socket.set_read_timeout(Some(WAKE_EVERY))?;
-        let options = socket2::SockRef::from(&socket);
-        options.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        let (granted, stations) = (options.recv_buffer_size()? as u64, capture.stations.len() as u64);
-        let rate = bytes_per_second(capture.sample_rate);
-        if granted < stations * rate / 10 {
-            tracing::warn!(
-                "the socket holds only {granted} bytes, so packets may be lost: raise net.core.rmem_max"
-            );
+    pub fn listen(capture: &Capture, losses: LossTally) -> Result<Self> {
+        let mut socket = Socket::bind(capture.listen, &capture.senders)?;
+        let (rate, stations) = (Rate(capture.sample_rate), capture.stations.len() as u64);
+        if let Some(advice) = socket.advice(stations * rate.bytes(Duration::from_secs(1))) {
+            tracing::warn!("{advice}");
         }
-        let streams = capture.stations.keys().map(|&station| (station, Held::new(capture.memory / stations)));
-        let received = Received { streams: streams.collect(), clock: Clock::new(rate, Instant::now()) };
-        let inbox = Self(Arc::new(Mutex::new(received)));
-        let (weak, capture) = (Arc::downgrade(&inbox.0), capture.clone());
+        let numbers = capture.stations.keys().copied();
+        let mut assembler = Assembler::new(rate, numbers, capture.lateness, capture.memory / stations);
+        if let Some(start) = capture.start {
+            assembler.start_at(rate.bytes(Duration::from_secs(start)));
+        }
+        let inbox = Self(Arc::new(Mutex::new(assembler)));
+        let (weak, now) = (Arc::downgrade(&inbox.0), moment().now);
+        let complaints = Complaints::default();
+        let mut receiver =
+            Receiver { capture: capture.clone(), losses, complaints, heard_at: now, ticked_at: now };
         std::thread::Builder::new().name("capture".into()).spawn(move || {
-            let (mut packet, mut complaints) = (vec![0; LONGEST_PACKET], Complaints::default());
             loop {
-                let arrival = socket.recv_from(&mut packet);
+                Socket::wait([&socket], TICK);
                 let Some(inbox) = weak.upgrade().map(Self) else { return };
-                let taken = match arrival {
-                    Ok((length, sender)) => inbox
-                        .take(&capture, &packet[..length], sender)
-                        .map_err(|error| error.context(format!("dropped a packet from {sender}"))),
-                    Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
-                        Ok(())
-                    }
-                    Err(error) => Err(error.into()),
-                };
-                taken.unwrap_or_else(|error| complaints.make(format_args!("{error:#}")));
+                receiver.receive(&mut socket, &inbox);
             }
         })?;
         Ok(inbox)
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, Received> {
+    pub fn lock(&self) -> MutexGuard<'_, Assembler> {
         self.0.lock().expect("no holder panics")
     }
+}
 
-    fn take(&self, capture: &Capture, packet: &[u8], sender: SocketAddr) -> Result<()> {
-        let is_listed =
-            capture.senders.iter().any(|listed| listed.to_canonical() == sender.ip().to_canonical());
-        ensure!(is_listed, "that is not a listed sender");
-        let frame = packet::parse(packet, capture.sample_rate)?;
-        let (station, Received { streams, clock }) = (frame.station, &mut *self.lock());
-        let held =
-            streams.get_mut(&station).with_context(|| format!("station {station} is not captured here"))?;
-        clock.hear(frame.position, Instant::now());
-        let fits = held.insert(frame.position, frame.samples);
-        ensure!(fits, "the memory for station {station} is full of samples that wait for the journal");
-        Ok(())
+struct Receiver {
+    capture: Capture,
+    losses: LossTally,
+    complaints: Complaints,
+    heard_at: Duration,
+    ticked_at: Duration,
+}
+
+impl Receiver {
+    fn receive(&mut self, socket: &mut Socket, inbox: &Inbox) {
+        let moment = moment();
+        if let Err(error) = socket.receive(|packet, sender| self.take(inbox, packet, sender, moment)) {
+            self.complaints.make(format_args!("cannot receive packets: {error}"));
+        }
+        if moment.now < self.ticked_at + TICK {
+            return;
+        }
+        self.ticked_at = moment.now;
+        let dropped = inbox.lock().tick(moment);
+        dropped.into_iter().for_each(|why| self.lose(format!("dropped a packet: {why}")));
+        if moment.now.checked_sub(self.heard_at) >= Some(SILENCE) {
+            let Capture { listen, .. } = self.capture;
+            tracing::warn!(
+                "no packet has come to {listen} lately: check where the antennas send, and the firewall"
+            );
+            self.heard_at = moment.now + 60 * SILENCE;
+        }
+    }
+
+    fn take(&mut self, inbox: &Inbox, packet: &[u8], sender: SocketAddr, Moment { now, date }: Moment) {
+        self.heard_at = now;
+        let cause = |why: &dyn std::fmt::Display| format!("dropped a packet from {sender}: {why:#}");
+        if !self.capture.senders.iter().any(|listed| listed.to_canonical() == sender.ip()) {
+            return self.complaints.make(cause(&"that is not a listed sender"));
+        }
+        let Capture { sample_rate, sideband, start, .. } = self.capture;
+        let frame = packets::parse(
+            packet,
+            Expected { rate: Rate(sample_rate), sideband, near: start.unwrap_or(date.as_secs()) },
+        );
+        match frame.map(|frame| inbox.lock().hear(frame, sender, now)) {
+            Ok(Ok(())) => {}
+            Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),
+            Ok(Err(why)) => self.lose(cause(&why)),
+            Err(why) => self.lose(cause(&why)),
+        }
+    }
+
+    fn lose(&mut self, cause: String) {
+        self.complaints.make(&cause);
+        self.losses.add_packet(cause);
     }
 }

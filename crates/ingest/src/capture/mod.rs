@@ -1,26 +1,25 @@
 //! Capturing antennas' VDIF streams from UDP.
 
-mod clock;
-mod held;
 mod inbox;
-mod packet;
 mod peer;
 mod recorder;
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{pending, try_join_all};
+use kahn_journal::assembler::Rate;
+use kahn_recordings::Sideband;
 use kahn_transport::Listener;
 use tokio::time::sleep;
 
 use self::inbox::Inbox;
-use self::packet::{HIGHEST_SAMPLE_RATE, bytes_per_second};
 use self::peer::Peer;
 use self::recorder::{Recorder, Stream};
 use crate::catalog::{Catalog, Entry, Origin};
+use crate::packets::HIGHEST_SAMPLE_RATE;
 use crate::{Journal, Refused};
 
 const LOOK_FOR_ORIGIN_EVERY: Duration = Duration::from_millis(50);
@@ -41,6 +40,8 @@ pub struct Capture {
     pub stations: BTreeMap<u16, String>,
     /// Samples a second, of each antenna.
     pub sample_rate: u32,
+    /// Packets that state another sideband are dropped.
+    pub sideband: Option<Sideband>,
     /// The Unix second of every source's first sample. By default it is the second in which any of the job's
     /// captures first heard antennas.
     pub start: Option<u64>,
@@ -57,21 +58,34 @@ impl Capture {
     pub async fn run(&self, journal: &Journal, folder: &str) -> Result<()> {
         self.check()?;
         let cannot_listen = || format!("cannot listen at {}", self.listen);
-        let inbox = Inbox::listen(self).with_context(cannot_listen)?;
+        let inbox = Inbox::listen(self, journal.losses.clone()).with_context(cannot_listen)?;
         let credentials = journal.store.credentials();
         let peer = self.peer.map(|address| Peer::new(address, credentials.clone(), folder.into()));
         let answer = async {
             if self.peer.is_none() {
                 return pending().await;
             }
-            let listener = Listener::bind(self.listen, credentials).await.with_context(cannot_listen)?;
+            let address = match self.listen {
+                SocketAddr::V4(group) if group.ip().is_multicast() => {
+                    (Ipv4Addr::UNSPECIFIED, group.port()).into()
+                }
+                SocketAddr::V6(group) if group.ip().is_multicast() => {
+                    (Ipv6Addr::UNSPECIFIED, group.port()).into()
+                }
+                address => address,
+            };
+            let listener = Listener::bind(address, credentials).await.with_context(cannot_listen)?;
             peer::answer(listener, inbox.clone(), folder.into()).await
         };
         tokio::select! {
             outcome = answer => outcome,
-            outcome = peer::settle(&inbox, self.lateness, peer) => outcome,
+            outcome = peer::settle(&inbox, peer) => outcome,
             outcome = self.record(journal, folder, &inbox) => outcome,
         }
+    }
+
+    fn bytes_per_second(&self) -> u64 {
+        Rate(self.sample_rate).bytes(Duration::from_secs(1))
     }
 
     fn check(&self) -> Result<()> {
@@ -85,7 +99,7 @@ impl Capture {
         ensure!(self.start <= Some(u32::MAX.into()), refuse("the start must be in Unix seconds"));
         ensure!(self.peer != Some(self.listen), refuse("a capture cannot be its own peer"));
         let seconds = 2 + 2 * self.lateness.as_secs();
-        let least = (self.stations.len() as u64 * bytes_per_second(self.sample_rate)).saturating_mul(seconds);
+        let least = (self.stations.len() as u64 * self.bytes_per_second()).saturating_mul(seconds);
         ensure!(
             self.memory >= least,
             Refused(format!("these stations need at least {least} bytes of memory"))
@@ -97,17 +111,17 @@ impl Capture {
         let names: Vec<_> = self.stations.values().cloned().collect();
         let seats = journal.troubles.persist(|| journal.seat(folder, &names)).await?;
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
-        for (&station, seat) in self.stations.keys().zip(seats) {
-            lanes.entry(seat.lane).or_default().push(Stream::new(station, seat.source));
+        for ((&station, name), seat) in self.stations.iter().zip(seats) {
+            lanes.entry(seat.lane).or_default().push(Stream::new(station, name, seat.source));
         }
         let origin = self.agree_on_origin(journal, folder, inbox).await?;
+        inbox.lock().start_at(origin);
         let end = self.samples.map_or(u64::MAX, |samples| origin.saturating_add(samples.saturating_mul(2)));
         let record = |(lane, mut streams): (usize, Vec<Stream>)| async move {
             streams.sort_by_key(|stream| stream.source);
             let writer = journal.troubles.persist(|| journal.writer(folder, lane)).await?;
-            Recorder { inbox: inbox.clone(), writer, streams, origin, end, lateness: self.lateness }
-                .run()
-                .await
+            let (inbox, losses) = (inbox.clone(), journal.losses.clone());
+            Recorder { inbox, losses, writer, streams, origin, end, lateness: self.lateness }.run().await
         };
         try_join_all(lanes.into_iter().map(record)).await.map(drop)
     }
@@ -115,9 +129,9 @@ impl Capture {
     /// The position of offset 0. It is committed once for the job, so all of its antennas line up.
     async fn agree_on_origin(&self, journal: &Journal, folder: &str, inbox: &Inbox) -> Result<u64> {
         let catalog = journal.troubles.persist(|| journal.catalog(folder)).await?;
-        let rate = bytes_per_second(self.sample_rate);
+        let rate = self.bytes_per_second();
         loop {
-            let second = self.start.or(inbox.lock().clock.first.map(|first| first / rate));
+            let second = self.start.or(inbox.lock().first().map(|first| first / rate));
             let proposal = second.map(|unix_second| Origin { unix_second, sample_rate: self.sample_rate });
             let propose =
                 |catalog: &Catalog| Ok(proposal.filter(|_| catalog.origin.is_none()).map(Entry::Origin));

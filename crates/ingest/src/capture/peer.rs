@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::inbox::Inbox;
+use crate::packets::moment;
 use crate::{Complaints, wire};
 
 const SETTLE_EVERY: Duration = Duration::from_millis(20);
@@ -50,7 +51,7 @@ pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<
     let find = move |question: Question| {
         ensure!(question.folder == folder, "it captures for another job");
         let received = inbox.lock();
-        let held = received.streams.get(&question.station);
+        let held = received.stream(question.station);
         let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
         let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
         Ok((first_frames(frames), Vec::new()))
@@ -100,26 +101,21 @@ impl Peer {
 }
 
 /// Moves each stream's `settled` position along behind the clock.
-pub async fn settle(inbox: &Inbox, lateness: Duration, mut peer: Option<Peer>) -> Result<()> {
-    let stations: Vec<_> = inbox.lock().streams.keys().copied().collect();
+pub async fn settle(inbox: &Inbox, mut peer: Option<Peer>) -> Result<()> {
+    let stations: Vec<_> = inbox.lock().stations().collect();
     loop {
         sleep(SETTLE_EVERY).await;
-        let (overdue, first_heard) = {
-            let clock = &inbox.lock().clock;
-            let overdue =
-                clock.time(Instant::now()).map_or(0, |time| time.saturating_sub(clock.span(lateness)));
-            (overdue, clock.first.unwrap_or(0))
-        };
+        let overdue = inbox.lock().overdue(moment().now).unwrap_or(0);
         // One failure stands for the whole round, which would otherwise take a timeout for each stream.
         let mut has_failed = false;
         for &station in &stations {
             loop {
                 let Some(mut positions) =
-                    inbox.lock().of(station).unsettled(overdue, first_heard, BYTES_PER_QUESTION)
+                    inbox.lock().stream_mut(station).unsettled(overdue, BYTES_PER_QUESTION)
                 else {
                     break;
                 };
-                let missing = inbox.lock().of(station).missing(positions.clone());
+                let missing = inbox.lock().stream_mut(station).missing(positions.clone());
                 if let Some(peer) = peer.as_mut().filter(|_| !missing.is_empty()) {
                     let answer = if has_failed { None } else { peer.ask(station, missing).await };
                     has_failed = answer.is_none();
@@ -129,10 +125,10 @@ pub async fn settle(inbox: &Inbox, lateness: Duration, mut peer: Option<Peer>) -
                     positions.end =
                         positions.end.min(answer.as_ref().and_then(cut_short_at).unwrap_or(u64::MAX));
                     for (position, samples) in answer.into_iter().flatten() {
-                        inbox.lock().of(station).insert(position, samples);
+                        inbox.lock().stream_mut(station).fill(position, samples);
                     }
                 }
-                inbox.lock().of(station).settled = positions.end;
+                inbox.lock().stream_mut(station).settle(positions.end);
             }
         }
     }

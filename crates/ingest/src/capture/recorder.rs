@@ -6,10 +6,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use kahn_journal::assembler::Run;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::held::Run;
 use super::inbox::Inbox;
+use crate::LossTally;
 use crate::lane::{Content, Piece, Writer};
 
 const COMMIT_EVERY: Duration = Duration::from_millis(50);
@@ -19,19 +20,21 @@ const RELIEVE_AFTER: Duration = Duration::from_millis(700);
 
 pub struct Stream {
     pub station: u16,
+    name: String,
     pub source: usize,
     durable: u64,
     moved_at: Instant,
 }
 
 impl Stream {
-    pub fn new(station: u16, source: usize) -> Self {
-        Self { station, source, durable: 0, moved_at: Instant::now() }
+    pub fn new(station: u16, name: &str, source: usize) -> Self {
+        Self { station, name: name.into(), source, durable: 0, moved_at: Instant::now() }
     }
 }
 
 pub struct Recorder {
     pub inbox: Inbox,
+    pub losses: LossTally,
     pub writer: Writer,
     /// In order of source.
     pub streams: Vec<Stream>,
@@ -66,7 +69,15 @@ impl Recorder {
     }
 
     async fn commit(&self, pieces: Vec<Piece>) -> Result<()> {
-        match self.writer.commit(self.writer.stage(pieces).await?).await {
+        let gap_bytes = |stream: &Stream| self.writer.lane.progress(stream.source).gap_bytes;
+        let before: Vec<_> = self.streams.iter().map(gap_bytes).collect();
+        let outcome = self.writer.commit(self.writer.stage(pieces).await?).await;
+        for (stream, before) in
+            self.streams.iter().zip(before).filter(|(stream, before)| gap_bytes(stream) > *before)
+        {
+            self.losses.add_gap(&stream.name, gap_bytes(stream) - before);
+        }
+        match outcome {
             // Somebody has ended one of the streams meanwhile. The next batch leaves it out.
             Err(_) if self.streams.iter().any(|stream| self.writer.lane.progress(stream.source).ended) => {
                 Ok(())
@@ -83,14 +94,14 @@ impl Recorder {
                 (stream.durable, stream.moved_at) = (progress.durable, Instant::now());
             }
             let journalled = if progress.ended { u64::MAX } else { self.origin + progress.durable };
-            self.inbox.lock().of(stream.station).release(journalled);
+            self.inbox.lock().stream_mut(stream.station).release(journalled);
             !progress.ended
         });
     }
 
     fn pieces(&self, stream: &Stream) -> Vec<Piece> {
         let (start, most) = (self.origin + stream.durable, BATCH_BYTES / self.streams.len() as u64);
-        let runs = self.inbox.lock().of(stream.station).runs(start..self.end.max(start), most);
+        let runs = self.inbox.lock().stream_mut(stream.station).runs(start..self.end.max(start), most);
         let reached = runs.last().map_or(start, |run| run.positions.end);
         let piece =
             |position, content| Piece { source: stream.source, offset: position - self.origin, content };

@@ -5,13 +5,15 @@ use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Result, bail};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Refused;
 use crate::replica::State;
 
 /// Each checksum covers this many bytes, so a reader fetches little more than it wants.
 pub const CHECKED_BYTES: u64 = 64 << 10;
+
+const MOST_FINGERPRINTS: usize = 8;
 
 /// How far a source's stream has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +115,13 @@ impl Page {
     }
 }
 
+/// The checksum of some of a source's bytes, which outlives them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub offsets: Range<u64>,
+    pub checksum: u32,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Contents {
     sources: BTreeMap<usize, Progress>,
@@ -124,6 +133,13 @@ pub struct Contents {
     pub sealed: u64,
     /// Who made the last commit.
     pub writer: u64,
+    /// For each source, its first and its latest, and some between. Older snapshots end before this field.
+    #[serde(deserialize_with = "unless_absent")]
+    fingerprints: BTreeMap<usize, Vec<Fingerprint>>,
+}
+
+fn unless_absent<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,6 +164,27 @@ pub enum Change {
 impl Contents {
     pub fn progress(&self, source: usize) -> Progress {
         self.sources.get(&source).copied().unwrap_or_default()
+    }
+
+    pub fn fingerprints(&self, source: usize) -> &[Fingerprint] {
+        self.fingerprints.get(&source).map_or(&[], |fingerprints| fingerprints)
+    }
+
+    fn take_fingerprints(&mut self, Part { source, offsets, stored }: &Part) {
+        let Some(stored) = stored else { return };
+        let starts = (stored.offset..).step_by(CHECKED_BYTES as usize);
+        let pieces = starts.zip(&stored.checksums).filter(|(start, _)| *start >= offsets.start);
+        let mut pieces = pieces.map(|(start, &checksum)| Fingerprint {
+            offsets: start..offsets.end.min(start + CHECKED_BYTES),
+            checksum,
+        });
+        let kept = self.fingerprints.entry(*source).or_default();
+        for fingerprint in pieces.next().into_iter().chain(pieces.last()) {
+            if kept.len() == MOST_FINGERPRINTS {
+                *kept = kept.iter().step_by(2).cloned().collect();
+            }
+            kept.push(fingerprint);
+        }
     }
 
     /// The source's progress, once it has this many bytes or has ended.
@@ -218,6 +255,7 @@ impl State for Contents {
                         progress.gap_bytes += offsets.end - offsets.start;
                     }
                 }
+                batch.parts.iter().for_each(|part| self.take_fingerprints(part));
                 for source in ended {
                     self.sources.entry(source).or_default().ended = true;
                 }

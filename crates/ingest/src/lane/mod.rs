@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
 
 use self::contents::{Batch, Contents};
-pub use self::contents::{ObjectId, Progress, beyond};
+pub use self::contents::{Fingerprint, ObjectId, Progress, beyond};
 pub use self::writing::{Content, Piece, Writer};
 use crate::Journal;
 use crate::replica::Replica;

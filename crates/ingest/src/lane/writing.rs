@@ -33,6 +33,13 @@ pub struct Staged {
     chunks: Vec<Bytes>,
 }
 
+enum Attempt {
+    Done,
+    Unwanted,
+    /// The object must be stored again under a newer name.
+    TooOld,
+}
+
 /// Its calls wait for as long as the store is out of reach or full.
 #[derive(Clone)]
 pub struct Writer {
@@ -85,27 +92,48 @@ impl Writer {
 
     /// Makes whatever the journal lacks of these pieces a part of it, for good.
     pub async fn commit(&self, mut staged: Staged) -> Result<()> {
-        while !self.lane.troubles.persist(|| self.try_commit(&staged)).await? {
-            staged.batch.object = self.lane.new_object();
-            self.upload(&mut staged).await?;
+        self.commit_if(&mut staged, |_| true).await.map(drop)
+    }
+
+    /// Like [`Writer::commit`], but returns false unless the condition holds at the moment of the commit.
+    pub async fn commit_if(
+        &self,
+        staged: &mut Staged,
+        condition: impl Fn(&Contents) -> bool,
+    ) -> Result<bool> {
+        loop {
+            match self.lane.troubles.persist(|| self.try_commit(staged, &condition)).await? {
+                Attempt::Done => break,
+                Attempt::Unwanted => return Ok(false),
+                Attempt::TooOld => staged.batch.object = self.lane.new_object(),
+            }
+            self.upload(staged).await?;
         }
         // The next commit tries again.
         if let Err(error) = self.fold().await {
             tracing::warn!("cannot shorten the journal's log: {error:#}");
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Returns false if the object is too old to be committed.
-    async fn try_commit(&self, Staged { batch, ending, .. }: &Staged) -> Result<bool> {
-        let mut is_stale = false;
+    async fn try_commit(
+        &self,
+        Staged { batch, ending, .. }: &Staged,
+        condition: impl Fn(&Contents) -> bool,
+    ) -> Result<Attempt> {
+        let mut attempt = Attempt::Done;
         let decide = |contents: &Contents| {
+            if !condition(contents) {
+                attempt = Attempt::Unwanted;
+                return Ok(None);
+            }
             let change = contents.admit(self.id, batch, ending)?;
-            is_stale = change.is_some() && batch.object.born < contents.sealed;
-            Ok(change.filter(|_| !is_stale))
+            let is_old = change.is_some() && batch.object.born < contents.sealed;
+            attempt = if is_old { Attempt::TooOld } else { Attempt::Done };
+            Ok(change.filter(|_| !is_old))
         };
         self.lane.contents.change(decide).await?;
-        Ok(!is_stale)
+        Ok(attempt)
     }
 
     async fn fold(&self) -> Result<()> {

@@ -19,6 +19,7 @@ fn capture(listen: SocketAddr, peer: Option<SocketAddr>, seconds: u64) -> Captur
         senders: vec![listen.ip()],
         stations: (0..3).map(|station| (station, station.to_string())).collect(),
         sample_rate: RATE,
+        sideband: None,
         start: None,
         samples: Some(seconds * u64::from(RATE)),
         lateness: Duration::from_millis(500),

@@ -34,13 +34,29 @@ async fn known_bytes_are_skipped_and_holes_are_refused() {
     let journal = &site.journal();
     feed(journal, 0, b"abc", true).await.unwrap();
     assert!(feed(journal, 4, b"e", false).await.unwrap_err().is::<Refused>());
-    feed(journal, 1, b"XYde", false).await.unwrap();
+    assert!(feed(journal, 1, b"bYde", false).await.unwrap_err().to_string().contains("at byte 2"));
+    feed(journal, 1, b"bcde", false).await.unwrap();
     feed(journal, 0, b"abcde", false).await.unwrap();
     assert!(feed(journal, 5, b"f", false).await.unwrap_err().is::<Refused>());
     assert_eq!(read_all(journal, "a", 0).await, b"abcde");
 }
 
-/// The feeders disagree on purpose: whichever wins an offset, every reader must see that one.
+#[tokio::test]
+async fn other_bytes_are_refused_even_after_the_first_were_trimmed() {
+    let (site, first) = (Site::new().await, noise(300_000));
+    let journal = &site.journal();
+    feed(journal, 0, &first, true).await.unwrap();
+    journal.trim(JOB, |_| u64::MAX).await.unwrap();
+    let same_start = [&first[..100_000], &noise(400_000)].concat();
+    for other in [&noise(10)[..], &noise(300_000), &noise(500_000), &same_start] {
+        assert!(feed(&site.journal(), 0, other, false).await.unwrap_err().is::<Refused>());
+    }
+    feed(journal, 0, &[&first[..], b"more"].concat(), false).await.unwrap();
+    assert_eq!(read_all(journal, "a", 300_000).await, b"more");
+}
+
+/// The feeders disagree on purpose: whichever wins an offset, every reader must see that one, and a feeder that
+/// is not refused must find its own bytes there.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn racing_and_crashing_feeders_give_every_reader_the_same_bytes() {
     const LENGTH: usize = 3 << 20;
@@ -54,7 +70,13 @@ async fn racing_and_crashing_feeders_give_every_reader_the_same_bytes() {
                 let bytes: Vec<_> = (offset..end).map(|at| (at % 31) as u8 * 8 + mark).collect();
                 let lifetime = Duration::from_millis(fastrand::u64(..8).pow(3));
                 if let Ok(fed) = timeout(lifetime, feed(&journal, offset, &bytes, end < LENGTH)).await {
-                    fed.unwrap();
+                    if let Err(error) = fed {
+                        assert!(error.is::<Refused>() && error.to_string().contains("differs"), "{error:#}");
+                        offset = journal.progress(JOB).await.unwrap()["a"].durable as usize;
+                        continue;
+                    }
+                    let length = bytes.len() as u64;
+                    assert!(journal.read(JOB, "a", offset as u64, length, length).await.unwrap().0 == bytes);
                     offset = end;
                 }
             }

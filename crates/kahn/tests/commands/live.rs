@@ -148,10 +148,11 @@ fn a_job_resumes_from_checkpoints_on_spools_after_two_are_destroyed() {
 }
 
 #[test]
-fn a_feed_says_when_it_skips_input() {
+fn a_feed_says_when_it_skips_input_and_refuses_other_bytes() {
     let scene = submitted();
     assert_eq!(feed(&scene, "--keep-open", b"abc").expect(0).error, "");
-    feed(&scene, "--keep-open", b"de").expect(0).complains_of(&["skipped", "--offset 3"]);
+    feed(&scene, "--keep-open", b"ab").expect(0).complains_of(&["skipped", "--offset 3"]);
+    feed(&scene, "", b"defg").expect(2).complains_of(&["differs", "--offset 3"]);
     assert_eq!(feed(&scene, "--offset 3", b"de").expect(0).error, "");
 }
 
@@ -181,4 +182,26 @@ out = {{ kind = "sink" }}
         scene.expect(code, RUN);
         assert!(progress(&scene, "trimmed") <= 1000);
     }
+}
+
+#[test]
+fn a_feed_to_a_job_that_has_stopped_says_so() {
+    let scene = submitted();
+    scene.expect(0, "cancel night");
+    feed(&scene, "", b"abc").expect(0).complains_of(&["has stopped", "cancelled"]);
+    assert_eq!(progress(&scene, "durable"), 3);
+}
+
+#[test]
+fn a_capture_reports_gaps_and_ends_when_its_job_is_removed() {
+    let (scene, at) = (submitted(), TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let streams = "--stations 0 --sample-rate 100000";
+    let capture = scene.start(&format!("capture night --listen {at} --senders 127.0.0.1 {streams}"));
+    scene.expect(0, &format!("antenna-sim --to {at} {streams} --seconds 2 --loss 0.3"));
+    eventually("a gap event", || {
+        scene.expect(0, "events night").text().contains("lost from antenna_0").then_some(())
+    });
+    scene.expect(0, "cancel night");
+    scene.expect(0, "rm night");
+    capture.expect(1).complains_of(&["job `night` was removed"]);
 }

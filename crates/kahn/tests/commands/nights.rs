@@ -37,7 +37,7 @@ fn begin(scene: &Scene, name: &str, start: Timestamp, flags: &str) -> [Running; 
 
     let [listen, peer] =
         [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|free| free.local_addr().unwrap());
-    let streams = "--stations 2 --sample-rate 1000000";
+    let streams = "--stations 2";
     let capture = scene.start(&format!(
         "capture {name} --listen {listen} --peer {peer} --senders 127.0.0.1 {streams} {flags}"
     ));

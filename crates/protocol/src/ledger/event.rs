@@ -44,6 +44,8 @@ pub enum EventKind {
     Recovery { lost: Vec<String>, paused_ms: f64, cause: String },
     /// The job's processes were moved on purpose.
     Move { paused_ms: f64, cause: String },
+    /// Antennas' samples or packets were lost.
+    Gap { sources: Vec<String>, gap_bytes: u64, dropped_packets: u64, cause: String },
 }
 
 /// What one process waits on.
@@ -141,6 +143,15 @@ impl fmt::Display for EventKind {
                 )
             }
             Self::Stall { cause, waits, .. } => write!(f, "stall: {cause}{}", WaitList(waits)),
+            Self::Gap { sources, gap_bytes, dropped_packets, cause } => {
+                write!(f, "gap: {} lost", ByteSize(*gap_bytes))?;
+                match &sources[..] {
+                    [] => {}
+                    [source] => write!(f, " from {source}")?,
+                    [first, others @ ..] => write!(f, " from {first} and {} more", others.len())?,
+                }
+                write!(f, ", and {dropped_packets} packets dropped: {cause}")
+            }
             Self::Move { paused_ms, cause } => write!(f, "moved processes in {paused_ms:.0} ms: {cause}"),
             Self::Recovery { paused_ms, cause, .. } => {
                 write!(f, "recovered after {paused_ms:.0} ms: {cause}")

@@ -45,22 +45,22 @@ pub struct AntennaSim {
 
 impl AntennaSim {
     pub fn run(self) -> Result<()> {
-        let each = self.streams.stations.iter().map(|&station| self.antenna(station));
+        let each = self.streams.stations.iter().map(|(&station, label)| self.antenna(station, label));
         let each = each.collect::<Result<_>>().map_err(bad_input)?;
         let Self { to, streams, seconds, loss, repeat, reorder, seed, .. } = self;
-        let (sample_rate, samples) = (streams.sample_rate, streams.samples(seconds));
+        let (sample_rate, samples) = (streams.sample_rate(), streams.samples(seconds));
         Antennas { to, sample_rate, samples, seed, loss, repeat, reorder }.send(each).map_err(blame)
     }
 
-    fn antenna(&self, station: u16) -> Result<Antenna> {
+    fn antenna(&self, station: u16, label: &str) -> Result<Antenna> {
         let selection =
-            Selection { sample_rate: Some(self.streams.sample_rate.into()), ..Selection::default() };
-        let open = |input: &PathBuf| Reader::open(&input.join(format!("antenna_{station}.vdif")), &selection);
+            Selection { sample_rate: Some(self.streams.sample_rate().into()), ..Selection::default() };
+        let open = |input: &PathBuf| Reader::open(&input.join(format!("antenna_{label}.vdif")), &selection);
         let recording = self.input.as_ref().map(open).transpose()?;
         let Some(directory) = &self.record else {
             return Ok(Antenna { station, recording, record: Box::new(std::io::sink()) });
         };
-        let path = directory.join(format!("antenna_{station}.bin"));
+        let path = directory.join(format!("antenna_{label}.bin"));
         let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
         let file = file.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Antenna { station, recording, record: Box::new(file) })

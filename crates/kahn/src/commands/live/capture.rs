@@ -10,14 +10,13 @@ use kahn_client::{Client, bad_input};
 use kahn_ingest::Journal;
 use kahn_network::{ByteSize, Network};
 
-use super::{Streams, blame, check_source, parse_seconds};
+use super::{LOOK_AT_JOB_EVERY, Streams, blame, check_source, parse_seconds, unless_removed};
 use crate::address;
 use crate::commands::JobArgument;
-use crate::commands::observe::instrument_of;
-use crate::journal_events::with_stall_events;
+use crate::commands::observe::{band_of, instrument_of};
+use crate::journal_events::{with_gap_events, with_stall_events};
 use crate::terminal::note;
 
-const LOOK_AT_JOB_EVERY: Duration = Duration::from_secs(1);
 const NUMBER: &str = "{}";
 
 #[derive(Args)]
@@ -54,21 +53,24 @@ pub struct Capture {
 }
 
 impl Capture {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
         let mut client = self.job.store.open().await?;
+        let network = client.network(client.job(&self.job.name)?).await?;
+        self.streams.sample_rate = choose_rate(&network, self.streams.sample_rate)?;
         let (name, stations) = (&self.job.name, &self.streams.stations);
         if stations.len() > 1 && !self.source.contains(NUMBER) {
             bail!(bad_input(format!("with several stations, --source needs {NUMBER} for the number")));
         }
-        let source = |&station: &u16| (station, self.source.replace(NUMBER, &station.to_string()));
+        let source = |(&station, label): (&u16, &String)| (station, self.source.replace(NUMBER, label));
         let job = client.job(name)?;
         let capture = kahn_ingest::Capture {
             listen: self.listen,
             peer: self.peer,
             senders: self.senders.concat(),
             stations: stations.iter().map(source).collect(),
-            sample_rate: self.streams.sample_rate,
-            start: choose_start(&client.network(job).await?, self.start)?,
+            sample_rate: self.streams.sample_rate(),
+            sideband: band_of(&network).map(|band| band.sideband),
+            start: choose_start(&network, self.start)?,
             samples: self.seconds.map(|seconds| self.streams.samples(seconds)),
             lateness: self.lateness,
             memory: self.memory.0,
@@ -78,10 +80,11 @@ impl Capture {
         let (reporter, first) =
             (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
         let captured = with_stall_events(&reporter, (name, &first), &journal, capture.run(&journal, &folder));
-        tokio::select! {
-            captured = captured => captured.map_err(blame)?,
-            finished = until_final(&mut client, name) => finished?,
-        }
+        let outcome = tokio::select! {
+        captured = with_gap_events(&reporter, name, &journal, captured) => captured.map_err(blame),
+        finished = until_final(&mut client, name) => finished,
+        };
+        unless_removed(&mut client, name, &folder, outcome).await?;
         client.refresh().await?;
         match client.job(name)? {
             job if job.stopping.is_some() => {
@@ -92,6 +95,17 @@ impl Capture {
         }
         Ok(())
     }
+}
+
+fn choose_rate(network: &Network, given: Option<u32>) -> Result<Option<u32>> {
+    let Some(observed) = band_of(network).map(|band| band.sample_rate) else { return Ok(given) };
+    let rate = given.unwrap_or(observed as u32);
+    if f64::from(rate) != observed {
+        bail!(bad_input(format!(
+            "the job observes {observed} samples a second, and the capture would take {rate}: give `sample_rate` and `centre_frequency` in the array file"
+        )));
+    }
+    Ok(Some(rate))
 }
 
 /// An observation takes its first sample to be from its array's `start`, and turns its phases from there.

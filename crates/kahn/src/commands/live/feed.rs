@@ -5,14 +5,15 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use kahn_client::ledger::JobState;
 use kahn_client::{Client, bad_input};
 use kahn_ingest::{Journal, Progress, Refused};
 use tokio::process::Command;
 
-use super::{blame, check_source};
+use super::{LOOK_AT_JOB_EVERY, blame, check_source, unless_removed};
 use crate::commands::JobArgument;
 use crate::journal_events::with_stall_events;
-use crate::terminal::{Output, note};
+use crate::terminal::{Output, note, state_name};
 
 /// A pipe's usual 64 KiB costs a hand-over between threads for each.
 const PIPE_BYTES: usize = 1 << 20;
@@ -58,6 +59,12 @@ impl Feed {
             }
         };
         let journal = Journal::new(client.store().clone());
+        if job.state == JobState::Finished
+            && !journal.progress(&folder).await?.get(source).is_some_and(|source| source.ended)
+        {
+            bail!("job `{name}` has finished, so nothing would read the input");
+        }
+        let watcher = client.clone();
         let (reporter, fed) = (client.clone(), self.journal_input(&journal, &folder, acknowledge));
         let told = async {
             journal.wait_for_end(&folder, source).await.ok()?;
@@ -66,6 +73,7 @@ impl Feed {
         // A stop must also reach a feeder whose input is quiet.
         let fed = tokio::select! {
             biased;
+            error = tell_of_stops(watcher, name, source) => Err(error),
             fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
             Some(news) = told => bail!(news),
         };
@@ -75,7 +83,7 @@ impl Feed {
         {
             bail!(news);
         }
-        fed.map_err(blame)
+        unless_removed(&mut client, name, &folder, fed.map_err(blame)).await
     }
 
     async fn journal_input(
@@ -105,6 +113,29 @@ impl Feed {
             "{name} failed ({status}); what it wrote is durable, and `{source}` stays open"
         );
         feed.run(journal, folder, source, tokio::io::empty(), |_| {}).await
+    }
+}
+
+/// Says whenever the job has stopped reading. Returns only if the job is gone.
+async fn tell_of_stops(mut client: Client, name: &str, source: &str) -> anyhow::Error {
+    let mut told = None;
+    loop {
+        if let Ok(job) = client.job(name)
+            && told.replace(job.state) != Some(job.state)
+            && job.state.has_stopped()
+            && job.state != JobState::Finished
+        {
+            let until =
+                if job.state.is_final() { "never read" } else { "not read until it is submitted again" };
+            note(format!(
+                "job `{name}` has stopped ({}): input to `{source}` is kept, but {until}",
+                state_name(job.state)
+            ));
+        }
+        tokio::time::sleep(LOOK_AT_JOB_EVERY).await;
+        if let Err(error) = client.poll(name).await {
+            return error;
+        }
     }
 }
 

@@ -1,36 +1,40 @@
 //! A VDIF frame in a datagram.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use bytes::Bytes;
-use kahn_recordings::Sample;
-use kahn_recordings::vdif::{FrameHeader, unix_second};
+use kahn_journal::assembler::{Frame, Rate};
+use kahn_recordings::vdif::{FrameHeader, strip_vtp, unix_second_near};
+use kahn_recordings::{Sample, Sideband};
 
 /// Shorter frames would cost more to hold than their samples do.
 const FEWEST_SAMPLES: usize = 64;
 /// Keeps every position within 64 bits.
 pub const HIGHEST_SAMPLE_RATE: u32 = 1_000_000_000;
 
-/// One antenna's consecutive samples.
-pub struct Frame {
-    pub station: u16,
-    /// The bytes that the antenna would have given from the Unix epoch to the first sample.
-    pub position: u64,
-    pub samples: Bytes,
+/// What packets must agree with.
+#[derive(Clone, Copy)]
+pub struct Expected {
+    pub rate: Rate,
+    pub sideband: Option<Sideband>,
+    /// A Unix second within a year of theirs, which matters from 2032 on.
+    pub near: u64,
 }
 
-pub fn bytes_per_second(sample_rate: u32) -> u64 {
-    u64::from(sample_rate) * size_of::<Sample>() as u64
-}
-
-pub fn parse(packet: &[u8], sample_rate: u32) -> Result<Frame> {
+pub fn parse(packet: &[u8], Expected { rate: Rate(sample_rate), sideband, near }: Expected) -> Result<Frame> {
+    let packet = strip_vtp(packet);
     let header = FrameHeader::parse(packet)?;
     let format = header.format;
     ensure!(format.frame_bytes == packet.len(), "it has {} bytes, but claims {format}", packet.len());
-    ensure!(!header.invalid, "it is marked invalid");
+    ensure!(header.is_valid(0), "it is marked invalid");
     ensure!(format.complex && format.channels == 1, "it has {format}, and not one complex channel");
     ensure!(header.thread == 0, "it is of thread {}, and only thread 0 is captured", header.thread);
     let stated = header.sample_rate().unwrap_or(sample_rate.into());
     ensure!(stated == u64::from(sample_rate), "it has {stated} samples a second, not {sample_rate}");
+    ensure!(
+        sideband.zip(header.sideband()).is_none_or(|(wanted, stated)| wanted == stated),
+        "its sideband is not the observation's"
+    );
     let count = format.samples()?;
     ensure!(count >= FEWEST_SAMPLES, "it has fewer than {FEWEST_SAMPLES} samples");
     let first = u64::from(header.number) * count as u64;
@@ -38,8 +42,8 @@ pub fn parse(packet: &[u8], sample_rate: u32) -> Result<Frame> {
 
     let mut samples = vec![0; count * size_of::<Sample>()];
     format.unpack(packet, 0, 0, bytemuck::cast_slice_mut(&mut samples));
-    let second = unix_second(header.epoch, header.second);
-    let position = second * bytes_per_second(sample_rate) + first * size_of::<Sample>() as u64;
+    let second = unix_second_near(header.epoch, header.second, near);
+    let position = Rate(sample_rate).bytes(Duration::from_secs(second)) + first * size_of::<Sample>() as u64;
     Ok(Frame { station: header.station, position, samples: samples.into() })
 }
 
@@ -48,6 +52,10 @@ mod tests {
     use kahn_recordings::vdif::Framer;
 
     use super::*;
+
+    fn at(rate: u32) -> Expected {
+        Expected { rate: Rate(rate), sideband: None, near: 0 }
+    }
 
     fn packet() -> Vec<u8> {
         let mut packet = Vec::new();
@@ -60,10 +68,12 @@ mod tests {
         let mut packet = packet();
         // Second 2 and frame 3 of the half-year that starts on 2026-07-01.
         (packet[0], packet[4], packet[7]) = (2, 3, 53);
-        let frame = parse(&packet, 2_500_000).unwrap();
+        let frame = parse(&packet, at(2_500_000)).unwrap();
         assert_eq!(frame.position, (1_782_864_000 + 2) * 5_000_000 + 3 * 8000);
+        let prefixed = parse(&[&[9; 8], &packet[..]].concat(), at(2_500_000)).unwrap();
+        assert_eq!((prefixed.position, &prefixed.samples), (frame.position, &frame.samples));
         assert_eq!(frame.samples, [253, 4].repeat(4000));
-        assert!(parse(&packet, 2_000_000).is_err() && parse(&packet[..8000], 2_500_000).is_err());
+        assert!(parse(&packet, at(2_000_000)).is_err() && parse(&packet[..8000], at(2_500_000)).is_err());
     }
 
     #[test]
@@ -80,7 +90,7 @@ mod tests {
                 packet.get_mut(random.usize(..32)).into_iter().for_each(|byte| *byte = random.u8(..));
             }
             let rate = random.choice([1, 2_500_000, HIGHEST_SAMPLE_RATE]).unwrap();
-            if let Ok(frame) = parse(&packet, rate) {
+            if let Ok(frame) = parse(&packet, at(rate)) {
                 assert!(frame.samples.len() <= 8 * packet.len());
                 taken += 1;
             }

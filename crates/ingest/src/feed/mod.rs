@@ -1,13 +1,16 @@
 //! Journalling a stream of bytes.
 
+mod comparison;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use self::comparison::Comparison;
 use crate::lane::{Content, Piece, beyond};
 use crate::{Journal, Progress};
 
@@ -21,7 +24,8 @@ const UPLOADS_AT_ONCE: usize = 4;
 /// How to send a stream of bytes to a live source.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Feed {
-    /// The offset of the input's first byte. Bytes that the source already has are skipped.
+    /// The offset of the input's first byte. Bytes that the source already has are skipped, and refused if
+    /// they are seen to differ.
     pub offset: u64,
     /// Whether to leave the stream open at the end of the input.
     pub keep_open: bool,
@@ -54,18 +58,19 @@ impl Feed {
             loop {
                 let room = uploading.reserve().await?;
                 let (bytes, is_last) = read_batch(&mut input, due).await.context("cannot read the input")?;
+                let bytes = Bytes::from(bytes);
                 due = Instant::now() + BATCH_INTERVAL;
                 let piece = |offset, content| Piece { source: seat.source, offset, content };
                 let end = offset + bytes.len() as u64;
                 let mut pieces = Vec::new();
                 if end > progress().durable.max(offset) {
-                    pieces.push(piece(offset, Content::Bytes(bytes.into())));
+                    pieces.push(piece(offset, Content::Bytes(bytes.clone())));
                 }
                 if is_last && !self.keep_open {
                     pieces.push(piece(end, Content::End));
                 }
                 let writer = writer.clone();
-                room.send(tokio::spawn(async move { writer.stage(pieces).await }));
+                room.send((offset, bytes, is_last, tokio::spawn(async move { writer.stage(pieces).await })));
                 offset = end;
                 if is_last {
                     return anyhow::Ok(());
@@ -73,8 +78,24 @@ impl Feed {
             }
         };
         let commit = async {
-            while let Some(staged) = uploads.recv().await {
-                writer.commit(staged.await??).await?;
+            let mut comparison = Comparison::new(&writer.lane, seat.source, self.offset);
+            while let Some((offset, bytes, is_last, staged)) = uploads.recv().await {
+                let (mut staged, end) = (staged.await??, offset + bytes.len() as u64);
+                // Another feeder may commit some of these offsets meanwhile.
+                loop {
+                    let compared = comparison.compare(offset, &bytes).await?;
+                    if is_last && !self.keep_open {
+                        comparison.finish()?;
+                    }
+                    if writer
+                        .commit_if(&mut staged, |contents| {
+                            contents.progress(seat.source).durable.min(end) == compared
+                        })
+                        .await?
+                    {
+                        break;
+                    }
+                }
                 let now = progress();
                 if (now.durable, now.ended) != (acknowledged.durable, acknowledged.ended) {
                     acknowledged = now;

@@ -1,0 +1,18 @@
+//! Taking antennas' packets off the network, for captures and workers alike.
+
+mod frame;
+mod socket;
+
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime};
+
+use kahn_journal::assembler::Moment;
+
+pub use self::frame::{Expected, HIGHEST_SAMPLE_RATE, parse};
+pub use self::socket::Socket;
+
+/// This machine's clocks.
+pub fn moment() -> Moment {
+    static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Moment { now: STARTED.elapsed(), date: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
+}

@@ -1,0 +1,115 @@
+//! A UDP socket that is read many packets at a time.
+
+use std::collections::BTreeSet;
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::sockopt::RcvBufForce;
+use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt};
+use socket2::{Domain, SockRef, Type};
+
+const BUFFER_BYTES: usize = 32 << 20;
+const LONGEST_PACKET: usize = 1 << 16;
+const PACKETS_PER_CALL: usize = 32;
+
+pub struct Socket {
+    socket: UdpSocket,
+    packets: Vec<u8>,
+}
+
+impl Socket {
+    /// A multicast group is joined on the interfaces that lead to the `senders`, or else on the default one.
+    pub fn bind(address: SocketAddr, senders: &[IpAddr]) -> Result<Self> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_address(address.ip().is_multicast())?;
+        socket.bind(&address.into())?;
+        // Only a privileged process may pass `net.core.rmem_max`.
+        if setsockopt(&socket, RcvBufForce, &BUFFER_BYTES).is_err() {
+            socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        }
+        match address {
+            SocketAddr::V4(group) if group.ip().is_multicast() => {
+                let mut interfaces: BTreeSet<_> = senders.iter().filter_map(|&to| interface_to(to)).collect();
+                interfaces.extend(interfaces.is_empty().then_some(Ipv4Addr::UNSPECIFIED));
+                let join = |interface| socket.join_multicast_v4(group.ip(), interface);
+                interfaces.iter().try_for_each(join)
+            }
+            SocketAddr::V6(group) if group.ip().is_multicast() => {
+                socket.join_multicast_v6(group.ip(), group.scope_id())
+            }
+            _ => Ok(()),
+        }
+        .context("cannot join the multicast group")?;
+        Ok(Self { socket: socket.into(), packets: vec![0; PACKETS_PER_CALL * LONGEST_PACKET] })
+    }
+
+    /// How long packets that come at this rate can wait to be read.
+    pub fn patience(&self, bytes_per_second: u64) -> Duration {
+        // The kernel reports twice what it granted, and charges a packet up to twice its length.
+        let bytes = SockRef::from(&self.socket).recv_buffer_size().unwrap_or(0) / 2;
+        Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
+    }
+
+    /// What to change, if the buffer is too small for this rate.
+    pub fn advice(&self, bytes_per_second: u64) -> Option<String> {
+        let patience = self.patience(bytes_per_second).as_millis();
+        (patience < 80).then(|| {
+            format!(
+                "the socket holds only {patience} ms of packets, so some may be lost: run \
+                 `sysctl -w net.core.rmem_max={BUFFER_BYTES}`, and start this again"
+            )
+        })
+    }
+
+    /// Waits until one of the sockets has a packet, or the time is up.
+    pub fn wait<'a>(sockets: impl IntoIterator<Item = &'a Self>, time: Duration) {
+        let watch = |socket: &'a Self| PollFd::new(socket.socket.as_fd(), PollFlags::POLLIN);
+        let mut watched: Vec<_> = sockets.into_iter().map(watch).collect();
+        _ = poll(&mut watched, PollTimeout::try_from(time).unwrap_or(PollTimeout::MAX));
+    }
+
+    /// Hands over some of the packets that have come, and returns whether more may be waiting.
+    pub fn receive(&mut self, mut take: impl FnMut(&[u8], SocketAddr)) -> io::Result<bool> {
+        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(PACKETS_PER_CALL, None);
+        let mut slices: Vec<_> =
+            self.packets.chunks_mut(LONGEST_PACKET).map(|packet| [IoSliceMut::new(packet)]).collect();
+        let packets = match recvmmsg(
+            self.socket.as_raw_fd(),
+            &mut headers,
+            &mut slices,
+            MsgFlags::MSG_DONTWAIT,
+            None,
+        ) {
+            Err(Errno::EAGAIN | Errno::EINTR) => return Ok(false),
+            packets => packets?,
+        };
+        let mut count = 0;
+        for packet in packets {
+            count += 1;
+            if let Some((bytes, sender)) = packet.iovs().next().zip(packet.address.and_then(plain)) {
+                take(bytes, SocketAddr::new(sender.ip().to_canonical(), sender.port()));
+            }
+        }
+        Ok(count == PACKETS_PER_CALL)
+    }
+}
+
+fn plain(address: SockaddrStorage) -> Option<SocketAddr> {
+    let four = address.as_sockaddr_in().map(|address| SocketAddr::from(*address));
+    four.or_else(|| address.as_sockaddr_in6().map(|address| SocketAddr::from(*address)))
+}
+
+/// Connecting a UDP socket looks the route up, and sends nothing.
+fn interface_to(sender: IpAddr) -> Option<Ipv4Addr> {
+    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+    probe.connect((sender, 1)).ok()?;
+    match probe.local_addr().ok()? {
+        SocketAddr::V4(local) => Some(*local.ip()),
+        SocketAddr::V6(_) => None,
+    }
+}

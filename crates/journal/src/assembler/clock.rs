@@ -1,0 +1,230 @@
+//! What time it is for the antennas, which decides when a missing frame is overdue.
+//!
+//! A gap cannot be taken back, so a jump in the timestamps is believed only once it has lasted as long as it is
+//! wide. A clock fault then costs about its own length. The machine's date can confirm what the packets say, but
+//! never sets the time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::{Arrival, Moment, Rate};
+use crate::Station;
+
+/// How far a frame may be ahead of its station's earlier ones. It is less than a frame may be late by default,
+/// so a wrong time within it makes no gap.
+const LEEWAY: Duration = Duration::from_millis(250);
+/// How far stations may be apart. A wrong clock is mostly wrong by whole seconds.
+const SPREAD: Duration = Duration::from_millis(900);
+/// A station that has been silent for this long has no say in the time.
+const RECENT: Duration = Duration::from_millis(500);
+/// When every antenna is silent, the clock stands for this long and then runs on by itself.
+const COAST_AFTER: Duration = Duration::from_secs(2);
+const DATE_WITHIN: Duration = Duration::from_secs(2);
+const MOST_RIVALS: usize = 4;
+
+/// The samples for each station that make a timeline believable, if the machine's date agrees with it.
+const PROOF_WITH_DATE: Duration = Duration::from_millis(100);
+/// The same if it has fallen silent, and there is no other.
+const PROOF_IF_ALONE: Duration = Duration::from_millis(700);
+/// The same if it is the first, and most stations follow it.
+const PROOF_BY_MAJORITY: Duration = Duration::from_secs(2);
+/// The same if nothing else speaks for it.
+const LONGEST_PROOF: Duration = Duration::from_secs(10);
+
+/// One station's progress along a timeline.
+struct Pace {
+    /// The end of its last frame, and when that came.
+    last: (u64, Duration),
+    /// The latest that its clock could then have shown, since the network only delays.
+    ceiling: u64,
+    /// What it would then have shown, by the median delay.
+    typical: u64,
+}
+
+/// Frames whose times agree with each other and with the time that passed between them.
+struct Timeline {
+    stations: BTreeMap<Station, Pace>,
+    first: (u64, Duration),
+    heard_at: Duration,
+    heard_bytes: u64,
+    /// Its frames, until it is believed.
+    waiting: VecDeque<Arrival>,
+    waiting_bytes: u64,
+}
+
+impl Timeline {
+    fn new(arrival: &Arrival) -> Self {
+        let first = (arrival.frame.position, arrival.at);
+        let (stations, waiting) = Default::default();
+        Self { stations, first, heard_at: arrival.at, heard_bytes: 0, waiting, waiting_bytes: 0 }
+    }
+
+    fn admits(&self, rate: Rate, Arrival { frame, at, .. }: &Arrival) -> bool {
+        let Some(Pace { last: (end, then), ceiling, .. }) = self.stations.get(&frame.station) else {
+            return self.running(rate, *at).abs_diff(frame.end()) <= rate.bytes(SPREAD);
+        };
+        frame.end() + rate.bytes(SPREAD) >= *end
+            && frame.position <= ceiling + rate.bytes(at.saturating_sub(*then) + LEEWAY)
+    }
+
+    fn hear(&mut self, rate: Rate, Arrival { frame, at, .. }: &Arrival) {
+        let (end, length) = (frame.end(), frame.samples.len() as u64);
+        let new = Pace { last: (end, *at), ceiling: end, typical: end };
+        let pace = self.stations.entry(frame.station).or_insert(new);
+        let passed = rate.bytes(at.saturating_sub(pace.last.1));
+        let typical = pace.typical + passed;
+        *pace = Pace {
+            last: (end, *at),
+            ceiling: (pace.ceiling + passed - length / 64).max(end),
+            typical: end.clamp(typical - length / 16, typical + length / 16),
+        };
+        self.first.0 = self.first.0.min(frame.position);
+        (self.heard_at, self.heard_bytes) = (*at, self.heard_bytes + length);
+    }
+
+    fn heard_since(&self, since: Duration) -> impl Iterator<Item = u64> {
+        self.stations.values().filter(move |pace| pace.last.1 >= since).map(|pace| pace.last.0)
+    }
+
+    /// The lower quartile of its stations, since running late only delays a gap and running early makes one.
+    fn reading(&self) -> u64 {
+        let mut ends: Vec<_> = self.heard_since(self.heard_at.saturating_sub(RECENT)).collect();
+        let rank = (ends.len() - 1) / 4;
+        *ends.select_nth_unstable(rank).1
+    }
+
+    fn running(&self, rate: Rate, now: Duration) -> u64 {
+        self.reading() + rate.bytes(now.saturating_sub(self.heard_at))
+    }
+
+    fn proof(&self) -> u64 {
+        self.heard_bytes / self.stations.len() as u64
+    }
+}
+
+/// What the clock makes of a frame.
+pub enum Verdict {
+    /// It is not ahead of the time. The number says how far off the usual delay it came, in bytes.
+    Usable(Arrival, u64),
+    /// It waits until its time is believed, if ever.
+    Doubted,
+}
+
+/// Times are positions in an antenna's stream.
+pub struct Clock {
+    rate: Rate,
+    /// The most bytes of frames that a rival keeps.
+    pub memory: u64,
+    believed: Option<Timeline>,
+    rivals: Vec<Timeline>,
+    first: Option<u64>,
+}
+
+impl Clock {
+    pub fn new(rate: Rate, memory: u64) -> Self {
+        Self { rate, memory, believed: None, rivals: Vec::new(), first: None }
+    }
+
+    pub fn hear(&mut self, arrival: Arrival) -> Verdict {
+        let rate = self.rate;
+        let skew = self.skew(&arrival);
+        if let Some(believed) = self.believed.as_mut().filter(|believed| believed.admits(rate, &arrival)) {
+            believed.hear(rate, &arrival);
+            return Verdict::Usable(arrival, skew);
+        }
+        let index = self.rivals.iter().position(|rival| rival.admits(rate, &arrival)).unwrap_or_else(|| {
+            if self.rivals.len() == MOST_RIVALS {
+                let strength =
+                    |rival: &Timeline| (rival.heard_at + COAST_AFTER > arrival.at, rival.heard_bytes);
+                self.rivals.sort_by_key(strength);
+                self.rivals.remove(0);
+            }
+            self.rivals.push(Timeline::new(&arrival));
+            self.rivals.len() - 1
+        });
+        let rival = &mut self.rivals[index];
+        rival.hear(rate, &arrival);
+        if self.believed.as_ref().is_some_and(|believed| arrival.frame.position < believed.reading()) {
+            return Verdict::Usable(arrival, skew);
+        }
+        rival.waiting_bytes += arrival.frame.cost();
+        rival.waiting.push_back(arrival);
+        while self.rivals.iter().map(|rival| rival.waiting_bytes).sum::<u64>() > self.memory {
+            let fullest =
+                self.rivals.iter_mut().max_by_key(|rival| rival.waiting_bytes).expect("there is one");
+            fullest.waiting_bytes -= fullest.waiting.pop_front().map_or(0, |oldest| oldest.frame.cost());
+        }
+        Verdict::Doubted
+    }
+
+    fn skew(&self, Arrival { frame, at, .. }: &Arrival) -> u64 {
+        let pace = self.believed.as_ref().and_then(|believed| believed.stations.get(&frame.station));
+        let expected = pace.map(|pace| pace.typical + self.rate.bytes(at.saturating_sub(pace.last.1)));
+        expected.map_or(0, |expected| expected.abs_diff(frame.end()))
+    }
+
+    /// Changes to a rival that has proved itself, and returns its frames. `reached` is where the journal ends, if
+    /// that is known, and `stations` is how many should be heard.
+    pub fn review(&mut self, moment: Moment, reached: Option<u64>, stations: usize) -> VecDeque<Arrival> {
+        let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached, stations));
+        let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
+        let Some(mut timeline) = best.map(|index| self.rivals.remove(index)) else { return VecDeque::new() };
+        let frames = std::mem::take(&mut timeline.waiting);
+        self.first.get_or_insert(timeline.first.0);
+        self.believed = Some(Timeline { waiting_bytes: 0, ..timeline });
+        self.rivals.clear();
+        frames
+    }
+
+    fn is_proved(
+        &self,
+        index: usize,
+        Moment { now, date }: Moment,
+        reached: Option<u64>,
+        stations: usize,
+    ) -> bool {
+        let (rate, rival) = (self.rate, &self.rivals[index]);
+        let has = |proof| rival.proof() >= rate.bytes(proof);
+        let is_dated = |timeline: &Timeline| {
+            timeline.running(rate, now).abs_diff(rate.bytes(date)) <= rate.bytes(DATE_WITHIN)
+        };
+        let voices = |timeline: &Timeline| timeline.heard_since(now.saturating_sub(RECENT)).count();
+        if let Some(believed) = &self.believed {
+            if is_dated(rival) && !is_dated(believed) {
+                return has(PROOF_WITH_DATE) && voices(rival) > 0 && voices(rival) >= voices(believed);
+            }
+            let jump = rival.running(rate, now).abs_diff(believed.running(rate, now));
+            // Between two times that nothing confirms, the one that was kept for longer is the better guess.
+            let outlasts = !is_dated(believed) && has(3 * LONGEST_PROOF) && rival.proof() > believed.proof();
+            return voices(rival) > voices(believed) && (rival.proof() >= jump || outlasts);
+        }
+        if reached.is_some_and(|reached| rival.reading() <= reached) {
+            return false;
+        }
+        let fills_memory = rival.waiting_bytes > self.memory / 2;
+        if is_dated(rival) && has(PROOF_WITH_DATE) || has(LONGEST_PROOF) || fills_memory {
+            return true;
+        }
+        match reached {
+            Some(reached) => {
+                let (jump, age) = (rival.first.0.saturating_sub(reached), now.saturating_sub(rival.first.1));
+                jump <= rate.bytes(age) && (jump <= rate.bytes(LEEWAY) || has(PROOF_WITH_DATE))
+            }
+            None => {
+                let is_all_silent = self.rivals.iter().all(|rival| rival.heard_at + COAST_AFTER <= now);
+                has(PROOF_BY_MAJORITY) && 2 * rival.stations.len() > stations
+                    || has(PROOF_IF_ALONE) && is_all_silent
+            }
+        }
+    }
+
+    /// Unknown until the antennas have been heard for a moment.
+    pub fn time(&self, now: Duration) -> Option<u64> {
+        Some(self.believed.as_ref()?.running(self.rate, now.saturating_sub(COAST_AFTER)))
+    }
+
+    /// The earliest frame of the time that was first believed.
+    pub fn first(&self) -> Option<u64> {
+        self.first
+    }
+}

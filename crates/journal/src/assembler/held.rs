@@ -1,0 +1,204 @@
+//! One antenna's frames, from their arrival until the journal has them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::senders::Senders;
+use super::{Arrival, Dropped, FRAME_OVERHEAD};
+
+/// Consecutive positions: frames' samples, or a gap if there are none.
+#[derive(Debug, PartialEq)]
+pub struct Run {
+    /// Which.
+    pub positions: Range<u64>,
+    /// Back to back.
+    pub samples: Vec<Bytes>,
+}
+
+struct Kept {
+    samples: Bytes,
+    /// Absent if another listener passed it on.
+    sender: Option<SocketAddr>,
+    skew: u64,
+    /// Whether it began where the frame that came before it ended.
+    in_sequence: bool,
+}
+
+/// One antenna's frames, by position.
+pub struct Held {
+    frames: BTreeMap<u64, Kept>,
+    senders: Senders,
+    bytes: u64,
+    capacity: u64,
+    /// Delays differ by this many bytes' time for no reason.
+    jitter: u64,
+    /// The end of the frame that came last.
+    last_end: u64,
+    journalled: Option<u64>,
+    settled: u64,
+}
+
+impl Held {
+    pub(super) fn new(capacity: u64, jitter: u64) -> Self {
+        let (frames, senders) = Default::default();
+        Self { frames, senders, bytes: 0, capacity, jitter, last_end: 0, journalled: None, settled: 0 }
+    }
+
+    /// Keeps a frame, unless it is a repeat or another has a better claim to its time.
+    pub(super) fn hear(&mut self, Arrival { frame, sender, at }: Arrival, skew: u64) -> Result<(), Dropped> {
+        let (station, positions) = (frame.station, frame.position..frame.end());
+        if let Some(kept) = self.senders.hear(sender, at) {
+            return Err(Dropped::SecondSender { station, kept, dropped: sender });
+        }
+        let in_sequence = std::mem::replace(&mut self.last_end, positions.end) == positions.start;
+        if positions.end <= self.closed() {
+            return Ok(());
+        }
+        let (new, mut outcome) =
+            (Kept { samples: frame.samples, sender: Some(sender), skew, in_sequence }, Ok(()));
+        loop {
+            let Some((position, old)) = self.overlapping(positions.clone()).next() else { break };
+            if position == positions.start && old.samples == new.samples {
+                return outcome;
+            }
+            let is_as_timely = old.skew.abs_diff(skew) <= self.jitter;
+            let rival = old.sender.filter(|&other| other != sender);
+            if let Some(other) = rival.filter(|_| old.skew.abs_diff(skew) <= 10 * self.jitter) {
+                let (kept, dropped) = self.senders.choose(other, sender);
+                self.frames.retain(|_, frame| frame.sender != Some(dropped));
+                self.bytes = self.frames.values().map(|frame| cost(&frame.samples)).sum();
+                outcome = Err(Dropped::SecondSender { station, kept, dropped });
+                if dropped == sender {
+                    return outcome;
+                }
+                continue;
+            }
+            let rank = |frame: &Kept| (is_as_timely && !frame.in_sequence, frame.skew);
+            outcome = Err(Dropped::Mistimed(station));
+            if position < self.closed() || rank(old) <= rank(&new) {
+                return outcome;
+            }
+            self.bytes -= self.frames.remove(&position).map_or(0, |old| cost(&old.samples));
+        }
+        if self.keep(positions.start, new) { outcome } else { Err(Dropped::Full(station)) }
+    }
+
+    /// Keeps a frame that another listener heard, if it fills a hole.
+    pub fn fill(&mut self, position: u64, samples: Bytes) {
+        let end = position.saturating_add(samples.len() as u64);
+        if end > self.closed().max(position) && self.overlapping(position..end).next().is_none() {
+            self.keep(position, Kept { samples, sender: None, skew: 0, in_sequence: true });
+        }
+    }
+
+    /// Returns false if the latest frames had to go to make room.
+    fn keep(&mut self, position: u64, frame: Kept) -> bool {
+        self.bytes += cost(&frame.samples);
+        self.frames.insert(position, frame);
+        let fits = self.bytes <= self.capacity;
+        while self.bytes > self.capacity {
+            self.bytes -= self.frames.pop_last().map_or(0, |(_, frame)| cost(&frame.samples));
+        }
+        fits
+    }
+
+    /// The position up to which the journal is known to reach, once that is known.
+    pub fn journalled(&self) -> Option<u64> {
+        self.journalled
+    }
+
+    /// No frame below this position is taken any more.
+    pub fn closed(&self) -> u64 {
+        self.settled.max(self.journalled.unwrap_or(0))
+    }
+
+    /// Gives up for good what is missing below a position.
+    pub fn settle(&mut self, position: u64) {
+        self.settled = self.settled.max(position);
+    }
+
+    /// Lets go of the frames below the position that the journal has reached.
+    pub fn release(&mut self, journalled: u64) {
+        self.journalled = Some(journalled);
+        while let Some(first) = self.frames.first_entry()
+            && first.key() + first.get().samples.len() as u64 <= journalled
+        {
+            self.bytes -= cost(&first.remove().samples);
+        }
+    }
+
+    fn overlapping(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, &Kept)> {
+        let start = positions.start;
+        let first = self.frames.range(..=start).next_back().map_or(start, |(first, _)| *first);
+        let frames = self.frames.range(first..).map(|(position, frame)| (*position, frame));
+        let frames =
+            frames.skip_while(move |(position, frame)| position + frame.samples.len() as u64 <= start);
+        frames.take_while(move |(position, _)| *position < positions.end)
+    }
+
+    /// The whole frames that have any of these positions.
+    pub fn frames_in(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, &Bytes)> {
+        self.overlapping(positions).map(|(position, frame)| (position, &frame.samples))
+    }
+
+    /// The next positions, all below `overdue`, that have to be settled: at most `most`, or else one hole.
+    /// They start near enough to the journal's end that their frames are sure of room.
+    pub fn unsettled(&self, overdue: u64, most: u64) -> Option<Range<u64>> {
+        let start = self.closed();
+        let end =
+            overdue.min(start.saturating_add(most)).min(self.journalled?.saturating_add(self.capacity / 4))
+                & !1;
+        let next_frame = self.frames_in(start..u64::MAX).next().map_or(u64::MAX, |(position, _)| position);
+        (start < end).then_some(start..end.max(next_frame.min(overdue) & !1))
+    }
+
+    /// The stretches of these positions that no frame has.
+    pub fn missing(&self, positions: Range<u64>) -> Vec<Range<u64>> {
+        let (mut next, mut missing) = (positions.start, Vec::new());
+        for (position, samples) in self.frames_in(positions.clone()) {
+            missing.push(next..position);
+            next = position + samples.len() as u64;
+        }
+        missing.push(next..positions.end);
+        missing.retain(|range| !range.is_empty());
+        missing
+    }
+
+    /// What can be journalled of these positions, from their start, with about `most` bytes of samples.
+    ///
+    /// A frame that came before its turn waits for that, since the right one for its time may still come.
+    pub fn runs(&self, Range { start, end }: Range<u64>, most: u64) -> Vec<Run> {
+        let end = end.min(self.last_end.max(self.settled)).max(start);
+        let (mut next, mut taken, mut runs) = (start, 0, Vec::<Run>::new());
+        let mut frames = self.frames_in(start..end);
+        while next < end && taken < most {
+            let frame = frames.next();
+            let resumes = frame.map_or(end, |(position, _)| position);
+            let gap = next..resumes.min(self.settled);
+            if !gap.is_empty() {
+                next = gap.end;
+                runs.push(Run { positions: gap, samples: Vec::new() });
+            }
+            let Some((position, samples)) = frame.filter(|_| resumes <= next) else { break };
+            let samples = samples
+                .slice((next - position) as usize..(end - position).min(samples.len() as u64) as usize);
+            let positions = next..next + samples.len() as u64;
+            (next, taken) = (positions.end, taken + samples.len() as u64);
+            match runs.last_mut() {
+                Some(run) if !run.samples.is_empty() => {
+                    run.positions.end = next;
+                    run.samples.push(samples);
+                }
+                _ => runs.push(Run { positions, samples: vec![samples] }),
+            }
+        }
+        runs
+    }
+}
+
+fn cost(samples: &Bytes) -> u64 {
+    samples.len() as u64 + FRAME_OVERHEAD
+}

@@ -1,0 +1,182 @@
+//! Putting antennas' frames in order of time, and judging when a missing one is overdue.
+
+mod clock;
+mod held;
+mod senders;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::clock::{Clock, Verdict};
+pub use self::held::{Held, Run};
+use crate::Station;
+
+/// What holding a frame costs beyond its samples.
+const FRAME_OVERHEAD: u64 = 192;
+const JITTER: Duration = Duration::from_millis(20);
+
+/// An antenna's complex samples a second. A sample is two bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rate(pub u32);
+
+impl Rate {
+    /// The bytes of the whole samples in a span of time.
+    pub fn bytes(self, span: Duration) -> u64 {
+        let rate = u64::from(self.0);
+        2 * (span.as_secs() * rate + u64::from(span.subsec_nanos()) * rate / 1_000_000_000)
+    }
+}
+
+/// A reading of both of a machine's clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    /// The monotonic clock.
+    pub now: Duration,
+    /// The time since the Unix epoch, which may be wrong.
+    pub date: Duration,
+}
+
+/// One antenna's consecutive samples.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// The antenna.
+    pub station: Station,
+    /// The bytes that the antenna would have given from the Unix epoch to the first sample.
+    pub position: u64,
+    /// Pairs of `i8`.
+    pub samples: Bytes,
+}
+
+impl Frame {
+    fn end(&self) -> u64 {
+        self.position + self.samples.len() as u64
+    }
+
+    fn cost(&self) -> u64 {
+        self.samples.len() as u64 + FRAME_OVERHEAD
+    }
+}
+
+pub(crate) struct Arrival {
+    frame: Frame,
+    sender: SocketAddr,
+    at: Duration,
+}
+
+/// Why a frame is not used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Dropped {
+    #[error("station {0} is not listened to here")]
+    Unknown(Station),
+    #[error("it came too late, or the clock of station {0} is behind")]
+    Late(Station),
+    #[error("the clock of station {0} has jumped, or is ahead of the others")]
+    Mistimed(Station),
+    #[error(
+        "{kept} and {dropped} send different samples as station {station}, and only those of {kept} are kept"
+    )]
+    SecondSender { station: Station, kept: SocketAddr, dropped: SocketAddr },
+    #[error("the memory for station {0} is full of samples that wait for the journal")]
+    Full(Station),
+}
+
+/// Several antennas' frames, and the time that they tell.
+pub struct Assembler {
+    rate: Rate,
+    lateness: Duration,
+    memory: u64,
+    clock: Clock,
+    streams: BTreeMap<Station, Held>,
+    /// Frames before this position are of no interest.
+    start: Option<u64>,
+}
+
+impl Assembler {
+    /// A frame may come `lateness` after its neighbours in time. Each station may hold `memory` bytes of frames
+    /// that wait for the journal. Frames whose time is in doubt may take half as much again.
+    pub fn new(
+        rate: Rate,
+        stations: impl IntoIterator<Item = Station>,
+        lateness: Duration,
+        memory: u64,
+    ) -> Self {
+        let (clock, streams) = (Clock::new(rate, 0), BTreeMap::new());
+        let mut assembler = Self { rate, lateness, memory, clock, streams, start: None };
+        assembler.listen_to(stations);
+        assembler
+    }
+
+    /// Changes the stations. Those that stay keep their frames.
+    pub fn listen_to(&mut self, stations: impl IntoIterator<Item = Station>) {
+        let (mut old, jitter) = (std::mem::take(&mut self.streams), self.rate.bytes(JITTER));
+        let held =
+            |station| (station, old.remove(&station).unwrap_or_else(|| Held::new(self.memory, jitter)));
+        self.streams = stations.into_iter().map(held).collect();
+        self.clock.memory = self.memory / 2 * self.streams.len() as u64;
+    }
+
+    /// Says where the streams begin.
+    pub fn start_at(&mut self, position: u64) {
+        self.start = Some(position);
+    }
+
+    /// Takes a frame. The error may be about another frame, which this one has displaced.
+    pub fn hear(&mut self, frame: Frame, sender: SocketAddr, now: Duration) -> Result<(), Dropped> {
+        let (station, end) = (frame.station, frame.end());
+        let closed = self.streams.get(&station).ok_or(Dropped::Unknown(station))?.closed();
+        let is_set = self.first().is_some();
+        if !is_set && self.start >= Some(end) {
+            return Ok(());
+        }
+        let outcome = match self.clock.hear(Arrival { frame, sender, at: now }) {
+            Verdict::Usable(arrival, skew) => self.stream_mut(station).hear(arrival, skew),
+            Verdict::Doubted if is_set => Err(Dropped::Mistimed(station)),
+            Verdict::Doubted => Ok(()),
+        };
+        // Another listener may have journalled a frame that is in good time here.
+        let is_late = end <= closed
+            && closed < u64::MAX
+            && end <= self.overdue(now).unwrap_or(closed.saturating_sub(self.rate.bytes(self.lateness)));
+        if is_late { Err(Dropped::Late(station)) } else { outcome }
+    }
+
+    /// Lets the clock weigh what it has heard. Call it every few hundredths of a second.
+    pub fn tick(&mut self, moment: Moment) -> Vec<Dropped> {
+        let reached = self.streams.values().filter_map(Held::journalled).min().or(self.start);
+        let believed = self.clock.review(moment, reached, self.streams.len());
+        let keep = |arrival: Arrival| self.streams.get_mut(&arrival.frame.station)?.hear(arrival, 0).err();
+        believed.into_iter().filter_map(keep).collect()
+    }
+
+    /// Frames below this position should have come by now. It is unknown until the antennas' time is.
+    pub fn overdue(&self, now: Duration) -> Option<u64> {
+        Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
+    }
+
+    /// The position at which the antennas were first heard, once their time is known.
+    pub fn first(&self) -> Option<u64> {
+        self.clock.first()
+    }
+
+    /// The stations.
+    pub fn stations(&self) -> impl Iterator<Item = Station> {
+        self.streams.keys().copied()
+    }
+
+    /// A station's frames.
+    pub fn stream(&self, station: Station) -> Option<&Held> {
+        self.streams.get(&station)
+    }
+
+    /// # Panics
+    /// If the station is not one of these.
+    pub fn stream_mut(&mut self, station: Station) -> &mut Held {
+        self.streams.get_mut(&station).expect("the station is listened to")
+    }
+}
