@@ -6,12 +6,12 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use kahn_network::did_you_mean;
 use kahn_protocol::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
-use kahn_store::Store;
+use kahn_store::{Patience, Store};
 
-use crate::patience::Patience;
 use crate::{bad_input, opening_error};
 
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
+const MARKING_TIME: Duration = Duration::from_secs(1);
 const LONGEST_POLL: Duration = Duration::from_millis(100);
 
 /// A store, and the state of its cluster when the log was last read.
@@ -112,6 +112,8 @@ impl Client {
             let bytes = ledger::encode(&record);
             if self.patience.retry(|| log.append(self.ledger.index + 1, bytes.clone())).await? {
                 self.ledger.apply(&record);
+                // The change stands without its mark, which a worker soon makes up for.
+                _ = tokio::time::timeout(MARKING_TIME, self.store.mark_appends()).await;
                 return Ok(());
             }
         }

@@ -9,10 +9,9 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_network::{ProcessId, did_you_mean, stage_of};
 use kahn_protocol::ledger::{Chapter, Job, SavedObject, Segment};
-use kahn_store::Store;
+use kahn_store::{Patience, Store};
 
 use crate::history::Picked;
-use crate::patience::Patience;
 use crate::{Client, Cursor, bad_input};
 
 const MOST_READS_AHEAD: usize = 32;

@@ -15,7 +15,11 @@ const OBJECT_BYTES: usize = 8 << 20;
 async fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
     let location = arguments.next().expect("usage: store_speed STORE [ETCD_URL,...]");
-    let store = Store::init(&location, InitOptions { etcd: arguments.collect() }).await?;
+    let store = Store::init(
+        &location,
+        InitOptions { is_network_trusted: true, adoption: None, etcd: arguments.collect() },
+    )
+    .await?;
     let log = store.log();
     assert!(log.read(1).await? == Default::default(), "the store is in use");
 

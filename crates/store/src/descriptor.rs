@@ -30,6 +30,11 @@ impl Descriptor {
         serde_json::to_vec_pretty(self).expect("a descriptor is plain JSON")
     }
 
+    /// The key, as it stands in the file.
+    pub fn key_text(&self) -> String {
+        serde_json::to_string(&self.credentials).expect("a key is a string")
+    }
+
     pub fn decode(place: &str, bytes: &[u8]) -> Result<Self> {
         #[derive(Deserialize)]
         struct Envelope {

@@ -1,5 +1,6 @@
 //! Spreading calls over equivalent servers, and failing over between them.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::latency::Latency;
 use crate::{Error, Result};
 
 /// How long a server that failed, or was overtaken, is asked last.
@@ -18,33 +20,43 @@ const SUSPICION: Duration = Duration::from_secs(30);
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 
-/// For this long after a gateway was slow but did answer, the next is asked only after twice that time. Otherwise
-/// a store that is behind gets every object three times, and falls further behind.
-const SLOWNESS_MEMORY: Duration = Duration::from_secs(60);
-/// So that a dead gateway is still passed over well before a call gives up.
-const LONGEST_SLOWNESS: Duration = Duration::from_secs(6);
-
 /// A server that doesn't return a greeting this soon is asked last.
-const GREETING_PATIENCE: Duration = Duration::from_millis(300);
+const GREETING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Bounds the load that second opinions add to gateways that are all merely slow.
-const MOST_GATEWAYS_AT_ONCE: usize = 3;
+const MOST_GATEWAYS_AT_ONCE: usize = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     /// Calls stay with the server that answered last. During an election every member drops requests
     /// without a word, so a waiting call keeps asking them in turn.
     ConsensusMember,
-    /// Calls take turns among the servers. If all fail or are slow, the first is asked once more, since its
-    /// pooled connection may have closed, or be backing off after a partition.
+    /// Calls take turns among the servers. A late call is made again, each time after twice as long. If all fail,
+    /// the first is asked once more, since its pooled connection may have closed.
     Gateway,
 }
 
+/// Calls that should take about as long as each other: what they do, and the class of their size.
+type CallKind = (&'static str, u32);
+
 #[derive(Clone, Copy)]
-pub struct Patience {
+pub struct Timeouts {
     /// After this, the next server is asked too. The first is not cancelled, as it may only be busy.
     pub ask_another: Duration,
     pub give_up: Duration,
+    /// Once a call of this kind has been timed, its latency takes the place of `ask_another`.
+    pub kind: Option<CallKind>,
+}
+
+impl Timeouts {
+    pub const fn fixed(ask_another: Duration, give_up: Duration) -> Self {
+        Self { ask_another, give_up, kind: None }
+    }
+
+    /// For a call that must not be made twice at once, or that would gain nothing by it.
+    pub fn one_at_a_time(self) -> Self {
+        Self::fixed(self.give_up, self.give_up)
+    }
 }
 
 /// A cheap call with no effect, whose answer doesn't matter, to the server with this index.
@@ -63,8 +75,7 @@ struct Standing {
     /// Whether it answered when it was last asked.
     has_answered: Vec<bool>,
     backoff: Duration,
-    /// The longest that a recent answer took, and until when that counts.
-    slowest: (Duration, Instant),
+    latencies: HashMap<CallKind, Latency>,
 }
 
 impl Standing {
@@ -80,7 +91,7 @@ impl<Server> Endpoints<Server> {
             suspect_until: vec![Instant::now(); servers.len()],
             has_answered: vec![false; servers.len()],
             backoff: SHORTEST_BACKOFF,
-            slowest: (Duration::ZERO, Instant::now()),
+            latencies: HashMap::new(),
         };
         Self { servers, role, greeting: None, standing: Mutex::new(standing) }
     }
@@ -94,21 +105,18 @@ impl<Server> Endpoints<Server> {
     pub async fn call<'a, T, Attempt: Future<Output = Result<T>>>(
         &'a self,
         place: &str,
-        patience: Patience,
+        timeouts: Timeouts,
         attempt: impl Fn(&'a Server) -> Attempt,
     ) -> Result<T> {
-        let deadline = Instant::now() + patience.give_up;
-        let (order, ask_another) = (self.greeted_order().await, patience.ask_another.max(2 * self.slowest()));
+        let deadline = Instant::now() + timeouts.give_up;
+        let (order, mut delay) = (self.greeted_order().await, self.delay(timeouts));
         let server = |position: usize| order[position % order.len()];
-        let attempts = order.len() + usize::from(self.role == Role::Gateway);
+        let is_gateway = self.role == Role::Gateway;
+        let attempts = order.len() + usize::from(is_gateway);
         let (mut asked, mut overdue) = (0, false);
         let mut running = FuturesUnordered::new();
         loop {
-            let ask = match self.role {
-                Role::ConsensusMember => asked < attempts || overdue,
-                Role::Gateway => asked < attempts && running.len() < MOST_GATEWAYS_AT_ONCE,
-            };
-            if ask {
+            if (asked < attempts || overdue) && (!is_gateway || running.len() < MOST_GATEWAYS_AT_ONCE) {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
                 let asked_at = Instant::now();
                 running.push(async move { (position, asked_at, answer.await) });
@@ -117,28 +125,39 @@ impl<Server> Endpoints<Server> {
             let (position, asked_at, answer) = tokio::select! { biased;
                 Some(answered) = running.next() => answered,
                 () = sleep_until(deadline) => break,
-                () = sleep(ask_another) => {
-                    overdue = true;
+                () = sleep(delay) => {
+                    (overdue, delay) = (true, if is_gateway { 2 * delay } else { delay });
                     continue;
                 }
             };
             match answer {
-                Err(error) if error.is_transient() => {
-                    if running.is_empty() && asked >= attempts {
-                        self.back_off().await;
-                        return Err(error);
-                    }
+                Err(error) if error.is_unavailable() && (asked < attempts || !running.is_empty()) => {
                     tracing::debug!(%error, "trying another server");
+                }
+                Err(error) if error.is_transient() => {
+                    drop(running);
+                    self.back_off().await;
+                    return Err(error);
                 }
                 answer => {
                     self.record(&order[..position % order.len()], server(position));
-                    self.note_answer(server(position), asked_at.elapsed(), patience);
+                    self.note_answer(server(position));
+                    self.note_latency(timeouts, asked_at.elapsed());
                     return answer;
                 }
             }
         }
         self.record(&order[..asked.min(order.len())], server(asked));
-        Err(Error::unavailable(place, format!("no answer in {:.0?}", patience.give_up)))
+        // Otherwise a store that is far behind would get every call several times, and never catch up.
+        if is_gateway {
+            self.note_latency(timeouts, timeouts.give_up);
+        }
+        Err(Error::unavailable(place, format!("no answer in {:.0?}", timeouts.give_up)))
+    }
+
+    /// The server that a call would ask first.
+    pub fn best(&self) -> &Server {
+        &self.servers[self.order()[0]]
     }
 
     /// An order whose first server is known to be alive, unless the others are no better.
@@ -150,7 +169,7 @@ impl<Server> Endpoints<Server> {
             let needs_greeting = |standing: &Standing| {
                 !standing.has_answered[first] && standing.suspect_until[order[1]] <= Instant::now()
             };
-            if !needs_greeting(&self.standing()) || timeout(GREETING_PATIENCE, greet(first)).await.is_ok() {
+            if !needs_greeting(&self.standing()) || timeout(GREETING_TIMEOUT, greet(first)).await.is_ok() {
                 break;
             }
             self.standing().suspect(first);
@@ -159,19 +178,23 @@ impl<Server> Endpoints<Server> {
         order
     }
 
-    fn slowest(&self) -> Duration {
-        let (taken, until) = self.standing().slowest;
-        if Instant::now() < until { taken } else { Duration::ZERO }
+    /// It leaves time for a dead server to be passed over well before the call gives up.
+    fn delay(&self, timeouts: Timeouts) -> Duration {
+        let measured = timeouts.kind.and_then(|kind| self.standing().latencies.get(&kind).copied());
+        measured.map_or(timeouts.ask_another, |latency| latency.limit().min(timeouts.give_up / 3))
     }
 
-    fn note_answer(&self, server: usize, taken: Duration, patience: Patience) {
-        self.standing().has_answered[server] = true;
-        self.standing().backoff = SHORTEST_BACKOFF;
-        // Only an answer that came near to being asked for twice counts as slow, since a listing is so by nature.
-        let taken = taken.min(LONGEST_SLOWNESS);
-        if self.role == Role::Gateway && 2 * taken > patience.ask_another && taken >= self.slowest() {
-            self.standing().slowest = (taken, Instant::now() + SLOWNESS_MEMORY);
+    /// Only the attempt that won counts. So a few slow keys leave the delay short, and a slow store lengthens it.
+    fn note_latency(&self, timeouts: Timeouts, taken: Duration) {
+        if let Some(kind) = timeouts.kind {
+            let latencies = &mut self.standing().latencies;
+            latencies.entry(kind).and_modify(|latency| latency.note(taken)).or_insert(Latency::new(taken));
         }
+    }
+
+    fn note_answer(&self, server: usize) {
+        let mut standing = self.standing();
+        (standing.has_answered[server], standing.backoff) = (true, SHORTEST_BACKOFF);
     }
 
     async fn back_off(&self) {

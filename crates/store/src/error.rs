@@ -23,6 +23,9 @@ pub(crate) enum Kind {
     Refused,
     Corrupt,
     Unavailable,
+    Denied,
+    Full,
+    Superseded,
 }
 
 impl Error {
@@ -38,7 +41,32 @@ impl Error {
 
     /// Whether the same call may succeed later, with nobody changing the settings.
     pub fn is_transient(&self) -> bool {
+        matches!(self.kind, Kind::Unavailable | Kind::Denied | Kind::Full)
+    }
+
+    /// Whether a server that once took this process's keys now denies them. It may pass.
+    pub fn is_denied(&self) -> bool {
+        self.kind == Kind::Denied
+    }
+
+    /// Whether the store or its log has no room, for any process. It may pass.
+    pub fn is_full(&self) -> bool {
+        self.kind == Kind::Full
+    }
+
+    /// Whether the log has gone back, or the store has been moved or given a new key, since this process opened
+    /// it. Every later call fails too.
+    pub fn is_superseded(&self) -> bool {
+        self.kind == Kind::Superseded
+    }
+
+    /// Whether another server of the same store might do better.
+    pub(crate) fn is_unavailable(&self) -> bool {
         self.kind == Kind::Unavailable
+    }
+
+    pub(crate) fn superseded(place: impl Display, cause: impl Display) -> Self {
+        Self::new(Kind::Superseded, place, cause)
     }
 
     pub(crate) fn new(kind: Kind, place: impl Display, cause: impl Display) -> Self {
@@ -75,11 +103,14 @@ pub(crate) trait At<T> {
 
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T> {
-        use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied};
+        use io::ErrorKind::{
+            AlreadyExists, NotADirectory, NotFound, PermissionDenied, QuotaExceeded, StorageFull,
+        };
         self.map_err(|error| {
             let kind = match error.kind() {
                 NotFound => Kind::NotFound,
                 AlreadyExists | NotADirectory | PermissionDenied => Kind::Refused,
+                QuotaExceeded | StorageFull => Kind::Full,
                 _ => Kind::Unavailable,
             };
             Error::new(kind, path.display(), error)

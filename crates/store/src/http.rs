@@ -3,14 +3,13 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use reqwest::{Certificate, ClientBuilder, Url};
+use reqwest::{Client, ClientBuilder, Url};
 
-use crate::settings::Settings;
+use crate::error::Kind;
 use crate::{Error, Result};
 
 /// Long enough for one lost SYN to be sent again.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Checks and tidies addresses. Each item may hold several, separated by commas.
 pub fn parse_endpoints(what: &str, lists: &[impl AsRef<str>]) -> Result<Vec<String>> {
@@ -37,28 +36,43 @@ pub fn is_exposed(endpoint: &str) -> bool {
     Url::parse(endpoint).is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_local))
 }
 
-/// A client that notices dead servers in seconds. It trusts the authorities in the file that the variable
-/// `authorities` names, or else the system's. This reads files, so it blocks.
-pub fn client(endpoints: &[String], settings: &Settings, authorities: &str) -> Result<ClientBuilder> {
-    // An error means that the program has chosen a provider already.
-    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-    let builder = ClientBuilder::new()
-        .connect_timeout(CONNECT_TIMEOUT)
-        .tcp_keepalive(Duration::from_secs(2))
-        .tcp_keepalive_interval(Duration::from_secs(1))
-        .redirect(reqwest::redirect::Policy::none());
-    #[cfg(target_os = "linux")]
-    let builder = builder.tcp_user_timeout(DEAD_PATH_TIMEOUT);
-    let plain = !endpoints.is_empty() && endpoints.iter().all(|endpoint| endpoint.starts_with("http:"));
-    // A proxy that is set for other programs would see the cluster's key.
-    let builder = if plain { builder.no_proxy() } else { builder };
-    Ok(match settings.file(authorities)? {
-        Some(pem) => match Certificate::from_pem_bundle(&pem) {
-            Ok(certificates) if !certificates.is_empty() => builder.tls_certs_only(certificates),
-            _ => return Err(Error::refused(authorities, "expected a file of PEM certificates")),
-        },
-        // The system's authorities cost memory, and a bare container has none.
-        None if plain => builder.tls_certs_only([]),
-        None => builder,
-    })
+/// Whether none of them needs TLS. No endpoints stand for Amazon's.
+pub fn are_plain(endpoints: &[String]) -> bool {
+    !endpoints.is_empty() && endpoints.iter().all(|endpoint| endpoint.starts_with("http:"))
+}
+
+/// A client for each scheme. They notice dead servers in seconds.
+#[derive(Clone, Debug)]
+pub struct Clients {
+    /// It takes no proxy, since one that is set for other programs would see the cluster's key.
+    plain: Client,
+    secure: Option<Client>,
+}
+
+impl Clients {
+    pub fn new(
+        place: &str,
+        tls: Option<rustls::ClientConfig>,
+        adjust: impl Fn(ClientBuilder) -> ClientBuilder,
+    ) -> Result<Self> {
+        // An error means that the program has chosen a provider already.
+        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        let build = |builder: ClientBuilder| {
+            let builder = builder
+                .connect_timeout(CONNECT_TIMEOUT)
+                .tcp_keepalive(Duration::from_secs(2))
+                .tcp_keepalive_interval(Duration::from_secs(1))
+                .redirect(reqwest::redirect::Policy::none());
+            adjust(builder).build().map_err(|error| Error::caused_by(Kind::Refused, place, &error))
+        };
+        Ok(Self {
+            // The system's authorities cost memory, and a bare container has none.
+            plain: build(ClientBuilder::new().no_proxy().tls_certs_only([]))?,
+            secure: tls.map(|tls| build(ClientBuilder::new().tls_backend_preconfigured(tls))).transpose()?,
+        })
+    }
+
+    pub fn for_url(&self, url: &str) -> &Client {
+        self.secure.as_ref().filter(|_| url.starts_with("https:")).unwrap_or(&self.plain)
+    }
 }

@@ -3,18 +3,22 @@
 use std::sync::Arc;
 
 use ::http::{HeaderMap, HeaderName, HeaderValue};
+use async_trait::async_trait;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::FutureExt;
+use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector};
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::{ClientOptions, ObjectStore, PutOptions, PutPayload, RetryConfig};
 
 use crate::endpoints::Greeting;
-use crate::error::Kind;
 use crate::settings::Settings;
-use crate::{Error, Result, http};
+use crate::{Error, Result, http, tls};
 
 /// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
 const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
+const TLS: tls::Service =
+    tls::Service { authorities: "AWS_CA_BUNDLE", identity: None, protocol: b"http/1.1" };
 
 /// None stands for Amazon's.
 pub fn endpoints(settings: &Settings) -> Result<Vec<String>> {
@@ -24,15 +28,16 @@ pub fn endpoints(settings: &Settings) -> Result<Vec<String>> {
     Ok(listed.transpose()?.unwrap_or_default())
 }
 
-/// One of each for every endpoint.
-pub struct Clients {
-    pub plain: Vec<Arc<dyn ObjectStore>>,
-    /// MinIO takes their deletes for all that is in the folder of that name. Other servers ignore the difference.
-    pub removing_folders: Vec<Arc<dyn ObjectStore>>,
-    pub greeting: Option<Greeting>,
+/// The ways to call one endpoint.
+pub struct Server {
+    pub plain: Arc<dyn ObjectStore>,
+    /// Its deletes take a thousand keys each, which not every server can do.
+    pub in_bulk: Arc<dyn ObjectStore>,
+    /// MinIO takes its deletes for all that is in the folder of that name. Other servers ignore the difference.
+    pub removing_folders: Arc<dyn ObjectStore>,
 }
 
-pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Clients> {
+pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Server>, Greeting)> {
     let has_keys =
         settings.get("AWS_ACCESS_KEY_ID").is_some() && settings.get("AWS_SECRET_ACCESS_KEY").is_some();
     if !has_keys && settings.get(ROLE_CREDENTIALS) != Some("true") {
@@ -42,12 +47,16 @@ pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Clients
         return Err(Error::refused(place, advice));
     }
     let endpoints = endpoints(settings)?;
-    let client =
-        http::client(&endpoints, settings, "AWS_CA_BUNDLE")?.http1_only().pool_max_idle_per_host(4).build();
-    let client = client.map_err(|error| Error::caused_by(Kind::Refused, place, &error))?;
+    // The role's token service is reached over TLS, whatever the endpoints are.
+    let is_plain = has_keys && http::are_plain(&endpoints);
+    let tls = (!is_plain).then(|| tls::configuration(&TLS, settings)).transpose()?;
+    // A server may be slow to read a put, which must not count as a dead path.
+    let clients = http::Clients::new(place, tls, |builder| {
+        builder.http1_only().pool_max_idle_per_host(4).tcp_user_timeout(None)
+    })?;
 
     // Signing the payload would hash it on the runtime's thread.
-    let mut builder = AmazonS3Builder::new().with_unsigned_payload(true).with_disable_bulk_delete(true);
+    let mut builder = AmazonS3Builder::new().with_unsigned_payload(true);
     for (name, value) in settings.0.iter().filter(|(name, _)| name.starts_with("AWS_")) {
         if let Ok(key) = name.to_ascii_lowercase().parse() {
             builder = builder.with_config(key, value);
@@ -55,36 +64,61 @@ pub fn clients(place: &str, bucket: &str, settings: &Settings) -> Result<Clients
     }
     // The client's own retry would put the same key twice.
     let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-    let builder =
-        builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(Shared(client.clone()));
+    let builder = builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(clients.clone());
 
-    let mut builders: Vec<_> =
-        endpoints.iter().map(|url| builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url)).collect();
-    if builders.is_empty() {
-        builders.push(builder);
-    }
+    let at = |url: &String| {
+        let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url);
+        // The virtual-hosted style leaves the bucket out of the path, so the host must name it.
+        let names_bucket =
+            url.split_once("://").is_some_and(|(_, host)| host.starts_with(&format!("{bucket}.")));
+        if names_bucket { builder } else { builder.with_virtual_hosted_style_request(false) }
+    };
+    let builders =
+        if endpoints.is_empty() { vec![builder.clone()] } else { endpoints.iter().map(at).collect() };
     let build = |builder: AmazonS3Builder| match builder.build() {
         Ok(client) => Ok(Arc::new(client) as Arc<dyn ObjectStore>),
         Err(error) => Err(Error::refused(place, error)),
     };
     let forced = (HeaderName::from_static("x-minio-force-delete"), HeaderValue::from_static("true"));
     let forced = ClientOptions::new().with_default_headers(HeaderMap::from_iter([forced]));
-    let removing_folders =
-        builders.iter().map(|builder| build(builder.clone().with_client_options(forced.clone())));
+    let server = |builder: AmazonS3Builder| {
+        let single = builder.clone().with_disable_bulk_delete(true);
+        let removing_folders = build(single.clone().with_client_options(forced.clone()))?;
+        Ok(Server { plain: build(single)?, in_bulk: build(builder)?, removing_folders })
+    };
     // It is unsigned and names no object, so a server refuses it without waiting for its peers.
-    let greet = move |server: usize| client.head(&endpoints[server]).send().map(drop).boxed();
-    Ok(Clients {
-        greeting: Some(Arc::new(greet)),
-        removing_folders: removing_folders.collect::<Result<_>>()?,
-        plain: builders.into_iter().map(build).collect::<Result<_>>()?,
-    })
+    let greet = move |server: usize| {
+        let url = &endpoints[server];
+        clients.for_url(url).head(url).send().map(drop).boxed()
+    };
+    Ok((builders.into_iter().map(server).collect::<Result<_>>()?, Arc::new(greet)))
 }
 
-#[derive(Debug)]
-struct Shared(reqwest::Client);
+#[derive(Clone)]
+struct ContentMd5(HeaderValue);
 
-impl HttpConnector for Shared {
+/// Options with which the server refuses a put that was damaged on its way. It hashes the payload, so it blocks.
+///
+/// Every S3 server checks MD5, and computes it anyway. Many ignore the newer checksums without a word.
+pub fn checked(payload: &PutPayload) -> PutOptions {
+    let digest = payload.iter().fold(Md5::new(), Md5::chain_update).finalize();
+    let mut options = PutOptions::default();
+    options.extensions.insert(ContentMd5(BASE64_STANDARD.encode(digest).parse().expect("it is ASCII")));
+    options
+}
+
+impl HttpConnector for http::Clients {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for http::Clients {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(ContentMd5(digest)) = request.extensions_mut().remove() {
+            request.headers_mut().insert("content-md5", digest);
+        }
+        self.for_url(&request.uri().to_string()).call(request).await
     }
 }

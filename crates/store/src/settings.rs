@@ -1,9 +1,6 @@
 //! The environment variables that say how to reach S3 and etcd.
 
 use std::collections::BTreeMap;
-use std::path::Path;
-
-use crate::{Error, Result};
 
 /// A copy of the relevant variables. An empty one counts as unset.
 #[derive(Clone, Default)]
@@ -21,13 +18,5 @@ impl Settings {
 
     pub fn get(&self, name: &str) -> Option<&str> {
         self.0.get(name).map(String::as_str)
-    }
-
-    /// The contents of the file that a variable names.
-    pub fn file(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let read = |path: &Path| {
-            std::fs::read(path).map_err(|error| Error::refused(format!("{name}={}", path.display()), error))
-        };
-        self.get(name).map(Path::new).map(read).transpose()
     }
 }

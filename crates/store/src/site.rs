@@ -1,41 +1,55 @@
-//! Finding, setting up and opening a store.
+//! Finding and opening a store.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use object_store::PutMode;
 
 use crate::descriptor::{self, Descriptor};
 use crate::error::{At, Kind, optional};
 use crate::files::{self, Staged, off_thread};
+use crate::guard::Guard;
+use crate::home::{Claim, Home};
 use crate::location::Location;
-use crate::log::{DirectoryLog, EtcdLog, NamedLogs};
+use crate::log::{Absence, Backend, DirectoryLog, EtcdLog, NamedLogs};
+use crate::marks::Marks;
 use crate::objects::Objects;
+use crate::place::Place;
 use crate::settings::Settings;
 use crate::store::Parts;
-use crate::{Error, InitOptions, Result, Store, etcd, http, s3};
+use crate::{Error, Log, Result, Store, etcd};
 
 const OBJECTS: &str = "objects";
 const LOG: &str = "log";
-const NAMED_LOGS: &str = "logs";
+pub const MARKS: &str = "marks";
 
-/// A place where a store is, or may be made.
+/// A location where a store is, or may be made.
 #[derive(Clone)]
 pub struct Site {
-    location: Location,
-    settings: Settings,
+    pub location: Location,
+    pub settings: Settings,
 }
 
 #[derive(Clone)]
-enum Root {
+pub enum Root {
     Directory(PathBuf),
     S3(Objects),
 }
 
-enum Save {
+pub enum Save {
     IfAbsent,
     Replace,
+}
+
+/// A store, before its log has been looked at.
+#[derive(Clone)]
+pub struct Found {
+    pub descriptor: Descriptor,
+    pub place: Place,
+    /// Why this process must not write to it, if so.
+    pub read_only: Option<Error>,
 }
 
 impl Site {
@@ -45,69 +59,68 @@ impl Site {
 
     pub async fn open(&self) -> Result<Store> {
         let root = self.root().await?;
-        let descriptor = match (self.load(&root).await?, &self.location) {
-            (Some(descriptor), _) => descriptor,
+        let found = match (self.load(&root).await?, &self.location) {
+            (Some(found), _) => found,
             (None, Location::Directory(_)) => {
                 self.save(&root, Descriptor::generate(Vec::new()), Save::IfAbsent).await?
             }
             (None, Location::S3 { .. }) => return Err(self.absent()),
         };
-        self.assemble(root, descriptor).await
+        found.read_only.clone().map_or(Ok(()), Err)?;
+        self.open_found(&root, found, Claim::IfUnclaimed).await
     }
 
     pub async fn open_existing(&self) -> Result<Store> {
         let root = self.root().await?;
-        let descriptor = self.load(&root).await?.ok_or_else(|| self.absent())?;
-        self.assemble(root, descriptor).await
+        let found = self.load(&root).await?.ok_or_else(|| self.absent())?;
+        self.open_found(&root, found, Claim::None).await
     }
 
-    pub async fn init(&self, options: InitOptions) -> Result<Store> {
-        let etcd = http::parse_endpoints("etcd", &options.etcd)?;
-        let refuse = |cause| Err(Error::refused(&self.location, cause));
-        let root = self.root().await?;
-        let mut descriptor = match self.load(&root).await? {
-            Some(existing) => existing,
-            None if etcd.is_empty() && matches!(self.location, Location::S3 { .. }) => {
-                return refuse("an S3 store needs etcd for its log: pass --etcd URL,URL,URL");
+    pub async fn open_found(&self, root: &Root, found: Found, claim: Claim) -> Result<Store> {
+        let objects = self.objects_of(root).await?;
+        let marks = self.marks(&objects, &found, claim).await?;
+        let home = marks.as_ref().map(|marks| marks.home.clone());
+        let guard = Guard::new(found.read_only.clone(), marks);
+        guard.confirm().await?;
+        self.assemble(objects, found, home, guard)
+    }
+
+    /// `None` if the log is in the store's directory.
+    pub async fn marks(&self, objects: &Objects, found: &Found, claim: Claim) -> Result<Option<Marks>> {
+        if found.descriptor.etcd.is_empty() {
+            return Ok(None);
+        }
+        let etcd = self.etcd(&found.descriptor).await?.into();
+        let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?.into();
+        Ok(Some(Marks { home, objects: objects.within(MARKS) }))
+    }
+
+    pub fn assemble(
+        &self,
+        objects: Objects,
+        Found { descriptor, place, .. }: Found,
+        home: Option<Arc<Home>>,
+        guard: Arc<Guard>,
+    ) -> Result<Store> {
+        let (log, named_logs, credentials) = match (home, &self.location) {
+            (Some(home), _) => {
+                let log = EtcdLog::new(home.clone(), &descriptor.cluster, objects.within(LOG));
+                let named_logs = NamedLogs::Etcd(home, objects.clone());
+                (Backend::Etcd(log.into()), named_logs, descriptor.credentials.clone())
             }
-            None => {
-                let fresh = Descriptor::generate(etcd.clone());
-                // The log comes first, so that no descriptor names a log that was never made.
-                if !etcd.is_empty() {
-                    EtcdLog::create(&self.etcd(&fresh).await?, &fresh.cluster).await?;
-                }
-                self.save(&root, fresh, Save::IfAbsent).await?
+            // A copy has a log of its own, which names the original's workers. They must not know each other.
+            (None, Location::Directory(root)) => (
+                Backend::Directory(DirectoryLog::new(root, LOG, Some(&descriptor), Absence::Damage).into()),
+                NamedLogs::Directory(root.clone()),
+                descriptor.credentials.bound_to(&place.on_this_machine()),
+            ),
+            (None, Location::S3 { .. }) => {
+                return Err(Error::corrupt(&self.location, "the descriptor names no etcd server"));
             }
         };
-        if descriptor.etcd.is_empty() && !etcd.is_empty() {
-            return refuse(
-                "this store keeps its log in its directory, and can't move it to etcd: use a new store",
-            );
-        }
-        let moved = !etcd.is_empty() && etcd != descriptor.etcd;
-        if moved {
-            descriptor.etcd = etcd;
-        }
-        let store = self.assemble(root.clone(), descriptor.clone()).await?;
-        store.log().read(u64::MAX).await?;
-        self.warn_of_plain_http(&descriptor)?;
-        if moved {
-            self.save(&root, descriptor, Save::Replace).await?;
-        }
-        Ok(store)
-    }
-
-    fn warn_of_plain_http(&self, descriptor: &Descriptor) -> Result<()> {
-        let exposed = |endpoints: &[String]| endpoints.iter().any(|endpoint| http::is_exposed(endpoint));
-        if matches!(self.location, Location::S3 { .. }) && exposed(&s3::endpoints(&self.settings)?) {
-            tracing::warn!(
-                "S3 is reached over http://, so whoever can watch the network can read the cluster's key"
-            );
-        }
-        if exposed(&descriptor.etcd) {
-            tracing::warn!("etcd is reached over http://, so whoever is on that network can rewrite the log");
-        }
-        Ok(())
+        let (log, objects) = (Log::new(log, guard.clone(), true), objects.within(OBJECTS));
+        let location = self.location.clone();
+        Ok(Store(Arc::new(Parts { location, descriptor, credentials, guard, objects, log, named_logs })))
     }
 
     fn absent(&self) -> Error {
@@ -123,30 +136,55 @@ impl Site {
         off_thread(&self.location, move || Objects::open(&site.location, &site.settings)).await
     }
 
-    async fn etcd(&self, descriptor: &Descriptor) -> Result<etcd::Client> {
+    pub async fn objects_of(&self, root: &Root) -> Result<Objects> {
+        if let Root::S3(objects) = root { Ok(objects.clone()) } else { self.objects().await }
+    }
+
+    pub async fn etcd(&self, descriptor: &Descriptor) -> Result<etcd::Client> {
         let (endpoints, settings) = (descriptor.etcd.clone(), self.settings.clone());
         off_thread(&self.location, move || etcd::Client::new(endpoints, &settings)).await
     }
 
     /// Opened once, so that what the first call learns of its servers is kept. A directory may not exist yet.
-    async fn root(&self) -> Result<Root> {
+    pub async fn root(&self) -> Result<Root> {
         Ok(match &self.location {
             Location::Directory(root) => Root::Directory(root.clone()),
             Location::S3 { .. } => Root::S3(self.objects().await?),
         })
     }
 
-    async fn load(&self, root: &Root) -> Result<Option<Descriptor>> {
-        let place = format!("{}/{}", self.location, descriptor::NAME);
-        let bytes = match root.clone() {
-            Root::Directory(path) => off_thread(&place, move || read_descriptor(&path)).await,
-            Root::S3(objects) => objects.get_or_prove_absent(descriptor::NAME).await,
+    /// Returns `None` only if there is nothing of a store.
+    pub async fn load(&self, root: &Root) -> Result<Option<Found>> {
+        if let Some(found) = self.find(root).await? {
+            return Ok(Some(found));
+        }
+        let has_data = match root.clone() {
+            Root::Directory(path) => off_thread(&self.location, move || Ok(has_data(&path))).await?,
+            Root::S3(objects) => !objects.within(OBJECTS).within("jobs").is_empty().await?,
         };
-        optional(bytes)?.map(|bytes| Descriptor::decode(&place, &bytes)).transpose()
+        if !has_data {
+            return Ok(None);
+        }
+        // Another process may have made it just now.
+        let cause = format!("this store has lost its file {}: put it back from a backup", descriptor::NAME);
+        self.find(root).await?.map(Some).ok_or_else(|| Error::corrupt(&self.location, cause))
     }
 
-    /// Returns the descriptor that is in force afterwards.
-    async fn save(&self, root: &Root, descriptor: Descriptor, mode: Save) -> Result<Descriptor> {
+    async fn find(&self, root: &Root) -> Result<Option<Found>> {
+        let name = format!("{}/{}", self.location, descriptor::NAME);
+        match root.clone() {
+            Root::Directory(path) => off_thread(name, move || find_in_directory(&path)).await,
+            Root::S3(objects) => {
+                let found = optional(objects.get_or_prove_absent(descriptor::NAME).await)?;
+                let Some((bytes, written)) = found else { return Ok(None) };
+                let place = Place::in_bucket(self.location.to_string(), written);
+                Ok(Some(Found { descriptor: Descriptor::decode(&name, &bytes)?, place, read_only: None }))
+            }
+        }
+    }
+
+    /// Returns what is in force afterwards.
+    pub async fn save(&self, root: &Root, descriptor: Descriptor, mode: Save) -> Result<Found> {
         match root.clone() {
             Root::Directory(path) => {
                 off_thread(&self.location, move || write_descriptor(&path, &descriptor, mode)).await?;
@@ -159,54 +197,53 @@ impl Site {
                 objects.put_in_place(descriptor::NAME, descriptor.encode().into(), mode).await?;
             }
         }
-        self.load(root).await?.ok_or_else(|| self.absent())
-    }
-
-    async fn assemble(&self, root: Root, descriptor: Descriptor) -> Result<Store> {
-        let objects = match root {
-            Root::Directory(_) => self.objects().await?,
-            Root::S3(objects) => objects,
-        };
-        let (log, named_logs) = match &self.location {
-            _ if !descriptor.etcd.is_empty() => {
-                let etcd = Arc::new(self.etcd(&descriptor).await?);
-                let log = EtcdLog::new(etcd.clone(), &descriptor.cluster, objects.within(LOG));
-                let prefix = format!("{}/{NAMED_LOGS}", descriptor.cluster);
-                (log.into(), NamedLogs::Etcd { etcd, prefix, large: objects.within(NAMED_LOGS) })
-            }
-            Location::Directory(directory) => (
-                DirectoryLog::new(&directory.join(LOG)).into(),
-                NamedLogs::Directory(directory.join(NAMED_LOGS)),
-            ),
-            Location::S3 { .. } => {
-                return Err(Error::corrupt(&self.location, "the descriptor names no etcd server"));
-            }
-        };
-        let objects = objects.within(OBJECTS);
-        Ok(Store(Arc::new(Parts { location: self.location.clone(), descriptor, objects, log, named_logs })))
+        self.find(root).await?.ok_or_else(|| self.absent())
     }
 }
 
-fn read_descriptor(root: &Path) -> Result<Bytes> {
+fn has_data(root: &Path) -> bool {
+    root.join(OBJECTS).join("jobs").exists() || DirectoryLog::new(root, LOG, None, Absence::Damage).is_used()
+}
+
+fn find_in_directory(root: &Path) -> Result<Option<Found>> {
     let path = root.join(descriptor::NAME);
-    let bytes = std::fs::read(&path).at(&path)?;
+    let Some(bytes) = optional(fs::read(&path).at(&path))? else { return Ok(None) };
     // Whoever made it may not have got this far.
     files::sync_directory(root)?;
-    Ok(bytes.into())
+    let descriptor = Descriptor::decode(&path.display().to_string(), &bytes)?;
+    let place = optional(Place::in_directory(root, OBJECTS))?;
+    let place =
+        place.ok_or_else(|| Error::corrupt(root.display(), "the store has lost its folder `objects`"))?;
+    Ok(Some(Found {
+        descriptor,
+        place,
+        read_only: foreign_owner(root, fs::metadata(&path).at(&path)?.uid()),
+    }))
+}
+
+/// Root can write to another user's store, but that user could not read what it wrote.
+fn foreign_owner(root: &Path, owner: u32) -> Option<Error> {
+    // A file server may give this user's files to another.
+    let writes_as_owner = rustix::process::geteuid().as_raw() == owner
+        || tempfile::tempfile_in(root).and_then(|file| file.metadata()).is_ok_and(|file| file.uid() == owner);
+    let cause =
+        format!("the store belongs to user {owner}, and others may only read it: use `sudo -u '#{owner}'`");
+    (!writes_as_owner).then(|| Error::refused(root.display(), cause))
 }
 
 fn write_descriptor(root: &Path, descriptor: &Descriptor, mode: Save) -> Result<()> {
+    let path = root.join(descriptor::NAME);
+    if let Save::Replace = mode {
+        Staged::write(root, &[&descriptor.encode()])?.replace(&path)?;
+        return Ok(());
+    }
     files::make_private_directory(root)?;
     files::claim_if_empty(root)?;
     for folder in [OBJECTS, LOG] {
         files::make_private_directory(&root.join(folder))?;
     }
     if descriptor.etcd.is_empty() {
-        DirectoryLog::new(&root.join(LOG)).create()?;
+        DirectoryLog::new(root, LOG, None, Absence::Damage).create()?;
     }
-    let (staged, path) = (Staged::write(root, &[&descriptor.encode()])?, root.join(descriptor::NAME));
-    match mode {
-        Save::IfAbsent => staged.create(&path).map(drop),
-        Save::Replace => staged.replace(&path).map(drop),
-    }
+    Staged::write(root, &[&descriptor.encode()])?.create(&path).map(drop)
 }

@@ -8,19 +8,13 @@ use bytes::Bytes;
 use kahn_transport::Credentials;
 
 use crate::descriptor::Descriptor;
+use crate::guard::Guard;
 use crate::location::Location;
 use crate::log::NamedLogs;
 use crate::objects::Objects;
 use crate::settings::Settings;
 use crate::site::Site;
-use crate::{Log, Result};
-
-/// How to set a store up.
-#[derive(Clone, Debug, Default)]
-pub struct InitOptions {
-    /// The client URLs of the etcd servers that are to hold the log. With none, a directory holds its own.
-    pub etcd: Vec<String>,
-}
+use crate::{Error, InitOptions, Log, Result};
 
 /// A cluster's objects, log and keys. Clones share their connections.
 #[derive(Clone)]
@@ -29,13 +23,15 @@ pub struct Store(pub(crate) Arc<Parts>);
 pub(crate) struct Parts {
     pub location: Location,
     pub descriptor: Descriptor,
+    pub credentials: Credentials,
+    pub guard: Arc<Guard>,
     pub objects: Objects,
     pub log: Log,
     pub named_logs: NamedLogs,
 }
 
 impl Store {
-    /// Opens a store. A directory is set up if need be, by any number of processes at once; an `s3://`
+    /// Opens a store, to write to it. A directory is set up if need be, by any number of processes at once; an `s3://`
     /// location must have been through [`Store::init`].
     pub async fn open(location: &str) -> Result<Self> {
         Site::new(location, Settings::from_environment())?.open().await
@@ -58,11 +54,20 @@ impl Store {
     /// A name is a path such as `jobs/x/out/3-17`. It must not be the folder of another name. A put that
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+        self.0.guard.may_write()?;
         self.0.objects.put(name, chunks).await
+    }
+
+    /// Like [`Store::put`], but cheaper, for a caller that records the name which it returns. That is `name`,
+    /// a dot and a random number. After a fault of the server the object may take two minutes to become readable.
+    pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>) -> Result<String> {
+        self.0.guard.may_write()?;
+        self.0.objects.put_unique(name, chunks).await
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.
     pub async fn put_again(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+        self.0.guard.may_write()?;
         self.0.objects.put_again(name, chunks).await
     }
 
@@ -90,11 +95,19 @@ impl Store {
 
     /// Deletes an object, if it exists.
     pub async fn delete(&self, name: &str) -> Result<()> {
+        self.0.guard.may_delete().await?;
         self.0.objects.delete(name).await
+    }
+
+    /// Deletes those of the objects that exist, with a listing for each of their folders and a call for each thousand.
+    pub async fn delete_all(&self, names: &[String]) -> Result<()> {
+        self.0.guard.may_delete().await?;
+        self.0.objects.delete_all(names).await
     }
 
     /// Deletes all of the objects in a folder, at any depth, with what crashed writers left there.
     pub async fn remove_folder(&self, folder: &str) -> Result<()> {
+        self.0.guard.may_delete().await?;
         self.0.objects.remove_folder(folder).await
     }
 
@@ -113,17 +126,38 @@ impl Store {
     /// Another log, with the guarantees of the cluster's, which is made if need be. A name is a path
     /// such as `jobs/x/index`, and must not be the folder of another log's.
     pub async fn named_log(&self, name: &str) -> Result<Log> {
-        self.0.named_logs.open(name).await
+        let Parts { named_logs, descriptor, guard, .. } = &*self.0;
+        guard.may_read()?;
+        let backend = named_logs.open(descriptor, name, guard.may_write().is_ok()).await?;
+        Ok(Log::new(backend, guard.clone(), false))
     }
 
     /// Deletes the named logs in a folder, at any depth. Their handles fail from then on.
     pub async fn remove_named_logs(&self, folder: &str) -> Result<()> {
-        self.0.named_logs.remove(folder).await
+        self.0.guard.may_delete().await?;
+        self.0.named_logs.remove(&self.0.descriptor, folder).await
+    }
+
+    /// Fails if the log has gone back in time. Call it after reading the log, and before deleting anything of
+    /// your own because the log doesn't mention it.
+    pub async fn confirm_current(&self) -> Result<()> {
+        self.0.guard.confirm().await
+    }
+
+    /// Returns once the loss of any append so far would be noticed. That happens by itself within seconds, so
+    /// this is for a process that is about to exit.
+    pub async fn mark_appends(&self) -> Result<()> {
+        self.0.guard.mark().await
+    }
+
+    /// Returns when a call has found that this process must [open the store anew](Error::is_superseded).
+    pub async fn superseded(&self) -> Error {
+        self.0.guard.superseded().await
     }
 
     /// The key with which the cluster's members recognize each other.
     pub fn credentials(&self) -> Credentials {
-        self.0.descriptor.credentials.clone()
+        self.0.credentials.clone()
     }
 
     /// A name that no other cluster has. It is no secret.

@@ -29,6 +29,23 @@ impl Credentials {
         Self::from_pkcs8(key.as_ref().to_vec()).expect("a fresh key is valid")
     }
 
+    /// A key that only those can make who hold this one, and that differs for each `context`.
+    pub fn bound_to(&self, context: &str) -> Self {
+        let seed = self.derive(&format!("kahn key bound to {context}"));
+        let key = Ed25519KeyPair::from_seed_unchecked(seed.as_ref()).and_then(|key| Ok(key.to_pkcs8()?));
+        Self::from_pkcs8(key.expect("any 32 bytes are a key").as_ref().to_vec())
+            .expect("a fresh key is valid")
+    }
+
+    /// Text that tells this key from others, and gives nothing of it away.
+    pub fn fingerprint(&self) -> String {
+        hex::encode(&self.derive("kahn fingerprint").as_ref()[..8])
+    }
+
+    fn derive(&self, purpose: &str) -> hmac::Tag {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0.pkcs8), purpose.as_bytes())
+    }
+
     fn from_pkcs8(pkcs8: Vec<u8>) -> Result<Self, rustls::Error> {
         let tls = tls::Configuration::new(&pkcs8)?;
         let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &pkcs8), b"kahn loopback challenge");

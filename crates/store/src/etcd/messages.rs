@@ -169,3 +169,31 @@ pub struct Session {
     #[prost(string, tag = 2)]
     pub token: String,
 }
+
+#[derive(Clone, Message)]
+pub struct WatchRequest {
+    #[prost(message, optional, tag = 1)]
+    create: Option<Watch>,
+}
+
+impl WatchRequest {
+    pub fn new(key: &str, start_revision: i64) -> Self {
+        Self { create: Some(Watch { key: key.into(), start_revision }) }
+    }
+}
+
+#[derive(Clone, Message)]
+struct Watch {
+    #[prost(string, tag = 1)]
+    key: String,
+    #[prost(int64, tag = 3)]
+    start_revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchReply {
+    #[prost(bool, tag = 4)]
+    pub canceled: bool,
+    #[prost(bytes = "vec", repeated, tag = 11)]
+    pub events: Vec<Vec<u8>>,
+}

@@ -1,37 +1,50 @@
-//! A small etcd client: unary gRPC calls, with failover.
+//! A small etcd client: unary gRPC calls with failover, and a watch.
 
 mod messages;
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
-use messages::{Compaction, Login, Session};
+use messages::{Compaction, Login, Session, WatchReply, WatchRequest};
 pub use messages::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use percent_encoding::percent_decode;
 use prost::Message;
 
-use crate::endpoints::{Endpoints, Patience, Role};
+use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::{Kind, optional};
 use crate::settings::Settings;
-use crate::{Error, Result, http};
+use crate::{Error, Result, http, tls};
 
-const PATIENCE: Patience =
-    Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };
+const TIMEOUTS: Timeouts = Timeouts {
+    kind: Some(("etcd", 0)),
+    ..Timeouts::fixed(Duration::from_millis(500), Duration::from_secs(5))
+};
+const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
+const TLS: tls::Service = tls::Service {
+    authorities: "KAHN_ETCD_CA",
+    identity: Some(["KAHN_ETCD_CERT", "KAHN_ETCD_KEY"]),
+    protocol: b"h2",
+};
 /// A flag for compression, and the length.
 const PREFIX_BYTES: usize = 5;
 
 /// gRPC status codes.
 const INVALID_ARGUMENT: &[u8] = b"3";
 const PERMISSION_DENIED: &[u8] = b"7";
+const RESOURCE_EXHAUSTED: &[u8] = b"8";
 const OUT_OF_RANGE: &[u8] = b"11";
 
 pub struct Client {
-    http: reqwest::Client,
+    http: http::Clients,
     members: Endpoints<Member>,
     login: Option<Login>,
     place: String,
     warning: Once,
+    /// From then on a denial may pass, since a user or a role may be being changed.
+    has_worked: AtomicBool,
 }
 
 struct Member {
@@ -43,27 +56,20 @@ impl Client {
     /// Blocks, to read certificates. Connects only when called.
     pub fn new(urls: Vec<String>, settings: &Settings) -> Result<Self> {
         let place = format!("etcd at {}", urls.join(","));
-        let refused = |error| Error::caused_by(Kind::Refused, &place, &error);
-        let mut builder = http::client(&urls, settings, "KAHN_ETCD_CA")?.http2_prior_knowledge().no_proxy();
-        match (settings.file("KAHN_ETCD_CERT")?, settings.file("KAHN_ETCD_KEY")?) {
-            (Some(certificate), Some(key)) => {
-                builder = builder.identity(
-                    reqwest::Identity::from_pem(&[certificate, key].join(&b'\n')).map_err(refused)?,
-                );
-            }
-            (None, None) => {}
-            _ => return Err(Error::refused(&place, "set both KAHN_ETCD_CERT and KAHN_ETCD_KEY, or neither")),
-        }
+        let tls = (!http::are_plain(&urls)).then(|| tls::configuration(&TLS, settings)).transpose()?;
+        let http = http::Clients::new(&place, tls, |builder| {
+            builder.http2_prior_knowledge().no_proxy().tcp_user_timeout(DEAD_PATH_TIMEOUT)
+        })?;
         let password = settings.get("KAHN_ETCD_PASSWORD").unwrap_or_default().into();
         let login = settings.get("KAHN_ETCD_USER").map(|name| Login { name: name.into(), password });
         let members = urls.into_iter().map(|url| Member { url, token: Mutex::default() }).collect();
-        let http = builder.build().map_err(refused)?;
         Ok(Self {
             http,
             members: Endpoints::new(members, Role::ConsensusMember),
             login,
             place,
             warning: Once::new(),
+            has_worked: AtomicBool::new(false),
         })
     }
 
@@ -73,7 +79,29 @@ impl Client {
 
     /// The transaction may run more than once, even after this has returned.
     pub async fn transact(&self, transaction: Transaction) -> Result<Outcome> {
-        self.call("KV/Txn", &transaction).await
+        self.call("KV/Txn", &transaction).await.inspect(|_| self.has_worked.store(true, Relaxed))
+    }
+
+    /// Returns when the key may have changed since `revision`, or the watch has broken. If the member has fallen
+    /// silent it never returns, so it is a hint for a caller that has a timeout.
+    pub async fn watch(&self, key: &str, revision: i64) -> Option<()> {
+        let member = self.members.best();
+        let token = member.token.lock().expect("no holder panics").clone();
+        let request = encode(&WatchRequest::new(key, revision + 1));
+        let mut replies = self.request(member, "Watch/Watch", request, token.as_deref()).send().await.ok()?;
+        let mut received = Vec::new();
+        loop {
+            received.extend(replies.chunk().await.ok()??);
+            while let Some(([_, length @ ..], rest)) = received.split_first_chunk::<PREFIX_BYTES>()
+                && let Some(message) = rest.get(..u32::from_be_bytes(*length) as usize)
+            {
+                match WatchReply::decode(message).ok()? {
+                    reply if reply.canceled => return None,
+                    reply if !reply.events.is_empty() => return Some(()),
+                    _ => received = rest[message.len()..].to_vec(),
+                }
+            }
+        }
     }
 
     /// Lets etcd reuse the space of what was overwritten or deleted before `revision`.
@@ -81,7 +109,7 @@ impl Client {
     /// Some versions let only their `root` do that. The log works without it, and the next call makes up for this one.
     pub async fn forget_history(&self, revision: i64) {
         if let Err(error) = optional(self.call::<()>("KV/Compact", &Compaction { revision }).await)
-            && !error.is_transient()
+            && (error.is_denied() || !error.is_transient())
         {
             self.warning.call_once(|| {
                 tracing::warn!(
@@ -93,7 +121,7 @@ impl Client {
 
     async fn call<Reply: Message + Default>(&self, method: &str, request: &impl Message) -> Result<Reply> {
         let body = encode(request);
-        self.members.call(&self.place, PATIENCE, |member| self.call_member(member, method, &body)).await
+        self.members.call(&self.place, TIMEOUTS, |member| self.call_member(member, method, &body)).await
     }
 
     async fn call_member<Reply: Message + Default>(
@@ -115,6 +143,18 @@ impl Client {
         self.post(member, method, body.clone(), Some(&token)).await
     }
 
+    fn request(
+        &self,
+        member: &Member,
+        method: &str,
+        body: Bytes,
+        token: Option<&str>,
+    ) -> reqwest::RequestBuilder {
+        let request = self.http.for_url(&member.url).post(format!("{}/etcdserverpb.{method}", member.url));
+        let request = request.body(body).header("content-type", "application/grpc").header("te", "trailers");
+        if let Some(token) = token { request.header("token", token) } else { request }
+    }
+
     async fn post<Reply: Message + Default>(
         &self,
         member: &Member,
@@ -125,11 +165,7 @@ impl Client {
         let place = format!("etcd at {}", member.url);
         let unreachable =
             |error: reqwest::Error| Error::caused_by(Kind::Unavailable, &place, &error.without_url());
-        let mut request = self.http.post(format!("{}/etcdserverpb.{method}", member.url)).body(body);
-        request = request.header("content-type", "application/grpc").header("te", "trailers");
-        if let Some(token) = token {
-            request = request.header("token", token);
-        }
+        let request = self.request(member, method, body, token);
         let response =
             request.send().await.and_then(reqwest::Response::error_for_status).map_err(unreachable)?;
         // A failed call has its status among the headers, or else (over TLS) in trailers after an empty body.
@@ -137,6 +173,7 @@ impl Client {
         let body = http_body_util::BodyExt::collect(body).await.map_err(unreachable)?;
         let trailers = body.trailers().unwrap_or(&head.headers);
         let field = |name| trailers.get(name).map_or(&[][..], |value| value.as_bytes());
+        let message = percent_decode(field("grpc-message")).decode_utf8_lossy();
         let kind = match field("grpc-status") {
             b"0" => {
                 let frame = body.to_bytes();
@@ -144,12 +181,14 @@ impl Client {
                 return Reply::decode(message).map_err(|error| Error::unavailable(&place, error));
             }
             b"" => return Err(Error::unavailable(&place, "the reply is not gRPC")),
+            INVALID_ARGUMENT | PERMISSION_DENIED if self.has_worked.load(Relaxed) => Kind::Denied,
+            RESOURCE_EXHAUSTED if message.contains("space exceeded") => Kind::Full,
             INVALID_ARGUMENT | PERMISSION_DENIED => Kind::Refused,
             // That revision has been compacted already.
             OUT_OF_RANGE => Kind::NotFound,
             _ => Kind::Unavailable,
         };
-        Err(Error::new(kind, &place, percent_decode(field("grpc-message")).decode_utf8_lossy()))
+        Err(Error::new(kind, &place, message))
     }
 }
 

@@ -4,18 +4,23 @@
 //! But a snapshot is durable before anything under it is deleted. So writers and readers look at the
 //! newest snapshot *after* touching a record, and disregard the record if the snapshot covers it.
 //! No lock is taken, so a paused process holds nobody up.
+//!
+//! The log's *mark* is a file elsewhere with the index of a durable record, usually the newest. A log that falls
+//! short of it has lost files, or has been put back from a backup.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
 use super::frame::Slot;
-use super::turns::Attempt;
-use super::{Tail, beyond_the_end, missing, padded};
-use crate::Result;
+use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
+use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::files::{self, Staged, sync_directory};
+use crate::guard::key_replaced;
+use crate::{Error, Result, descriptor};
 
 pub struct DirectoryLog {
     pub root: PathBuf,
@@ -23,12 +28,49 @@ pub struct DirectoryLog {
     /// Holds so few files that one system call lists them, at one instant.
     snapshots: PathBuf,
     staging: PathBuf,
+    mark: PathBuf,
+    /// The store's descriptor, and the key that it must hold, as text.
+    key: Option<(PathBuf, String)>,
+    absence: Absence,
+}
+
+/// What it means if the log's directory is not there.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Absence {
+    Damage,
+    Removal,
+    /// This process could not make it, and nobody has yet.
+    Emptiness,
 }
 
 impl DirectoryLog {
-    pub fn new(root: &Path) -> Self {
+    /// The log at a path within a store.
+    pub fn new(store: &Path, path: &str, descriptor: Option<&Descriptor>, absence: Absence) -> Self {
+        let (root, mark) = (store.join(path), store.join(crate::site::MARKS).join(path));
         let [records, snapshots, staging] = ["records", "snapshots", "staging"].map(|name| root.join(name));
-        Self { root: root.into(), records, snapshots, staging }
+        let key = descriptor.map(|descriptor| (store.join(descriptor::NAME), descriptor.key_text()));
+        Self { root, records, snapshots, staging, mark, key, absence }
+    }
+
+    /// Whether it has any record or snapshot.
+    pub fn is_used(&self) -> bool {
+        [&self.records, &self.snapshots]
+            .into_iter()
+            .any(|folder| indexes(folder).is_ok_and(|all| !all.is_empty()))
+    }
+
+    /// Runs a call on the log, unless the store has a new key. Says what a missing folder means.
+    pub fn checked<T>(&self, call: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
+        if let Some((path, key)) = &self.key
+            && fs::read_to_string(path).is_ok_and(|descriptor| !descriptor.contains(key))
+        {
+            return Err(key_replaced(path.display()));
+        }
+        call(self).map_err(|error| match self.absence {
+            _ if !error.is_not_found() => error,
+            Absence::Removal if !self.mark.exists() => removed(self.root.display()),
+            _ => Error::corrupt("the log has lost a folder", error),
+        })
     }
 
     pub fn create(&self) -> Result<()> {
@@ -40,7 +82,11 @@ impl DirectoryLog {
     /// A request for a turn is only a hint, so it is not synced, and failing to leave or take one is no error.
     pub fn append(&self, index: u64, record: &[u8], request: Option<String>) -> Result<Attempt> {
         let turn = self.root.join("turn");
+        if !self.reaches(index - 1)? {
+            return Ok(Attempt::Short);
+        }
         if self.claim(index, record)? {
+            _ = self.set_mark(index);
             let request = fs::read(&turn).ok().filter(|_| fs::remove_file(&turn).is_ok());
             return Ok(Attempt::Won { request: request.map(Bytes::from) });
         }
@@ -49,7 +95,6 @@ impl DirectoryLog {
     }
 
     fn claim(&self, index: u64, record: &[u8]) -> Result<bool> {
-        self.require(index - 1)?;
         let slot = Slot::Record(index);
         let created = !self.exists(index)? && self.publish(slot, record)?;
         let ours = created || self.load(slot)?.is_some_and(|found| found == record);
@@ -60,7 +105,34 @@ impl DirectoryLog {
         Ok(self.trimmed()? < index)
     }
 
-    pub fn read(&self, from: u64) -> Result<Tail> {
+    /// It is not synced, since an older mark is still true.
+    fn set_mark(&self, index: u64) -> std::io::Result<()> {
+        let open = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.mark);
+        let file = open().or_else(|_| {
+            _ = self.mark.parent().map(files::make_private_directory);
+            open()
+        });
+        // Twice, so that a read which meets a write is seen to be torn.
+        file?.write_all_at(padded(index).repeat(2).as_bytes(), 0)
+    }
+
+    fn marked(&self) -> u64 {
+        let text = fs::read_to_string(&self.mark).unwrap_or_default();
+        let halves = text.split_at_checked(text.len() / 2).filter(|(one, other)| one == other);
+        halves.and_then(|(index, _)| index.parse().ok()).unwrap_or(0)
+    }
+
+    /// Returns `None` if the log falls short of `seen`.
+    pub fn read(&self, from: u64, seen: u64) -> Result<Option<Tail>> {
+        let mut least = self.marked();
+        if self.absence == Absence::Emptiness && least == 0 && !self.root.exists() {
+            return Ok(Some(Tail::default()));
+        }
+        if seen == 0 {
+            least = indexes(&self.records)?.into_iter().fold(least, u64::max);
+        } else if !self.reaches(seen)? {
+            return Ok(None);
+        }
         let mut tail = Tail::default();
         let mut first = from;
         loop {
@@ -77,15 +149,21 @@ impl DirectoryLog {
                 first = trimmed + 1;
             }
         }
+        let next = first + tail.records.len() as u64;
+        if next <= least {
+            return Err(missing(self.records.display(), next));
+        }
         if !tail.records.is_empty() {
             // A name is visible before its writer has synced it.
             sync_directory(&self.records)?;
         }
-        Ok(tail)
+        Ok(Some(tail))
     }
 
     pub fn compact(&self, index: u64, snapshot: &[u8]) -> Result<()> {
-        self.require(index)?;
+        if !self.reaches(index)? {
+            return Err(beyond_the_end(self.root.display(), index));
+        }
         if self.trimmed()? < index {
             self.publish(Slot::Snapshot(index), snapshot)?;
         }
@@ -116,10 +194,9 @@ impl DirectoryLog {
         }
     }
 
-    /// Fails unless the log has, or once had, this record.
-    fn require(&self, index: u64) -> Result<()> {
-        let reached = self.exists(index)? || self.trimmed()? >= index;
-        if reached { Ok(()) } else { Err(beyond_the_end(self.root.display(), index)) }
+    /// Whether the log has, or once had, this record.
+    fn reaches(&self, index: u64) -> Result<bool> {
+        Ok(self.exists(index)? || self.trimmed()? >= index)
     }
 
     /// The index of the newest snapshot, or 0.

@@ -11,12 +11,13 @@ use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
+use tokio::time::{Instant, timeout_at};
 
 use super::frame::Slot;
-use super::turns::Attempt;
-use super::{Tail, beyond_the_end, missing, padded};
+use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
 use crate::etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction};
 use crate::files::off_thread;
+use crate::home::Home;
 use crate::objects::Objects;
 use crate::{Error, Result};
 
@@ -27,7 +28,7 @@ const INLINE: u8 = 0;
 const POINTER: u8 = 1;
 
 pub struct EtcdLog {
-    etcd: Arc<Client>,
+    pub home: Arc<Home>,
     keys: Keys,
     large: Objects,
     /// The names of the large record, and of the large snapshot, that were stored last. A call that is repeated
@@ -71,14 +72,14 @@ impl EtcdLog {
     }
 
     /// Deletes every log whose keys start with `kahn/FOLDER/`.
-    pub async fn remove_all(etcd: &Client, folder: &str) -> Result<()> {
+    pub async fn remove_all(home: &Home, folder: &str) -> Result<()> {
         // '0' is the byte after '/'.
         let success = vec![Operation::delete(&format!("kahn/{folder}/"), &format!("kahn/{folder}0"))];
-        etcd.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
+        home.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
     }
 
-    pub fn new(etcd: Arc<Client>, cluster: &str, large: Objects) -> Self {
-        Self { etcd, keys: Keys::new(cluster), large, stored: Default::default() }
+    pub fn new(home: Arc<Home>, cluster: &str, large: Objects) -> Self {
+        Self { home, keys: Keys::new(cluster), large, stored: Default::default() }
     }
 
     pub async fn append(&self, index: u64, record: Bytes, request: Option<String>) -> Result<Attempt> {
@@ -95,29 +96,44 @@ impl EtcdLog {
             ],
             failure: [Operation::get(&keys.last), Operation::get(&key)].into_iter().chain(request).collect(),
         };
-        let outcome = self.etcd.transact(transaction).await?;
+        let outcome = self.home.transact(transaction).await?;
         if outcome.succeeded {
             return Ok(Attempt::Won { request: outcome.value(&keys.turn) });
         }
         if self.counter(outcome.value(&keys.last))? < index {
-            return Err(beyond_the_end(self.etcd.place(), index - 1));
+            return Ok(Attempt::Short);
         }
         let Some(found) = outcome.value(&key) else { return Ok(Attempt::Lost) };
-        slot.open(self.etcd.place(), found.clone())?;
+        slot.open(self.home.etcd.place(), found.clone())?;
         Ok(if found == frame { Attempt::Won { request: None } } else { Attempt::Lost })
     }
 
-    pub async fn read(&self, from: u64) -> Result<Tail> {
+    /// Returns when the log may reach `index` or fall short of `seen`, or at the deadline.
+    pub async fn watch(&self, index: u64, seen: u64, deadline: Instant) -> Result<()> {
+        let last = &self.keys.last;
+        let look = Transaction { success: vec![Operation::get(last)], ..Transaction::default() };
+        let outcome = self.home.transact(look).await?;
+        if (seen..index).contains(&self.counter(outcome.value(last))?) {
+            _ = timeout_at(deadline, self.home.etcd.watch(last, outcome.revision())).await;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the log falls short of `seen`.
+    pub async fn read(&self, from: u64, seen: u64) -> Result<Option<Tail>> {
         let mut tail = Tail::default();
         let (mut next, mut doubt) = (from, self.large.doubt());
         // A distant reader that chased the newest record might never catch up.
         let mut end = None;
         loop {
             let (last, page) = self.page(next).await?;
+            if last < seen {
+                return Ok(None);
+            }
             let end = *end.get_or_insert(last);
             let wanted = next;
             match self.absorb(page, last, &mut next, &mut tail).await {
-                Ok(()) if next > end => return Ok(tail),
+                Ok(()) if next > end => return Ok(Some(tail)),
                 Ok(()) => {}
                 // A compaction may have collected a large entry since the page was read.
                 Err((slot, error)) if error.is_not_found() => {
@@ -152,12 +168,12 @@ impl EtcdLog {
             ],
             failure: vec![Operation::get(&keys.trimmed)],
         };
-        let outcome = self.etcd.transact(transaction).await?;
+        let outcome = self.home.transact(transaction).await?;
         let trimmed = if outcome.succeeded { index } else { self.counter(outcome.value(&keys.trimmed))? };
         if trimmed < index {
-            return Err(beyond_the_end(self.etcd.place(), index));
+            return Err(beyond_the_end(self.home.etcd.place(), index));
         }
-        self.etcd.forget_history(outcome.revision()).await;
+        self.home.etcd.forget_history(outcome.revision()).await;
         self.collect(trimmed).await
     }
 
@@ -170,10 +186,11 @@ impl EtcdLog {
             success: vec![Operation::get(&keys.last), Operation::range(&keys.record(first), &end)],
             failure: [&keys.last, &keys.trimmed, &keys.snapshot].map(|key| Operation::get(key)).into(),
         };
-        let outcome = self.etcd.transact(transaction).await?;
+        let outcome = self.home.transact(transaction).await?;
         let last = self.counter(outcome.value(&keys.last))?;
         if outcome.succeeded {
-            return Ok((last, Page::Records(outcome.found().skip(1).cloned().collect())));
+            let records = outcome.found().filter(|entry| entry.key.starts_with(&keys.records));
+            return Ok((last, Page::Records(records.cloned().collect())));
         }
         let index = self.counter(outcome.value(&keys.trimmed))?;
         Ok((last, Page::Trimmed { index, snapshot: outcome.value(&keys.snapshot).unwrap_or_default() }))
@@ -199,7 +216,7 @@ impl EtcdLog {
                 for index in *next..=last.min(next.saturating_add(RECORDS_PER_PAGE - 1)) {
                     let slot = Slot::Record(index);
                     let entry = found.next().filter(|entry| entry.key == self.keys.record(index));
-                    let entry = entry.ok_or_else(|| (slot, missing(self.etcd.place(), index)))?;
+                    let entry = entry.ok_or_else(|| (slot, missing(self.home.etcd.place(), index)))?;
                     tail.records.push(self.unseal(slot, entry.value).await.map_err(|error| (slot, error))?);
                     *next = index + 1;
                 }
@@ -209,10 +226,9 @@ impl EtcdLog {
     }
 
     fn counter(&self, value: Option<Bytes>) -> Result<u64> {
-        value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).ok_or_else(|| {
-            let cause = "it doesn't hold this store's log: it is the wrong etcd, or has lost its data";
-            Error::corrupt(self.etcd.place(), cause)
-        })
+        // The cluster's own log is there, or the transaction would have failed.
+        let text = value.ok_or_else(|| removed(self.home.etcd.place()))?;
+        str::from_utf8(&text).ok().and_then(|text| text.parse().ok()).ok_or_else(|| self.home.lost())
     }
 
     /// Makes the value for etcd, after storing the bytes elsewhere if they are large. Equal bytes give
@@ -240,7 +256,7 @@ impl EtcdLog {
     }
 
     async fn unseal(&self, slot: Slot, frame: Bytes) -> Result<Bytes> {
-        let payload = slot.open(self.etcd.place(), frame)?;
+        let payload = slot.open(self.home.etcd.place(), frame)?;
         match payload.split_first() {
             Some((&INLINE, bytes)) => Ok(Bytes::copy_from_slice(bytes)),
             Some((&POINTER, digest)) => {
@@ -249,24 +265,22 @@ impl EtcdLog {
                 let intact = fingerprint(slot, bytes.clone()).await? == digest;
                 if intact { Ok(bytes) } else { Err(slot.damaged(self.large.place(&name))) }
             }
-            _ => Err(slot.damaged(self.etcd.place())),
+            _ => Err(slot.damaged(self.home.etcd.place())),
         }
     }
 
     /// Deletes the large entries that the snapshot has replaced, and those that lost their races.
     async fn collect(&self, trimmed: u64) -> Result<()> {
-        for name in self.large.list("").await? {
+        let mut names = self.large.list("").await?;
+        names.retain(|name| {
             let mut parts = name.split('-');
-            let obsolete = match (parts.next(), parts.next().and_then(|index| index.parse::<u64>().ok())) {
+            match (parts.next(), parts.next().and_then(|index| index.parse::<u64>().ok())) {
                 (Some("record"), Some(index)) => index <= trimmed,
                 (Some("snapshot"), Some(index)) => index < trimmed,
                 _ => false,
-            };
-            if obsolete {
-                self.large.delete(&name).await?;
             }
-        }
-        Ok(())
+        });
+        self.large.delete_all(&names).await
     }
 }
 

@@ -7,27 +7,52 @@ mod named;
 mod turns;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bytes::Bytes;
-pub(crate) use directory::DirectoryLog;
+pub(crate) use directory::{Absence, DirectoryLog};
 pub(crate) use etcd::EtcdLog;
 pub(crate) use named::NamedLogs;
 
+use tokio::time::{Instant, sleep};
+
 use self::turns::Turns;
+use crate::error::Kind;
 use crate::files::off_thread;
+use crate::guard::{Guard, went_back};
 use crate::{Error, Result};
+
+/// How often a log that cannot be watched is read.
+const POLL: Duration = Duration::from_millis(10);
 
 /// Durable records, numbered from 1 without gaps, whose oldest can be folded into a snapshot.
 #[derive(Clone)]
 pub struct Log {
     backend: Backend,
     turns: Turns,
+    guard: Arc<Guard>,
+    /// The newest record that this handle, or a clone, has read or written.
+    seen: Arc<AtomicU64>,
+    /// Another may be removed and made again, which is no sign of a restore.
+    is_clusters: bool,
 }
 
 #[derive(Clone)]
-enum Backend {
+pub(crate) enum Backend {
     Directory(Arc<DirectoryLog>),
     Etcd(Arc<EtcdLog>),
+}
+
+/// How an append went.
+pub(crate) enum Attempt {
+    Won {
+        request: Option<Bytes>,
+    },
+    Lost,
+    /// The log lacks the record before.
+    Short,
 }
 
 /// The end of a log.
@@ -40,6 +65,10 @@ pub struct Tail {
 }
 
 impl Log {
+    pub(crate) fn new(backend: Backend, guard: Arc<Guard>, is_clusters: bool) -> Self {
+        Self { backend, guard, is_clusters, turns: Turns::default(), seen: Arc::default() }
+    }
+
     /// Tries to make `record` the record at `index`, which must follow one that the caller has read.
     ///
     /// Returns true if these bytes are durably there, also when an earlier try put them there, so
@@ -47,42 +76,84 @@ impl Log {
     /// the second case only the snapshot can tell whose record it was. After an error, try again to find out.
     pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
         numbered(index)?;
-        let request = self.turns.wait().await;
+        self.guard.may_append().await?;
+        let (request, seen) = (self.turns.wait().await, self.seen.load(SeqCst));
         let attempt = match &self.backend {
             Backend::Directory(log) => blocking(log, move |log| log.append(index, &record, request)).await,
             Backend::Etcd(log) => log.append(index, record, request).await,
         };
-        Ok(self.turns.note(attempt?))
+        let has_won = match self.guard.heed(attempt)? {
+            Attempt::Short if index - 1 <= seen => return Err(self.gone_back().await),
+            Attempt::Short => return Err(beyond_the_end(self.place(), index - 1)),
+            attempt => self.turns.note(attempt),
+        };
+        if has_won {
+            self.seen.fetch_max(index, SeqCst);
+            self.guard.note_append();
+        }
+        Ok(has_won)
     }
 
     /// Reads every durable record from `from` on. It is cheap when there is none.
     pub async fn read(&self, from: u64) -> Result<Tail> {
         numbered(from)?;
-        match &self.backend {
-            Backend::Directory(log) => blocking(log, move |log| log.read(from)).await,
-            Backend::Etcd(log) => log.read(from).await,
+        self.guard.may_read()?;
+        let seen = self.seen.load(SeqCst);
+        let tail = match &self.backend {
+            Backend::Directory(log) => blocking(log, move |log| log.read(from, seen)).await,
+            Backend::Etcd(log) => log.read(from, seen).await,
+        };
+        let Some(tail) = self.guard.heed(tail)? else { return Err(self.gone_back().await) };
+        if tail != Tail::default() {
+            let before = tail.snapshot.as_ref().map_or(from - 1, |(index, _)| *index);
+            self.seen.fetch_max(before + tail.records.len() as u64, SeqCst);
+        }
+        Ok(tail)
+    }
+
+    /// Like [`Log::read`], but if there is no such record yet, waits up to `timeout` for one.
+    pub async fn wait(&self, from: u64, timeout: Duration) -> Result<Tail> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            if let Backend::Etcd(log) = &self.backend {
+                self.guard.heed(log.watch(from, self.seen.load(SeqCst), deadline).await)?;
+            }
+            let tail = self.read(from).await?;
+            if tail != Tail::default() || Instant::now() >= deadline {
+                return Ok(tail);
+            }
+            sleep(POLL).await;
         }
     }
 
     /// Stores the state after record `index`, and trims the records up to it. Does nothing if they have
     /// been trimmed already.
     pub async fn compact(&self, index: u64, snapshot: Bytes) -> Result<()> {
-        match &self.backend {
+        self.guard.may_write()?;
+        self.guard.heed(match &self.backend {
             Backend::Directory(log) => blocking(log, move |log| log.compact(index, &snapshot)).await,
             Backend::Etcd(log) => log.compact(index, snapshot).await,
+        })
+    }
+
+    /// Fails if etcd has no room for an append. A leader cannot put that in the log.
+    pub async fn check_room(&self) -> Result<()> {
+        if let Backend::Etcd(log) = &self.backend { log.home.check_room().await } else { Ok(()) }
+    }
+
+    async fn gone_back(&self) -> Error {
+        if !self.is_clusters {
+            return Error::corrupt(self.place(), "a journal's log has lost records, or has been removed");
         }
+        self.guard.denounce().await;
+        self.guard.heed::<()>(Err(went_back(self.place()))).expect_err("it passes the error on")
     }
-}
 
-impl From<DirectoryLog> for Log {
-    fn from(log: DirectoryLog) -> Self {
-        Self { backend: Backend::Directory(Arc::new(log)), turns: Turns::default() }
-    }
-}
-
-impl From<EtcdLog> for Log {
-    fn from(log: EtcdLog) -> Self {
-        Self { backend: Backend::Etcd(Arc::new(log)), turns: Turns::default() }
+    fn place(&self) -> String {
+        match &self.backend {
+            Backend::Directory(log) => log.root.display().to_string(),
+            Backend::Etcd(log) => log.home.etcd.place().into(),
+        }
     }
 }
 
@@ -91,7 +162,7 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce(&DirectoryLog) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let shared = log.clone();
-    off_thread(log.root.display(), move || work(&shared)).await
+    off_thread(log.root.display(), move || shared.checked(work)).await
 }
 
 fn numbered(index: u64) -> Result<()> {
@@ -99,7 +170,7 @@ fn numbered(index: u64) -> Result<()> {
 }
 
 /// An index as text that sorts as the number does.
-fn padded(index: u64) -> String {
+pub(crate) fn padded(index: u64) -> String {
     format!("{index:020}")
 }
 
@@ -109,4 +180,8 @@ fn beyond_the_end(place: impl std::fmt::Display, index: u64) -> Error {
 
 fn missing(place: impl std::fmt::Display, index: u64) -> Error {
     Error::corrupt(place, format!("record {index} is missing from the log"))
+}
+
+fn removed(place: impl std::fmt::Display) -> Error {
+    Error::new(Kind::NotFound, place, "the job has been removed, and its journal with it")
 }

@@ -3,44 +3,54 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use super::{DirectoryLog, EtcdLog, Log};
+use super::{Absence, Backend, DirectoryLog, EtcdLog};
+use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
-use crate::etcd::Client;
 use crate::files::off_thread;
+use crate::home::Home;
 use crate::objects::Objects;
+use crate::site::MARKS;
 use crate::{Error, Result};
 
+const FOLDER: &str = "logs";
+
 pub enum NamedLogs {
+    /// The store's root.
     Directory(PathBuf),
-    Etcd { etcd: Arc<Client>, prefix: String, large: Objects },
+    /// With all of the store's objects.
+    Etcd(Arc<Home>, Objects),
 }
 
 impl NamedLogs {
-    pub async fn open(&self, name: &str) -> Result<Log> {
-        check(name)?;
+    pub async fn open(&self, descriptor: &Descriptor, name: &str, may_write: bool) -> Result<Backend> {
+        let path = path(name)?;
         match self {
             Self::Directory(root) => {
-                let log = DirectoryLog::new(&root.join(name));
-                off_thread(name, move || log.create().map(|()| log.into())).await
+                let absence = if may_write { Absence::Removal } else { Absence::Emptiness };
+                let log = DirectoryLog::new(root, &path, Some(descriptor), absence);
+                let create = move || if may_write { log.create().map(|()| log) } else { Ok(log) };
+                Ok(Backend::Directory(off_thread(name, create).await?.into()))
             }
-            Self::Etcd { etcd, prefix, large } => {
-                let prefix = format!("{prefix}/{name}");
-                EtcdLog::create(etcd, &prefix).await?;
-                Ok(EtcdLog::new(etcd.clone(), &prefix, within(large, name)).into())
+            Self::Etcd(home, objects) => {
+                let prefix = format!("{}/{path}", descriptor.cluster);
+                EtcdLog::create(&home.etcd, &prefix).await?;
+                Ok(Backend::Etcd(EtcdLog::new(home.clone(), &prefix, within(objects, &path)).into()))
             }
         }
     }
 
-    pub async fn remove(&self, folder: &str) -> Result<()> {
-        check(folder)?;
+    pub async fn remove(&self, descriptor: &Descriptor, folder: &str) -> Result<()> {
+        let path = path(folder)?;
         match self {
             Self::Directory(root) => {
-                let path = root.join(folder);
-                off_thread(folder, move || optional(std::fs::remove_dir_all(&path).at(&path)).map(drop)).await
+                let folders = [root.join(MARKS).join(&path), root.join(&path)];
+                let remove =
+                    |folder: &PathBuf| optional(std::fs::remove_dir_all(folder).at(folder)).map(drop);
+                off_thread(folder, move || folders.iter().try_for_each(remove)).await
             }
-            Self::Etcd { etcd, prefix, large } => {
-                EtcdLog::remove_all(etcd, &format!("{prefix}/{folder}")).await?;
-                large.remove_folder(folder).await
+            Self::Etcd(home, objects) => {
+                EtcdLog::remove_all(home, &format!("{}/{path}", descriptor.cluster)).await?;
+                objects.remove_folder(&path).await
             }
         }
     }
@@ -50,9 +60,9 @@ fn within(objects: &Objects, name: &str) -> Objects {
     name.split('/').fold(objects.clone(), |objects, folder| objects.within(folder))
 }
 
-fn check(name: &str) -> Result<()> {
+fn path(name: &str) -> Result<String> {
     if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
         return Err(Error::refused(name, "no part of a log's name may be empty, \".\" or \"..\""));
     }
-    Ok(())
+    Ok(format!("{FOLDER}/{name}"))
 }

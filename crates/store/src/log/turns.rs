@@ -7,19 +7,14 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::Instant;
+
+use super::Attempt;
 
 /// Under the second after which a leader doubts its log.
 const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// Losses that are further apart are not tries at one change.
 const LONGEST_TRY: Duration = Duration::from_secs(2);
-
-/// How an append went.
-pub enum Attempt {
-    Won { request: Option<Bytes> },
-    Lost,
-}
 
 /// One writer's recent luck.
 #[derive(Clone, Default)]

@@ -1,27 +1,28 @@
 //! Putting an object so that no key is ever written twice, and finding it again.
 //!
 //! In a bucket, only a put that is itself acknowledged is durable: one that failed may leave a key that can
-//! be read but has too few copies, or that stays locked, and overwriting can lose it. So every attempt after
-//! the first goes to a new *spare* key, `NAME~/RANDOM`, where a read looks if the plain key fails it.
+//! be read but has too few copies, or that stays locked, and overwriting can lose it. So each attempt has a key of
+//! its own, and a late one is overtaken by the next. A caller that can record the key that won is told it. For
+//! any other, the attempts after the first go to *spare* keys, `NAME~/RANDOM`, where a read looks second.
 
 use std::collections::HashSet;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::MutexGuard;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
-use tokio::time::timeout;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
+use tokio::time::{sleep, timeout};
 
 use super::errors::passing;
-use super::{Objects, patience};
+use super::{Objects, timeouts};
 use crate::error::Kind;
-use crate::{Error, Result, files};
+use crate::{Error, Result, files, s3};
 
 /// Large objects are seldom read soon, and pages that are used again cost less than new ones.
 const UNCACHED_BYTES: usize = 1 << 20;
@@ -40,19 +41,51 @@ impl Objects {
         self.put_copy(&path, &place, chunks, false).await
     }
 
+    /// Returns the name that the object got: `name`, a dot, and a random number.
+    pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>) -> Result<String> {
+        let fresh_name = || format!("{name}.{:08x}", fastrand::u32(..));
+        if self.directory.is_some() {
+            let name = fresh_name();
+            return self.put_again(&name, chunks).await.map(|()| name);
+        }
+        let ((_, place), payload) = (self.locate(name)?, PutPayload::from_iter(chunks));
+        let (timeouts, options) =
+            (timeouts("put", payload.content_length() as u64), checked(&payload).await?);
+        let tried = Mutex::new(Vec::new());
+        let attempt = |server| {
+            let (name, payload, options) = (fresh_name(), payload.clone(), options.clone());
+            let (key, _) = self.locate(&name).expect("its start is a valid name");
+            tried.lock().expect("no holder panics").push((name.clone(), key.clone()));
+            async move { ObjectStore::put_opts(server, &key, payload, options).await.map(|_| name) }
+        };
+        let winner = self.call(&place, timeouts, attempt).await?;
+        let tried = tried.into_inner().expect("no holder panics");
+        for (_, loser) in tried.into_iter().filter(|(name, _)| *name != winner) {
+            let (objects, place) = (self.clone(), place.clone());
+            // It may yet arrive. One that this misses stays until its job is removed.
+            tokio::spawn(async move {
+                sleep(timeouts.give_up).await;
+                objects.delete_key(&loser, &place).await
+            });
+        }
+        Ok(winner)
+    }
+
     async fn put_copy(&self, path: &Path, place: &str, chunks: Vec<Bytes>, is_unused: bool) -> Result<()> {
         let payload = PutPayload::from_iter(chunks);
-        let patience = patience(payload.content_length() as u64);
+        let timeouts = timeouts("put and confirm", payload.content_length() as u64);
         if let Some(file) = self.local_path(path) {
-            self.call(place, patience, |server| server.put(path, payload.clone())).await?;
+            self.call(place, timeouts, |server| server.put(path, payload.clone())).await?;
             if payload.content_length() >= UNCACHED_BYTES {
                 tokio::task::spawn_blocking(move || files::forget_cached(&file));
             }
             return Ok(());
         }
-        let is_unused = AtomicBool::new(is_unused);
-        let attempt = |server| put_new_key(server, path, payload.clone(), is_unused.swap(false, Relaxed));
-        self.call(place, patience, attempt).await
+        let (is_unused, options) = (AtomicBool::new(is_unused), checked(&payload).await?);
+        let attempt = |server| {
+            put_new_key(server, path, payload.clone(), options.clone(), is_unused.swap(false, Relaxed))
+        };
+        self.call(place, timeouts, attempt).await
     }
 
     fn unsettled(&self) -> MutexGuard<'_, HashSet<Path>> {
@@ -87,19 +120,28 @@ impl Objects {
         }
         let folder = spare_folder(path);
         let listing = |server: &dyn ObjectStore| server.list(Some(&folder)).map_ok(|object| object.location);
-        self.call(place, patience(0), |server| listing(server).try_collect()).await
+        self.call(place, timeouts("list", 0), |server| listing(server).try_collect()).await
     }
+}
+
+async fn checked(payload: &PutPayload) -> Result<PutOptions> {
+    let payload = payload.clone();
+    files::off_thread("a put's checksum", move || Ok(s3::checked(&payload))).await
 }
 
 async fn put_new_key(
     server: &dyn ObjectStore,
     path: &Path,
     payload: PutPayload,
+    options: PutOptions,
     is_plain_key_unused: bool,
 ) -> object_store::Result<()> {
     if is_plain_key_unused {
         // The condition only guards against a caller that uses a name twice.
-        match server.put_opts(path, payload.clone(), PutMode::Create.into()).await {
+        match server
+            .put_opts(path, payload.clone(), PutOptions { mode: PutMode::Create, ..options.clone() })
+            .await
+        {
             Err(object_store::Error::AlreadyExists { .. }) => {}
             result => {
                 result?;
@@ -108,12 +150,12 @@ async fn put_new_key(
         }
     }
     let spare = spare_folder(path).join(format!("{:016x}", fastrand::u64(..)));
-    server.put(&spare, payload).await?;
+    server.put_opts(&spare, payload, options).await?;
     confirm_readable(server, &spare).await
 }
 
 /// MinIO acknowledges a put before it has unlocked the key. If that server then falls silent, nobody can read
-/// the object for over a minute.
+/// the object for over a minute, and a job that must read it back stands still.
 async fn confirm_readable(server: &dyn ObjectStore, path: &Path) -> object_store::Result<()> {
     server.head(path).await.map(drop).map_err(passing)
 }
@@ -125,7 +167,7 @@ async fn either_copy(
     second: impl Future<Output = Result<Bytes>>,
 ) -> Result<Bytes> {
     let (mut first, mut second) = (pin!(first), pin!(second));
-    let (first, second) = match timeout(patience(0).ask_another, &mut first).await {
+    let (first, second) = match timeout(timeouts("get", 0).ask_another, &mut first).await {
         Ok(Ok(bytes)) => return Ok(bytes),
         Ok(failed) => (failed, second.await),
         Err(_) => tokio::select! {
@@ -149,8 +191,6 @@ fn spare_folder(path: &Path) -> Path {
 mod tests {
     use std::future::pending;
     use std::time::Duration;
-
-    use tokio::time::sleep;
 
     use super::*;
 

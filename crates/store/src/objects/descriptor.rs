@@ -1,50 +1,52 @@
 //! The one object of a bucket that has a fixed key, may be replaced, and whose absence matters.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 use object_store::Error::{AlreadyExists, NotFound, PermissionDenied};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 
 use super::errors::{convert_at_opening, passing};
-use super::{Objects, patience};
-use crate::Result;
-use crate::endpoints::Patience;
+use super::{Objects, timeouts};
+use crate::{Result, s3};
 
 impl Objects {
     /// Writes the key itself, one attempt at a time. Some S3 servers ignore [`PutMode::Create`] under faults,
     /// so that only guards against mistakes.
     pub async fn put_in_place(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<()> {
         let (path, place) = self.locate(name)?;
-        let (path, bytes, mode) = (&path, &bytes, &mode);
-        let attempt = |server| async move {
-            match ObjectStore::put_opts(server, path, bytes.clone().into(), mode.clone().into()).await {
-                Err(AlreadyExists { .. }) => Ok(()),
-                other => other.map(drop),
+        let payload = bytes.into();
+        let options = PutOptions { mode, ..s3::checked(&payload) };
+        let (path, place, payload, options) = (&path, &place, &payload, &options);
+        let attempt = |server: &s3::Server| {
+            let server = server.plain.clone();
+            async move {
+                match server.put_opts(path, payload.clone(), options.clone()).await {
+                    Ok(_) | Err(AlreadyExists { .. }) => Ok(()),
+                    Err(error) => Err(convert_at_opening(place, error)),
+                }
             }
         };
-        self.call(&place, Patience { ask_another: patience(0).give_up, ..patience(0) }, attempt).await
+        self.servers.call(place, timeouts("put", 0).one_at_a_time(), attempt).await
     }
 
     /// A server that is restarting denies objects that exist. So a denial counts only from one that has just
-    /// stored another object and shown it.
-    pub async fn get_or_prove_absent(&self, name: &str) -> Result<Bytes> {
+    /// stored another object and shown it. Also returns when the object was written, in Unix seconds.
+    pub async fn get_or_prove_absent<'a>(&'a self, name: &str) -> Result<(Bytes, i64)> {
         let (path, place) = self.locate(name)?;
-        let attempt = |server| {
-            read_or_prove_absent(server, &path, &self.prefix)
+        let attempt = |server: &'a s3::Server| {
+            read_or_prove_absent(&*server.plain, &path, &self.prefix)
                 .map_err(|error| convert_at_opening(&place, error))
         };
-        self.servers.call(&place, patience(0), attempt).await
+        self.servers.call(&place, timeouts("get", 0), attempt).await
     }
 }
 
 async fn read_or_prove_absent(
-    server: &Arc<dyn ObjectStore>,
+    server: &dyn ObjectStore,
     path: &Path,
     prefix: &Path,
-) -> object_store::Result<Bytes> {
+) -> object_store::Result<(Bytes, i64)> {
     match read(server, path).await {
         Err(NotFound { .. }) => check_health(server, prefix).await?,
         result => return result,
@@ -52,8 +54,10 @@ async fn read_or_prove_absent(
     read(server, path).await
 }
 
-async fn read(server: &dyn ObjectStore, path: &Path) -> object_store::Result<Bytes> {
-    server.get(path).await?.bytes().await
+async fn read(server: &dyn ObjectStore, path: &Path) -> object_store::Result<(Bytes, i64)> {
+    let reply = server.get(path).await?;
+    let written = reply.meta.last_modified.timestamp();
+    Ok((reply.bytes().await?, written))
 }
 
 async fn check_health(server: &dyn ObjectStore, prefix: &Path) -> object_store::Result<()> {

@@ -11,6 +11,8 @@ use crate::error::Kind;
 /// How long a bucket must deny a stored object for it to count as lost.
 const DISBELIEF: Duration = Duration::from_secs(120);
 
+const FULL: [&str; 3] = ["QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded"];
+
 pub fn convert(place: &str, error: object_store::Error) -> Error {
     match error {
         // The bucket was there when the store was opened, and a server that restarts can deny it.
@@ -19,8 +21,12 @@ pub fn convert(place: &str, error: object_store::Error) -> Error {
         _ if has_code(&error, "RequestTimeTooSkewed") => {
             Error::unavailable(place, "this machine's date is too far from the S3 server's")
         }
+        // Ceph says this with a 403.
+        _ if FULL.iter().any(|code| has_code(&error, code)) => Error::new(Kind::Full, place, error),
         NotFound { .. } => Error::new(Kind::NotFound, place, "not found"),
-        InvalidPath { .. } | PermissionDenied { .. } | Unauthenticated { .. } => Error::refused(place, error),
+        InvalidPath { .. } => Error::refused(place, error),
+        // These keys opened the store, so a policy or a key may be being changed.
+        PermissionDenied { .. } | Unauthenticated { .. } => Error::new(Kind::Denied, place, error),
         // object_store has no variant for this, in either back end.
         _ if has_code(&error, "InvalidRange") || error.to_string().contains("range was invalid") => {
             Error::corrupt(place, "it ends before the bytes wanted")
@@ -31,10 +37,21 @@ pub fn convert(place: &str, error: object_store::Error) -> Error {
 
 /// Like [`convert`], for a bucket that has yet to be seen.
 pub fn convert_at_opening(place: &str, error: object_store::Error) -> Error {
-    match has_code(&error, "NoSuchBucket") {
-        true => Error::refused(place, "the bucket doesn't exist"),
-        false => convert(place, error),
+    if has_code(&error, "NoSuchBucket") {
+        return Error::refused(place, "the bucket doesn't exist");
     }
+    let cause = error.to_string();
+    match convert(place, error) {
+        denial if denial.is_denied() => Error::refused(place, cause),
+        other => other,
+    }
+}
+
+/// Whether the server asks for fewer calls.
+pub fn is_throttling(error: &object_store::Error) -> bool {
+    ["SlowDown", "503 Service Unavailable", "429 Too Many"]
+        .iter()
+        .any(|sign| error.to_string().contains(sign))
 }
 
 /// Makes any error one that may pass, for a server that denies an object which it has just stored.

@@ -19,7 +19,7 @@ use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use self::errors::{Doubt, convert};
-use crate::endpoints::{Endpoints, Patience, Role};
+use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::optional;
 use crate::location::Location;
 use crate::settings::Settings;
@@ -28,23 +28,20 @@ use crate::{Error, Result, s3};
 /// A download that has gone this long without a byte is given up.
 const SILENCE: Duration = Duration::from_secs(5);
 
-/// How long to wait for a call that moves `bytes`: another server is asked below 20 MB/s, and the call
-/// fails below 1 MB/s.
-fn patience(bytes: u64) -> Patience {
-    Patience {
-        ask_another: Duration::from_secs(2) + Duration::from_micros(bytes / 20),
+/// The timeouts of a call that moves `bytes`. It fails below 1 MB/s. Until one like it has been timed, another
+/// server is asked below 20 MB/s.
+fn timeouts(call: &'static str, bytes: u64) -> Timeouts {
+    Timeouts {
+        ask_another: Duration::from_secs(1) + Duration::from_micros(bytes / 20),
         give_up: Duration::from_secs(30) + Duration::from_micros(bytes),
+        kind: Some((call, (bytes >> 17).max(1).ilog2())),
     }
 }
-
-type Servers = Endpoints<Arc<dyn ObjectStore>>;
 
 /// The objects under one prefix.
 #[derive(Clone)]
 pub struct Objects {
-    servers: Arc<Servers>,
-    /// The same, for deletes that take a whole folder.
-    folder_removers: Arc<Servers>,
+    servers: Arc<Endpoints<s3::Server>>,
     prefix: Path,
     place: String,
     directory: Option<PathBuf>,
@@ -56,27 +53,26 @@ impl Objects {
     /// Blocks. A directory must exist.
     pub fn open(location: &Location, settings: &Settings) -> Result<Self> {
         let place = location.to_string();
-        let (s3::Clients { plain, removing_folders, greeting }, prefix, directory) = match location {
+        let (servers, greeting, prefix, directory) = match location {
             Location::Directory(root) => {
                 let files = LocalFileSystem::new_with_prefix(root).map_err(|error| convert(&place, error))?;
-                let plain = vec![Arc::new(files.with_fsync(true)) as _];
-                let clients = s3::Clients { removing_folders: plain.clone(), plain, greeting: None };
-                (clients, Path::default(), Some(root.clone()))
+                let plain: Arc<dyn ObjectStore> = Arc::new(files.with_fsync(true));
+                let server = s3::Server { in_bulk: plain.clone(), removing_folders: plain.clone(), plain };
+                (vec![server], None, Path::default(), Some(root.clone()))
             }
             Location::S3 { bucket, prefix } => {
                 let prefix = Path::parse(prefix).map_err(|error| Error::refused(&place, error))?;
-                (s3::clients(&place, bucket, settings)?, prefix, None)
+                let (servers, greeting) = s3::servers(&place, bucket, settings)?;
+                (servers, Some(greeting), prefix, None)
             }
         };
-        let [servers, folder_removers] = [plain, removing_folders]
-            .map(|servers| Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting.clone())));
-        Ok(Self { servers, folder_removers, prefix, place, directory, unsettled: Arc::default() })
+        let servers = Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting));
+        Ok(Self { servers, prefix, place, directory, unsettled: Arc::default() })
     }
 
     pub fn within(&self, folder: &str) -> Self {
         Self {
             servers: self.servers.clone(),
-            folder_removers: self.folder_removers.clone(),
             prefix: self.prefix.clone().join(folder),
             place: self.place(folder),
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),
@@ -101,19 +97,19 @@ impl Objects {
     async fn call<'a, T, Attempt: Future<Output = object_store::Result<T>>>(
         &'a self,
         place: &str,
-        patience: Patience,
+        timeouts: Timeouts,
         attempt: impl Fn(&'a dyn ObjectStore) -> Attempt,
     ) -> Result<T> {
-        let attempt =
-            |server: &'a Arc<dyn ObjectStore>| attempt(&**server).map_err(|error| convert(place, error));
+        let attempt = |server: &'a s3::Server| attempt(&*server.plain).map_err(|error| convert(place, error));
         // A slow disk gains nothing from being asked twice.
-        let ask_another = if self.directory.is_some() { patience.give_up } else { patience.ask_another };
-        self.servers.call(place, Patience { ask_another, ..patience }, attempt).await
+        let timeouts = if self.directory.is_some() { timeouts.one_at_a_time() } else { timeouts };
+        self.servers.call(place, timeouts, attempt).await
     }
 
     pub async fn get_key(&self, path: Path, place: String, range: Option<Range<u64>>) -> Result<Bytes> {
         let options = GetOptions::new().with_range(range.clone());
-        let reply = self.call(&place, patience(0), |server| server.get_opts(&path, options.clone())).await?;
+        let reply =
+            self.call(&place, timeouts("get", 0), |server| server.get_opts(&path, options.clone())).await?;
         if let Some(range) = range.filter(|range| *range != reply.range) {
             return Err(Error::corrupt(
                 place,
@@ -122,15 +118,23 @@ impl Objects {
         }
         let length = reply.range.end - reply.range.start;
         let stalled = |_| Error::unavailable(&place, "the download stalled");
-        let GetResultPayload::Stream(mut stream) = reply.payload else {
-            let read = timeout(patience(length).give_up, reply.bytes()).await.map_err(stalled)?;
-            return read.map_err(|error| convert(&place, error));
+        let bytes = if let GetResultPayload::Stream(mut stream) = reply.payload {
+            let mut bytes = BytesMut::with_capacity(length as usize);
+            while let Some(chunk) = timeout(SILENCE, stream.next()).await.map_err(stalled)? {
+                bytes.extend_from_slice(&chunk.map_err(|error| convert(&place, error))?);
+            }
+            bytes.freeze()
+        } else {
+            let read = timeout(timeouts("get", length).give_up, reply.bytes()).await.map_err(stalled)?;
+            read.map_err(|error| convert(&place, error))?
         };
-        let mut bytes = BytesMut::with_capacity(length as usize);
-        while let Some(chunk) = timeout(SILENCE, stream.next()).await.map_err(stalled)? {
-            bytes.extend_from_slice(&chunk.map_err(|error| convert(&place, error))?);
+        if bytes.len() as u64 != length {
+            return Err(Error::unavailable(
+                place,
+                format!("the reply has {} of {length} bytes", bytes.len()),
+            ));
         }
-        Ok(bytes.freeze())
+        Ok(bytes)
     }
 
     /// Reads part of an object that is known to have been stored.
@@ -149,6 +153,6 @@ impl Objects {
     }
 
     pub async fn delete_key(&self, path: &Path, place: &str) -> Result<()> {
-        optional(self.call(place, patience(0), |server| server.delete(path)).await).map(drop)
+        optional(self.call(place, timeouts("delete", 0), |server| server.delete(path)).await).map(drop)
     }
 }

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::relay::Behaviour;
 use super::{Fixture, noise};
 use crate::Error;
-use crate::endpoints::{Endpoints, Patience, Role};
+use crate::endpoints::{Endpoints, Role, Timeouts};
 
 #[tokio::test]
 async fn a_retry_after_a_lost_reply_finds_its_record() {
@@ -72,9 +72,9 @@ async fn one_good_server_of_each_kind_is_enough() {
 
 /// Servers are their delays in seconds. Returns the one that answered, and how long the call took.
 async fn ask(servers: &Endpoints<u64>) -> (Option<u64>, u64) {
-    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
+    let timeouts = Timeouts::fixed(Duration::from_secs(2), Duration::from_secs(20));
     let started = Instant::now();
-    let answer = servers.call("test", patience, async |&delay| {
+    let answer = servers.call("test", timeouts, async |&delay| {
         sleep(Duration::from_secs(delay)).await;
         Ok(delay)
     });
@@ -99,29 +99,43 @@ async fn slow_servers_may_finish_and_silent_ones_are_given_up() {
     assert_eq!(ask(&Endpoints::new(vec![1000; 4], Role::ConsensusMember)).await, (None, 20));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_store_that_has_just_been_slow_is_asked_only_once() {
-    let servers = Endpoints::new(vec![(); 4], Role::Gateway);
-    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
-    let attempts = async || {
-        let count = std::cell::Cell::new(0);
-        let attempt = async |_| {
-            count.set(count.get() + 1);
-            sleep(Duration::from_secs(5)).await;
-            Ok(())
-        };
-        servers.call("test", patience, attempt).await.unwrap();
-        count.get()
+/// Returns how many attempts a call made, and its milliseconds. Each attempt takes the next of `delays`.
+async fn timed_call(servers: &Endpoints<()>, delays: &[u64]) -> (usize, u128) {
+    let timeouts = Timeouts::fixed(Duration::from_secs(1), Duration::from_secs(30));
+    let (count, started) = (std::cell::Cell::new(0), Instant::now());
+    let attempt = async |_| {
+        let number = count.replace(count.get() + 1);
+        sleep(Duration::from_millis(delays[number.min(delays.len() - 1)])).await;
+        Ok(())
     };
-    assert_eq!([attempts().await, attempts().await], [3, 1]);
-    sleep(Duration::from_secs(100)).await;
-    assert_eq!(attempts().await, 3);
+    _ = servers.call("test", Timeouts { kind: Some(("put", 0)), ..timeouts }, attempt).await;
+    (count.get(), started.elapsed().as_millis())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_call_is_overtaken_soon_however_many_were_before() {
+    let servers = Endpoints::new(vec![()], Role::Gateway);
+    assert_eq!(timed_call(&servers, &[20]).await, (1, 20));
+    for _ in 0..10 {
+        assert_eq!(timed_call(&servers, &[25_000, 20]).await, (2, 270));
+        assert_eq!(timed_call(&servers, &[25_000, 25_000, 25_000, 20]).await, (4, 1770));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_slow_throughout_soon_gets_each_call_once() {
+    for (slow, attempts_then) in [(5000, 1), (60_000, 2)] {
+        let servers = Endpoints::new(vec![(); 4], Role::Gateway);
+        timed_call(&servers, &[20]).await;
+        assert_eq!(timed_call(&servers, &[slow]).await.0, 5);
+        assert_eq!(timed_call(&servers, &[slow]).await.0, attempts_then);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_call_outlasts_an_election_that_swallows_requests() {
     let members = Endpoints::new(vec![(); 3], Role::ConsensusMember);
-    let patience = Patience { ask_another: Duration::from_millis(500), give_up: Duration::from_secs(5) };
+    let timeouts = Timeouts::fixed(Duration::from_millis(500), Duration::from_secs(5));
     let started = Instant::now();
     let swallow_early = async |_| {
         if started.elapsed() < Duration::from_millis(1800) {
@@ -129,19 +143,19 @@ async fn a_call_outlasts_an_election_that_swallows_requests() {
         }
         Ok(started.elapsed().as_secs())
     };
-    assert_eq!(members.call("test", patience, swallow_early).await.unwrap(), 2);
+    assert_eq!(members.call("test", timeouts, swallow_early).await.unwrap(), 2);
 }
 
 #[tokio::test]
 async fn calls_are_spread_and_a_definite_answer_is_final() {
     let (servers, asked) = (Endpoints::new(vec![0, 1, 2], Role::Gateway), RefCell::new(Vec::new()));
-    let patience = Patience { ask_another: Duration::from_secs(60), give_up: Duration::from_secs(60) };
+    let timeouts = Timeouts::fixed(Duration::from_secs(60), Duration::from_secs(60));
     for _ in 0..3 {
         let refuse = async |&server: &i32| {
             asked.borrow_mut().push(server);
             Err::<(), _>(Error::refused("test", "no"))
         };
-        assert!(servers.call("test", patience, refuse).await.is_err());
+        assert!(servers.call("test", timeouts, refuse).await.is_err());
     }
     asked.borrow_mut().sort_unstable();
     assert_eq!(asked.into_inner(), [0, 1, 2]);
@@ -197,12 +211,12 @@ async fn an_append_that_etcd_fails_stores_its_large_record_once() {
 async fn a_server_that_may_be_dead_costs_a_moment_and_is_given_no_work() {
     let greet = |server: usize| sleep(Duration::from_secs(1000 * server as u64)).boxed();
     let servers = Endpoints::new(vec![0, 1000], Role::Gateway).greeted_by(Some(Arc::new(greet)));
-    let patience = Patience { ask_another: Duration::from_secs(2), give_up: Duration::from_secs(20) };
+    let timeouts = Timeouts::fixed(Duration::from_secs(2), Duration::from_secs(20));
     for _suspicion in 0..3 {
         let started = Instant::now();
         for _ in 0..4 {
             let answer = async |&delay: &u64| Ok(delay);
-            assert_eq!(servers.call("test", patience, answer).await.unwrap(), 0);
+            assert_eq!(servers.call("test", timeouts, answer).await.unwrap(), 0);
         }
         assert_eq!(started.elapsed().as_millis(), 300);
         sleep(Duration::from_secs(60)).await;

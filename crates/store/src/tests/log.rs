@@ -10,6 +10,7 @@ use crate::{Log, Tail};
 on_every_back_end!(
     records_come_back_in_order,
     gaps_are_refused,
+    a_waiting_reader_gets_the_next_record,
     named_logs_stand_apart_and_can_be_removed,
     one_racer_wins_each_index,
     a_distant_writer_gets_in_beside_a_busy_one,
@@ -77,10 +78,24 @@ async fn named_logs_stand_apart_and_can_be_removed(fixture: Fixture) {
     assert!(removed.append(1, noise(LARGE)).await.unwrap() && kept.append(1, large.clone()).await.unwrap());
     assert_eq!(store.log().read(1).await.unwrap(), Tail::default());
     store.remove_named_logs("x").await.unwrap();
-    assert!(removed.read(1).await.is_err() && removed.append(1, record(1)).await.is_err());
+    assert!(removed.read(1).await.unwrap_err().to_string().contains("has been removed"));
+    assert!(removed.append(1, record(1)).await.is_err());
     let reopened = fixture.reopen().await.named_log("xy/a").await.unwrap();
     assert_eq!(reopened.read(1).await.unwrap().records, [large]);
     assert!(store.remove_named_logs("..").await.is_err() && store.named_log("").await.is_err());
+}
+
+async fn a_waiting_reader_gets_the_next_record(fixture: Fixture) {
+    let (log, reader) = (filled(&fixture, 1).await, fixture.reopen().await.log());
+    let for_ever = Duration::from_secs(3600);
+    assert_eq!(reader.wait(1, for_ever).await.unwrap().records, [record(1)]);
+    assert_eq!(reader.wait(2, Duration::from_millis(50)).await.unwrap(), Tail::default());
+    let append = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        log.append(2, record(2)).await.unwrap()
+    };
+    assert_eq!(tokio::join!(reader.wait(2, for_ever), append).0.unwrap().records, [record(2)]);
+    log.check_room().await.unwrap();
 }
 
 async fn gaps_are_refused(fixture: Fixture) {
@@ -172,8 +187,8 @@ async fn large_entries_are_stored_and_collected(fixture: Fixture) {
     assert_eq!(fixture.log_files().list("").await.unwrap().len(), 1);
     assert!(fixture.store.list("").await.unwrap().is_empty());
     if !fixture.etcd_relays.is_empty() {
-        let left = fixture.tamper(|keys| Operation::range(&keys, &format!("{keys}~"))).await;
-        assert_eq!(left.found().count(), 3, "two counters and the snapshot");
+        let left = fixture.tamper(|keys| Operation::range(&format!("{keys}r"), &format!("{keys}~"))).await;
+        assert_eq!(left.found().count(), 2, "the snapshot and its counter");
     }
 }
 
@@ -218,13 +233,11 @@ async fn damaged_or_missing_large_entries_are_errors(fixture: Fixture) {
     let name = files.list("").await.unwrap().remove(0);
     files.put_in_place(&name, noise(LARGE), object_store::PutMode::Overwrite).await.unwrap();
     assert!(log.read(1).await.unwrap_err().is_corrupt());
-    // In a directory the file is the only sign that there was a snapshot.
-    if !fixture.etcd_relays.is_empty() {
-        files.delete(&name).await.unwrap();
-        let (error, doubted) = super::error_after_doubting(async || log.read(1).await).await;
-        assert!(error.is_corrupt());
-        assert_eq!(doubted.as_secs() >= 120, !fixture.s3_relays.is_empty());
-    }
+    files.delete(&name).await.unwrap();
+    let fresh = fixture.reopen().await.log();
+    let (error, doubted) = super::error_after_doubting(async || fresh.read(1).await).await;
+    assert!(error.is_corrupt());
+    assert_eq!(doubted.as_secs() >= 120, !fixture.s3_relays.is_empty());
 }
 
 #[tokio::test]

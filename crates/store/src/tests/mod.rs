@@ -2,6 +2,7 @@
 //! and are skipped without them.
 
 mod failover;
+mod identity;
 mod log;
 mod objects;
 mod opening;
@@ -86,7 +87,7 @@ impl Fixture {
             location = format!("{bucket}/{}", fastrand::u64(..));
         }
         let site = Site::new(&location, settings.clone()).unwrap();
-        let store = site.init(InitOptions { etcd: urls(&etcd_relays) }).await.unwrap();
+        let store = site.init(on_etcd(urls(&etcd_relays))).await.unwrap();
         Self { store, site, settings, directory, etcd_relays, s3_relays }
     }
 
@@ -106,6 +107,10 @@ impl Fixture {
         let success = vec![operation(format!("kahn/{}/", self.store.cluster_id()))];
         client.transact(etcd::Transaction { success, ..Default::default() }).await.unwrap()
     }
+}
+
+fn on_etcd(etcd: Vec<String>) -> InitOptions {
+    InitOptions { etcd, ..InitOptions::default() }
 }
 
 fn service(variable: &str) -> Option<String> {

@@ -6,6 +6,8 @@ use super::{Fixture, noise, on_every_back_end};
 on_every_back_end!(
     objects_come_back_whole_and_in_part,
     names_stay_text,
+    a_unique_put_never_takes_a_used_name,
+    many_objects_are_deleted_with_their_spares,
     listings_cover_whole_folders,
     a_folder_is_removed_whole_and_alone,
     a_repeated_put_leans_on_nothing_that_an_earlier_one_left
@@ -38,6 +40,23 @@ async fn objects_come_back_whole_and_in_part(fixture: Fixture) {
     }
     let error = store.get("jobs/x/1").await.unwrap_err();
     assert!(error.is_not_found() && error.to_string().contains("jobs/x/1"), "{error}");
+}
+
+async fn a_unique_put_never_takes_a_used_name(fixture: Fixture) {
+    let store = &fixture.store;
+    let first = store.put_unique("jobs/x/1-2", vec!["first".into()]).await.unwrap();
+    let second = store.put_unique("jobs/x/1-2", vec!["second".into()]).await.unwrap();
+    assert!(first.starts_with("jobs/x/1-2."));
+    assert_eq!([store.get(&first).await.unwrap(), store.get(&second).await.unwrap()], ["first", "second"]);
+}
+
+async fn many_objects_are_deleted_with_their_spares(fixture: Fixture) {
+    let (store, names) = (&fixture.store, ["x/1", "x/2 <&>", "y/1", "absent/1"].map(String::from));
+    for name in ["x/1", "x/1", "x/2 <&>", "x/3", "y/1"] {
+        store.put(name, vec!["bytes".into()]).await.unwrap();
+    }
+    store.delete_all(&names).await.unwrap();
+    assert_eq!(store.list("").await.unwrap(), ["x/3"]);
 }
 
 async fn names_stay_text(fixture: Fixture) {

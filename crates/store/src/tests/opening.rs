@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use futures_util::future::join_all;
 
-use super::{Fixture, on_every_back_end, urls};
+use super::{Fixture, on_etcd, on_every_back_end, urls};
 use crate::site::Site;
 use crate::{InitOptions, Store, descriptor};
 
@@ -21,7 +21,7 @@ async fn open(path: &Path) -> crate::Result<Store> {
 async fn initialising_again_changes_nothing(fixture: Fixture) {
     assert!(fixture.store.log().append(1, "kept".into()).await.unwrap());
     for etcd in [Vec::new(), urls(&fixture.etcd_relays)] {
-        let again = fixture.site.init(InitOptions { etcd }).await.unwrap();
+        let again = fixture.site.init(on_etcd(etcd)).await.unwrap();
         assert_eq!(again.cluster_id(), fixture.store.cluster_id());
         assert_eq!(again.log().read(1).await.unwrap().records, ["kept"]);
     }
@@ -82,7 +82,7 @@ async fn bad_locations_and_addresses_are_refused() {
     for (address, cause) in
         [("store1:2379", "expected http://"), ("http://127.0.0.1:1", "can't move it to etcd")]
     {
-        let error = fixture.site.init(InitOptions { etcd: vec![address.into()] }).await.unwrap_err();
+        let error = fixture.site.init(on_etcd(vec![address.into()])).await.unwrap_err();
         assert!(error.to_string().contains(cause), "{error}");
     }
 }
@@ -92,9 +92,9 @@ async fn new_etcd_addresses_are_taken_only_if_they_lead_to_the_log() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let relays = &fixture.etcd_relays;
     relays[0].set(super::relay::Behaviour::HangUp);
-    assert!(fixture.site.init(InitOptions { etcd: urls(&relays[..1]) }).await.is_err());
+    assert!(fixture.site.init(on_etcd(urls(&relays[..1]))).await.is_err());
     assert_eq!(fixture.reopen().await.0.descriptor.etcd, urls(relays));
-    fixture.site.init(InitOptions { etcd: urls(&relays[1..]) }).await.unwrap();
+    fixture.site.init(on_etcd(urls(&relays[1..]))).await.unwrap();
     assert_eq!(fixture.reopen().await.0.descriptor.etcd, urls(&relays[1..]));
 }
 
@@ -120,7 +120,7 @@ async fn mistakes_with_s3_are_named() {
 /// Only builds the clients, which sends nothing.
 #[test]
 fn s3_without_keys_is_refused_rather_than_asking_the_cloud() {
-    let error = crate::s3::clients("s3://bucket", "bucket", &Default::default()).err().unwrap();
+    let error = crate::s3::servers("s3://bucket", "bucket", &Default::default()).err().unwrap();
     assert!(error.to_string().contains("AWS_ACCESS_KEY_ID"));
 }
 
@@ -128,4 +128,22 @@ fn s3_without_keys_is_refused_rather_than_asking_the_cloud() {
 fn only_plain_http_to_another_machine_is_exposed() {
     let endpoints = ["http://192.0.2.1:9000", "https://192.0.2.1", "http://[::1]:1", "http://localhost:2379"];
     assert_eq!(endpoints.map(crate::http::is_exposed), [true, false, false, false]);
+}
+
+/// The refusal comes before any call.
+#[tokio::test]
+async fn plain_http_to_another_machine_needs_a_trusted_network() {
+    let root = tempfile::tempdir().unwrap();
+    // It counts as another machine's, yet leads nowhere but to this one.
+    let far = "http://0.0.0.0:1";
+    let settings = crate::settings::Settings([("AWS_ENDPOINT_URL".into(), far.into())].into());
+    for (location, etcd) in [("s3://bucket", "https://127.0.0.1:1"), (root.path().to_str().unwrap(), far)] {
+        let site = Site::new(location, settings.clone()).unwrap();
+        let error = site.init(on_etcd(vec![etcd.into()])).await.unwrap_err();
+        assert!(
+            error.to_string().starts_with(far) && error.to_string().contains("--trusted-network"),
+            "{error}"
+        );
+    }
+    assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
 }

@@ -1,14 +1,20 @@
 //! Trying again when the store is unavailable.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-/// How long a call to the store is tried for.
+use tokio::time::{Instant, sleep};
+
+use crate::Result;
+
+/// How long a call to the store is tried for, while it fails in a way that may pass.
 #[derive(Clone, Copy, Debug)]
 pub struct Patience(Duration);
 
 impl Patience {
+    pub(crate) const NONE: Self = Self(Duration::ZERO);
     /// Long enough for a store to fail over.
     pub const BRIEF: Self = Self(Duration::from_secs(15));
+    /// For a command that runs all night.
     pub const ENDLESS: Self = Self(Duration::MAX);
 
     /// For an object that the log names. When a MinIO server dies, those that it had locked can't be read for up to
@@ -17,10 +23,8 @@ impl Patience {
         Self(self.0.max(Duration::from_secs(150)))
     }
 
-    pub async fn retry<T, F>(self, call: impl Fn() -> F) -> kahn_store::Result<T>
-    where
-        F: Future<Output = kahn_store::Result<T>>,
-    {
+    /// Repeats a call, with pauses that grow to a second, and warns of its first failure.
+    pub async fn retry<T, F: Future<Output = Result<T>>>(self, call: impl Fn() -> F) -> Result<T> {
         let (start, mut has_warned) = (Instant::now(), false);
         loop {
             match call().await {
@@ -28,8 +32,7 @@ impl Patience {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!("{error}; trying again");
                     }
-                    let pause = start.elapsed().clamp(Duration::from_millis(20), Duration::from_secs(1));
-                    tokio::time::sleep(pause).await;
+                    sleep(start.elapsed().clamp(Duration::from_millis(20), Duration::from_secs(1))).await;
                 }
                 outcome => return outcome,
             }

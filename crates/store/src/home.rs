@@ -1,0 +1,118 @@
+//! What etcd records of the one store that may use its log, under `kahn/CLUSTER/`.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `place` | where the store is, as JSON |
+//! | `key` | a fingerprint of the cluster's key. Every change to a log is on condition that it is the writer's |
+//!
+//! A store from before these keys has none until a worker, a submission or `kahn init` opens it.
+
+use std::sync::Arc;
+
+use crate::descriptor::Descriptor;
+use crate::etcd::{Client, Compare, Operation, Outcome, Relation, Transaction};
+use crate::files::off_thread;
+use crate::place::Place;
+use crate::{Error, Result};
+
+/// etcd, as one store's logs reach it.
+pub struct Home {
+    pub etcd: Arc<Client>,
+    prefix: String,
+    fingerprint: String,
+    is_recorded: bool,
+}
+
+/// What to do about the record at opening.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Claim {
+    /// Check it, if there is one.
+    None,
+    /// Check it, or make it.
+    IfUnclaimed,
+    /// Check only that the log is there.
+    Disregard,
+    /// Replace it, which shuts out every process that has another key.
+    Replace,
+}
+
+impl Home {
+    pub async fn open(
+        etcd: Arc<Client>,
+        descriptor: &Descriptor,
+        place: &Place,
+        claim: Claim,
+    ) -> Result<Self> {
+        let prefix = format!("kahn/{}/", descriptor.cluster);
+        let mut home =
+            Self { etcd, prefix, fingerprint: descriptor.credentials.fingerprint(), is_recorded: false };
+        let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
+        let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
+        let mut found = home.etcd.transact(Transaction { success: look(), ..Transaction::default() }).await?;
+        found.value(&last).ok_or_else(|| home.lost())?;
+        if claim == Claim::Replace || (claim == Claim::IfUnclaimed && found.value(&key).is_none()) {
+            let json = serde_json::to_vec(place).expect("a place is plain JSON");
+            let record =
+                vec![Operation::put(&key, home.fingerprint.clone()), Operation::put(&place_key, json)];
+            let compare = Vec::from_iter((claim != Claim::Replace).then(|| Compare::absent(&key)));
+            let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
+            found = home.etcd.transact(transaction).await?;
+        }
+        let (Some(recorded), Some(fingerprint)) = (found.value(&place_key), found.value(&key)) else {
+            return Ok(home);
+        };
+        if claim == Claim::Disregard {
+            return Ok(Self { fingerprint: String::from_utf8_lossy(&fingerprint).into(), ..home });
+        }
+        let recorded: Place =
+            serde_json::from_slice(&recorded).map_err(|error| Error::corrupt(&place_key, error))?;
+        let (here, there) = (place.clone(), recorded.clone());
+        let is_here = off_thread(&place.location, move || Ok(here.is(&there))).await?;
+        if !is_here || fingerprint != home.fingerprint {
+            let cause = format!(
+                "this is a copy of the store that was at {}, and {} holds that one's log. If this is to take \
+                 its place, run `kahn init --moved`, or `kahn init --restored` for a backup",
+                recorded.location,
+                home.etcd.place()
+            );
+            return Err(Error::refused(&place.location, cause));
+        }
+        home.is_recorded = true;
+        Ok(home)
+    }
+
+    pub fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    /// Runs a transaction, unless the log is no longer this store's.
+    pub async fn transact(&self, mut transaction: Transaction) -> Result<Outcome> {
+        let [last, key] = ["last", "key"].map(|name| self.key(name));
+        if self.is_recorded {
+            transaction.compare.push(Compare::text(&key, Relation::Equal, self.fingerprint.clone()));
+        }
+        for branch in [&mut transaction.success, &mut transaction.failure] {
+            branch.extend([Operation::get(&last), Operation::get(&key)]);
+        }
+        let outcome = self.etcd.transact(transaction).await?;
+        outcome.value(&last).ok_or_else(|| self.lost())?;
+        if outcome.value(&key).map_or(self.is_recorded, |key| key != self.fingerprint) {
+            return Err(crate::guard::key_replaced(self.etcd.place()));
+        }
+        Ok(outcome)
+    }
+
+    /// Fails if etcd would refuse a write, and writes nothing. A full etcd refuses a put even in a branch that
+    /// is not taken.
+    pub async fn check_room(&self) -> Result<()> {
+        let last = self.key("last");
+        let success = vec![Operation::put(&self.key("unused"), "")];
+        let never = vec![Compare::absent(&last), Compare::text(&last, Relation::Greater, String::new())];
+        self.transact(Transaction { compare: never, success, failure: Vec::new() }).await.map(drop)
+    }
+
+    pub fn lost(&self) -> Error {
+        let cause = "it doesn't hold this store's log: it is the wrong etcd, or has lost its data";
+        Error::corrupt(self.etcd.place(), cause)
+    }
+}

@@ -1,0 +1,141 @@
+//! Setting a store up, and changing where it is or what its key is.
+
+use bytes::Bytes;
+use kahn_transport::Credentials;
+
+use crate::descriptor::Descriptor;
+use crate::error::{At, optional};
+use crate::files::off_thread;
+use crate::guard::Guard;
+use crate::home::Claim;
+use crate::location::Location;
+use crate::log::EtcdLog;
+use crate::site::{Found, MARKS, Root, Save, Site};
+use crate::{Error, Log, Result, Store, http, s3};
+
+/// How to set a store up.
+#[derive(Clone, Debug, Default)]
+pub struct InitOptions {
+    /// The client URLs of the etcd servers that are to hold the log. With none, a directory holds its own.
+    pub etcd: Vec<String>,
+    /// Whether S3 and etcd may be reached over `http://` on other machines.
+    pub is_network_trusted: bool,
+    /// What has happened to an existing store. It gets a new key, which shuts out every process that has it open.
+    pub adoption: Option<Adoption>,
+}
+
+/// Why a store gets a new key.
+#[derive(Clone, Debug)]
+pub enum Adoption {
+    /// Only the key is to change.
+    NewKey,
+    /// This is a whole copy, and the log is to be its own from now on.
+    Moved,
+    /// The log, the objects or both are from a backup. This record is appended before anybody else can.
+    Restored(Bytes),
+}
+
+impl Site {
+    pub async fn init(&self, options: InitOptions) -> Result<Store> {
+        let InitOptions { etcd, is_network_trusted, adoption } = options;
+        let etcd = http::parse_endpoints("etcd", &etcd)?;
+        if !is_network_trusted {
+            self.refuse_plain_http(&etcd)?;
+        }
+        let root = self.root().await?;
+        let mut found = match self.load(&root).await? {
+            Some(found) => found,
+            None if adoption.is_some() => return Err(self.refusal("there is no kahn store here")),
+            None => self.create(&root, &etcd).await?,
+        };
+        found.read_only.clone().map_or(Ok(()), Err)?;
+        if found.descriptor.etcd.is_empty() && !etcd.is_empty() {
+            let cause =
+                "this store keeps its log in its directory, and can't move it to etcd: use a new store";
+            return Err(self.refusal(cause));
+        }
+        let has_new_addresses = !etcd.is_empty() && etcd != found.descriptor.etcd;
+        if has_new_addresses {
+            found.descriptor.etcd = etcd;
+        }
+        if !is_network_trusted {
+            self.refuse_plain_http(&found.descriptor.etcd)?;
+        }
+        if has_new_addresses || adoption.is_some() {
+            found = self.rewrite(&root, found, adoption).await?;
+        }
+        let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
+        store.log().read(u64::MAX).await?;
+        Ok(store)
+    }
+
+    fn refusal(&self, cause: &str) -> Error {
+        Error::refused(&self.location, cause)
+    }
+
+    fn refuse_plain_http(&self, etcd: &[String]) -> Result<()> {
+        let is_bucket = matches!(self.location, Location::S3 { .. });
+        let s3 = if is_bucket { s3::endpoints(&self.settings)? } else { Vec::new() };
+        for (endpoints, harm) in [(&s3[..], "read the cluster's key"), (etcd, "rewrite the log")] {
+            if let Some(url) = endpoints.iter().find(|url| http::is_exposed(url)) {
+                let advice = "Use https://, or pass --trusted-network if only the cluster is on that network";
+                return Err(Error::refused(
+                    url,
+                    format!("over http://, anyone on the network can {harm}. {advice}"),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn create(&self, root: &Root, etcd: &[String]) -> Result<Found> {
+        let fresh = Descriptor::generate(etcd.to_vec());
+        // The log comes first, so that no descriptor names a log that was never made.
+        if !etcd.is_empty() {
+            EtcdLog::create(&self.etcd(&fresh).await?, &fresh.cluster).await?;
+        } else if let Root::S3(_) = root {
+            return Err(self.refusal("an S3 store needs etcd for its log: pass --etcd URL,URL,URL"));
+        }
+        self.save(root, fresh, Save::IfAbsent).await
+    }
+
+    /// Replaces the descriptor, and then what etcd records of it. If it is cut short between the two, the store
+    /// passes for a copy until it is adopted.
+    async fn rewrite(&self, root: &Root, mut found: Found, adoption: Option<Adoption>) -> Result<Found> {
+        let objects = self.objects_of(root).await?;
+        let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
+        let claim = if is_elsewhere { Claim::Disregard } else { Claim::None };
+        match (self.marks(&objects, &found, claim).await?, &adoption) {
+            (None, _) | (_, Some(Adoption::Restored(_))) => {}
+            (Some(marks), Some(Adoption::Moved)) => marks.check_both().await?,
+            (Some(marks), _) => marks.check().await?,
+        }
+        if adoption.is_some() {
+            found.descriptor.credentials = Credentials::generate();
+        }
+        let found = self.save(root, found.descriptor, Save::Replace).await?;
+        let marks = self.marks(&objects, &found, Claim::Replace).await?;
+        let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
+
+        if let (None, Root::Directory(path)) = (&marks, root) {
+            let path = path.join(MARKS);
+            off_thread(&self.location, move || optional(std::fs::remove_dir_all(&path).at(&path))).await?;
+        }
+        let home = marks.as_ref().map(|marks| marks.home.clone());
+        append(&self.assemble(objects, found.clone(), home, Guard::new(None, None))?.log(), record).await?;
+        if let Some(marks) = marks {
+            marks.accept().await?;
+        }
+        Ok(found)
+    }
+}
+
+async fn append(log: &Log, record: Bytes) -> Result<()> {
+    loop {
+        let tail = log.read(1).await?;
+        let last = tail.snapshot.map_or(0, |(index, _)| index) + tail.records.len() as u64;
+        if log.append(last + 1, record.clone()).await? {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Copies, moves, restores, new keys and lost files.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use super::{Fixture, on_every_back_end};
+use crate::etcd::{KeyValue, Operation};
+use crate::site::Site;
+use crate::{Adoption, InitOptions, Result, Store, descriptor};
+
+on_every_back_end!(a_new_key_shuts_running_processes_out, a_store_without_its_descriptor_is_not_a_new_one);
+
+fn copy(from: &Path, to: &Path) -> Site {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    site(to)
+}
+
+fn site(path: &Path) -> Site {
+    Site::new(path.to_str().unwrap(), Default::default()).unwrap()
+}
+
+async fn adopt(site: &Site, adoption: Adoption) -> Result<Store> {
+    site.init(InitOptions { adoption: Some(adoption), ..InitOptions::default() }).await
+}
+
+async fn append(store: &Store, index: u64) {
+    assert!(store.log().append(index, index.to_string().into()).await.unwrap());
+    store.mark_appends().await.unwrap();
+}
+
+fn assert_says<T: std::fmt::Debug>(result: Result<T>, words: &str) {
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains(words) && !error.is_transient(), "{error}");
+}
+
+impl Fixture {
+    async fn back_etcd_up(&self) -> Vec<KeyValue> {
+        self.tamper(|keys| Operation::range(&keys, &format!("{keys}~"))).await.found().cloned().collect()
+    }
+
+    async fn restore_etcd(&self, backup: &[KeyValue]) {
+        self.tamper(|keys| Operation::delete(&keys, &format!("{keys}~"))).await;
+        for KeyValue { key, value } in backup {
+            self.tamper(|_| Operation::put(key, value.clone())).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_with_a_log_of_its_own_is_a_stranger_to_the_original() {
+    let (fixture, elsewhere) = (Fixture::directory().await, tempfile::tempdir().unwrap());
+    append(&fixture.store, 1).await;
+    let copy = copy(fixture.directory.path(), &elsewhere.path().join("copy")).open().await.unwrap();
+    assert_eq!(copy.log().read(1).await.unwrap().records, ["1"]);
+    std::os::unix::fs::symlink(fixture.directory.path(), elsewhere.path().join("link")).unwrap();
+    let linked = site(&elsewhere.path().join("link")).open().await.unwrap();
+    let [original, copy, linked] =
+        [&fixture.store, &copy, &linked].map(|store| store.credentials().fingerprint());
+    assert!(original != copy && original == linked);
+}
+
+#[tokio::test]
+async fn a_copy_gets_the_log_in_etcd_only_by_taking_the_originals_place() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let (original, elsewhere) = (&fixture.store, tempfile::tempdir().unwrap());
+    let stale = copy(fixture.directory.path(), &elsewhere.path().join("stale"));
+    append(original, 1).await;
+    append(original, 2).await;
+    let whole = copy(fixture.directory.path(), &elsewhere.path().join("whole"));
+    for opened in [whole.open().await, whole.open_existing().await, whole.init(Default::default()).await] {
+        assert_says(opened, "kahn init --moved");
+    }
+    assert_says(adopt(&stale, Adoption::Moved).await, "older than the log");
+
+    append(&adopt(&whole, Adoption::Moved).await.unwrap(), 3).await;
+    assert!(original.log().append(4, "late".into()).await.unwrap_err().is_superseded());
+    assert_says(fixture.site.open().await, "is a copy");
+    assert_eq!(whole.open().await.unwrap().log().read(1).await.unwrap().records, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn a_store_from_before_places_is_claimed_by_a_writer_and_not_by_a_reader() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    for key in ["key", "place"] {
+        fixture.tamper(|keys| Operation::delete(&(keys + key), "")).await;
+    }
+    let elsewhere = tempfile::tempdir().unwrap();
+    let copy = copy(fixture.directory.path(), elsewhere.path());
+    copy.open_existing().await.unwrap();
+    append(&fixture.site.open().await.unwrap(), 1).await;
+    assert_says(copy.open_existing().await, "is a copy");
+}
+
+#[tokio::test]
+async fn an_older_etcd_is_noticed_by_all_and_lets_nothing_be_deleted() {
+    for fixture in [Fixture::directory_and_etcd().await, Fixture::s3_and_etcd().await].iter().flatten() {
+        let writer = &fixture.store;
+        append(writer, 1).await;
+        let older = fixture.back_etcd_up().await;
+        writer.put("jobs/x/1", vec!["kept".into()]).await.unwrap();
+        append(writer, 2).await;
+        let (reader, idle, newer) =
+            (fixture.reopen().await, fixture.reopen().await, fixture.back_etcd_up().await);
+        reader.log().read(1).await.unwrap();
+
+        fixture.restore_etcd(&older).await;
+        assert_says(fixture.site.open().await, "kahn init --restored");
+        assert_says(reader.log().read(3).await, "gone back");
+        assert_says(writer.log().append(3, "3".into()).await, "gone back");
+        assert!(writer.superseded().await.is_superseded());
+        assert_says(idle.confirm_current().await, "gone back");
+        assert_says(idle.remove_folder("jobs/x").await, "gone back");
+
+        fixture.restore_etcd(&newer).await;
+        assert_eq!(fixture.reopen().await.log().read(1).await.unwrap().records, ["1", "2"]);
+        fixture.restore_etcd(&older).await;
+        adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+        let store = fixture.reopen().await;
+        assert_eq!(store.log().read(1).await.unwrap().records, ["1", "restored"]);
+        assert_eq!(store.get("jobs/x/1").await.unwrap(), "kept");
+    }
+}
+
+#[tokio::test]
+async fn a_process_that_sees_a_loss_too_recent_for_a_mark_tells_the_next() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    append(&fixture.store, 1).await;
+    append(&fixture.store, 2).await;
+    fixture.tamper(|keys| Operation::put(&(keys + "last"), crate::log::padded(1))).await;
+    assert_says(fixture.store.log().read(3).await, "gone back");
+    assert_says(fixture.site.open().await, "gone back");
+}
+
+async fn a_new_key_shuts_running_processes_out(fixture: Fixture) {
+    let (old, journal) = (&fixture.store, fixture.store.named_log("x/a").await.unwrap());
+    append(old, 1).await;
+    let new = adopt(&fixture.site, Adoption::NewKey).await.unwrap();
+    assert_ne!(new.credentials().fingerprint(), old.credentials().fingerprint());
+    assert!(journal.append(1, "late".into()).await.unwrap_err().is_superseded());
+    assert!(old.log().read(2).await.unwrap_err().is_superseded());
+    append(&fixture.reopen().await, 2).await;
+}
+
+async fn a_store_without_its_descriptor_is_not_a_new_one(fixture: Fixture) {
+    fixture.store.put("jobs/x/1", vec!["kept".into()]).await.unwrap();
+    let files = crate::objects::Objects::open(&fixture.store.0.location, &fixture.settings).unwrap();
+    files.delete(descriptor::NAME).await.unwrap();
+    assert_says(fixture.site.open().await, "has lost its file");
+    assert_says(
+        fixture.site.init(super::on_etcd(super::urls(&fixture.etcd_relays))).await,
+        "has lost its file",
+    );
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_any_file_or_folder_is_read_whole_or_not_at_all() {
+    let fixture = Fixture::directory().await;
+    let logs = async |store: &Store| Ok([store.log(), store.named_log("x/a").await?]);
+    for log in logs(&fixture.store).await.unwrap() {
+        for index in 1..=6 {
+            assert!(log.append(index, "record".into()).await.unwrap());
+        }
+        log.compact(3, "state".into()).await.unwrap();
+    }
+    let whole = fixture.store.log().read(1).await.unwrap();
+    let mut errors = 0;
+    for entry in walkdir::WalkDir::new(&fixture.directory).min_depth(1) {
+        let root = tempfile::tempdir().unwrap();
+        let site = copy(fixture.directory.path(), root.path());
+        let lost = root.path().join(entry.unwrap().path().strip_prefix(&fixture.directory).unwrap());
+        fs::remove_file(&lost).or_else(|_| fs::remove_dir_all(&lost)).unwrap();
+        let read = async {
+            let [own, named] = logs(&site.open().await?).await?;
+            Result::<_>::Ok([own.read(1).await?, named.read(1).await?])
+        };
+        match read.await {
+            Ok(tails) => assert!(tails.iter().all(|tail| *tail == whole), "without {}", lost.display()),
+            Err(error) => errors += usize::from(error.is_corrupt()),
+        }
+    }
+    assert_eq!(errors, 18);
+}
+
+#[tokio::test]
+async fn root_only_reads_another_users_store() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    let fixture = Fixture::directory().await;
+    append(&fixture.store, 1).await;
+    std::os::unix::fs::chown(fixture.directory.path().join(descriptor::NAME), Some(65534), None).unwrap();
+    assert_says(fixture.site.open().await, "sudo -u");
+    let store = fixture.reopen().await;
+    assert_eq!(store.log().read(1).await.unwrap().records, ["1"]);
+    assert!(store.named_log("x/a").await.unwrap().read(1).await.unwrap().records.is_empty());
+    assert_says(store.log().append(2, "2".into()).await, "sudo -u");
+    assert_says(store.put("a", Vec::new()).await, "sudo -u");
+    assert!(!fixture.directory.path().join("logs").exists());
+}
