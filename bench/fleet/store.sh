@@ -42,7 +42,7 @@ init)
         "${AWS_ENDPOINT_URL%%,*}/${bucket%%/*}" --output /dev/null)
     while ((SECONDS < 120)); do
         { "${request[@]}" --head || "${request[@]}" --request PUT; } &&
-            "$KAHN" init --etcd "$(each "$2" http://@:2379)" && exit
+            "$KAHN" init --trusted-network --etcd "$(each "$2" http://@:2379)" && exit
         sleep 2
     done
     echo "the store did not come up" >&2 && exit 1

@@ -23,6 +23,8 @@ pub struct Client {
     changed_at: Instant,
     /// When the leader was last seen to write.
     pub(crate) beat_seen_at: Option<Instant>,
+    /// Why no leader can write to the log, if that is known.
+    pub(crate) log_trouble: Option<String>,
 }
 
 impl Client {
@@ -44,6 +46,7 @@ impl Client {
             ledger: Ledger::default(),
             changed_at: Instant::now(),
             beat_seen_at: None,
+            log_trouble: None,
         };
         client.refresh().await?;
         Ok(client)
@@ -78,6 +81,12 @@ impl Client {
         }
         if index > 0 && self.ledger.beat != beat {
             self.beat_seen_at = Some(Instant::now());
+        }
+        // A leader that cannot write to the log cannot say so there.
+        self.log_trouble = None;
+        if self.ledger.leader.is_some() && self.leader().is_none() {
+            let full = log.check_room().await.err().filter(kahn_store::Error::is_full);
+            self.log_trouble = full.map(|error| format!("the log is full: {error}"));
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use kahn_network::{ProcessId, check_name};
 use kahn_protocol::ledger::Job;
 
-use crate::{Client, Cursor, Selection, bad_input};
+use crate::{Client, Cursor, Damage, Selection, bad_input};
 
 /// Small appends are gathered, since a file is open only while it is written.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -152,7 +152,8 @@ impl Durability {
 }
 
 impl Client {
-    /// Writes the selected bytes of each sink to `NAME.bin` in a directory, and syncs them.
+    /// Writes the selected bytes of each sink to `NAME.bin` in a directory, and syncs them. A damaged sink gets no
+    /// file, and is an error once the others have theirs.
     pub async fn export(&self, job: &Job, selection: &Selection, directory: &Path) -> Result<()> {
         self.export_as(job, selection, directory, Durability::Synced).await
     }
@@ -167,9 +168,14 @@ impl Client {
     ) -> Result<()> {
         let sinks = selection.sinks.iter().map(|id| (*id, job.sinks[id].name.as_str()));
         let mut files = SinkFiles::create(directory, sinks)?;
-        self.read_output(job, selection, &mut Cursor::default(), |sink, bytes| files.append(sink, bytes))
-            .await?;
-        files.finish(durability)
+        let append = |sink, bytes: &[u8]| files.append(sink, bytes);
+        let Err(error) = self.read_output(job, selection, &mut Cursor::default(), append).await else {
+            return files.finish(durability);
+        };
+        let damage = error.downcast::<Damage>()?;
+        files.files.retain(|sink, _| !damage.sinks.contains_key(sink));
+        files.finish(durability)?;
+        Err(anyhow::Error::new(damage).context("only the undamaged sinks were exported"))
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use kahn_protocol::ledger::{self, Chapter, Event, Extent, Job};
 
 use crate::Client;
+use crate::damage::is_damage;
 
 /// What was picked from chapters on the way back is kept up to about this size. The rest is read again.
 const MOST_BYTES_KEPT: usize = if cfg!(test) { 1000 } else { 64 << 20 };
@@ -40,12 +41,16 @@ pub(crate) struct Picked<T> {
     pub needs_earlier: bool,
 }
 
+/// A chapter, or why it is damaged.
+pub(crate) type Found<T> = Result<Picked<T>, String>;
+
 /// Runs on other threads, beside the parsing.
 pub(crate) trait Pick<T>: Fn(&Chapter) -> Picked<T> + Clone + Send + 'static {}
 impl<T, F: Fn(&Chapter) -> Picked<T> + Clone + Send + 'static> Pick<T> for F {}
 
 impl Client {
-    /// Hands over the job's events from `cursor` on, and moves it past them.
+    /// Hands over the job's events from `cursor` on, and moves it past them. If some are damaged, it fails after
+    /// the rest.
     pub async fn read_events(
         &self,
         job: &Job,
@@ -59,64 +64,79 @@ impl Client {
             Picked { numbers, items: events.to_vec(), bytes: events.len() << 10, needs_earlier }
         };
         let mut chapters = std::pin::pin!(self.replay(job, pick).await?);
-        while let Some(Picked { numbers, items, .. }) = chapters.try_next().await? {
-            items.iter().try_for_each(&mut each)?;
-            cursor.0 = numbers.end;
+        let mut damage = None;
+        while let Some(chapter) = chapters.try_next().await? {
+            match chapter {
+                Ok(Picked { numbers, items, .. }) => {
+                    items.iter().try_for_each(&mut each)?;
+                    cursor.0 = numbers.end;
+                }
+                Err(cause) => damage = Some(cause),
+            }
         }
-        Ok(())
+        damage.map_or(Ok(()), |cause| bail!("some of the job's events are lost: {cause}"))
     }
 
     /// What `pick` wants of the job's chapters, oldest first. They are linked from the newest, so this first
-    /// walks back as far as it must, taking more at a time the further it goes.
+    /// walks back as far as it must, taking more at a time the further it goes. Each names many before it,
+    /// so a damaged one is stepped over.
     pub(crate) async fn replay<T: Send + 'static>(
         &self,
         job: &Job,
         pick: impl Pick<T>,
-    ) -> Result<impl Stream<Item = Result<Picked<T>>>> {
+    ) -> Result<impl Stream<Item = Result<Found<T>>>> {
         let recent = pick(&job.recent);
         let mut next = if recent.needs_earlier { job.recent.predecessors() } else { vec![] };
-        let (mut closed, mut kept_bytes, mut first) = (vec![], 0, recent.numbers.start);
+        let (mut closed, mut kept_bytes, mut first) = (vec![], 0, Some(recent.numbers.start));
         while !next.is_empty() {
-            next.truncate(1 + closed.len());
+            let batch = next[..next.len().min(1 + closed.len())].to_vec();
             let read = |extent: Extent| async {
                 anyhow::Ok((self.read_chapter(&extent, pick.clone()).await?, extent))
             };
-            let mut chapters = stream::iter(std::mem::take(&mut next)).map(read).buffered(usize::MAX);
-            while let Some(((picked, predecessors), extent)) = chapters.try_next().await? {
-                ensure!(picked.numbers.end == first, "the job's chapters do not follow on");
-                (first, kept_bytes) = (picked.numbers.start, kept_bytes + picked.bytes);
-                let needs_earlier = picked.needs_earlier;
-                closed.push((
-                    extent,
-                    Some(picked).filter(|picked| kept_bytes <= MOST_BYTES_KEPT || picked.bytes == 0),
-                ));
-                next = if needs_earlier { predecessors } else { vec![] };
-                if !needs_earlier {
-                    break;
-                }
+            let mut chapters = stream::iter(batch).map(read).buffered(usize::MAX);
+            while !next.is_empty()
+                && let Some((chapter, extent)) = chapters.try_next().await?
+            {
+                let kept = match chapter {
+                    Ok((picked, predecessors)) => {
+                        let follows_on = first.is_none_or(|first| picked.numbers.end == first);
+                        ensure!(follows_on, "the job's chapters do not follow on");
+                        (first, kept_bytes) = (Some(picked.numbers.start), kept_bytes + picked.bytes);
+                        next = if picked.needs_earlier { predecessors } else { vec![] };
+                        (kept_bytes <= MOST_BYTES_KEPT || picked.bytes == 0).then_some(Ok(picked))
+                    }
+                    Err(cause) => {
+                        (first, next) = (None, next.split_off(1));
+                        Some(Err(cause))
+                    }
+                };
+                closed.push((extent, kept));
             }
         }
-        let again = move |(extent, kept): (Extent, Option<Picked<T>>)| {
+        let again = move |(extent, kept): (Extent, Option<Found<T>>)| {
             let pick = pick.clone();
             async move {
                 match kept {
-                    Some(picked) => Ok(picked),
-                    None => Ok(self.read_chapter(&extent, pick).await?.0),
+                    Some(found) => Ok(found),
+                    None => Ok(self.read_chapter(&extent, pick).await?.map(|(picked, _)| picked)),
                 }
             }
         };
         let closed = stream::iter(closed.into_iter().rev()).map(again).buffered(MOST_CHAPTERS_AHEAD);
-        Ok(closed.chain(stream::iter([Ok(recent)])))
+        Ok(closed.chain(stream::iter([Ok(Ok(recent))])))
     }
 
     async fn read_chapter<T: Send + 'static>(
         &self,
         extent: &Extent,
         pick: impl Pick<T>,
-    ) -> Result<(Picked<T>, Vec<Extent>)> {
-        let bytes = self.read_extent(extent).await?;
+    ) -> Result<Result<(Picked<T>, Vec<Extent>), String>> {
+        let bytes = match self.read_extent(extent).await {
+            Err(error) if is_damage(&error) => return Ok(Err(format!("{error:#}"))),
+            bytes => bytes?,
+        };
         let parse = move || ledger::decode(&bytes).map(|chapter| (pick(&chapter), chapter.predecessors()));
         let parsed = tokio::task::spawn_blocking(parse).await?;
-        parsed.with_context(|| format!("the chapter {} cannot be read", extent.object))
+        parsed.map(Ok).with_context(|| format!("the chapter {} cannot be read", extent.object))
     }
 }

@@ -15,11 +15,11 @@
 #![forbid(unsafe_code)]
 
 mod client;
+mod damage;
 mod export;
 mod history;
 mod jobs;
 mod output;
-mod patience;
 mod removal;
 mod status;
 mod stopping;
@@ -27,6 +27,7 @@ mod stopping;
 mod tests;
 
 pub use client::Client;
+pub use damage::Damage;
 pub use export::{Durability, SinkFiles};
 pub use history::Cursor;
 pub use kahn_protocol::ledger;
@@ -46,5 +47,6 @@ pub fn bad_input(message: impl std::fmt::Display) -> anyhow::Error {
 
 /// A store that cannot be opened is [`BadInput`] if its location or its settings are wrong.
 pub fn opening_error(error: kahn_store::Error) -> anyhow::Error {
-    if error.is_transient() || error.is_corrupt() { error.into() } else { bad_input(error) }
+    let is_stores_fault = error.is_transient() || error.is_corrupt() || error.is_superseded();
+    if is_stores_fault { error.into() } else { bad_input(error) }
 }

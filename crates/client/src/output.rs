@@ -4,13 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_network::{ProcessId, did_you_mean, stage_of};
 use kahn_protocol::ledger::{Chapter, Job, SavedObject, Segment};
 use kahn_store::{Patience, Store};
 
+use crate::damage::{Progress, is_damage};
 use crate::history::Picked;
 use crate::{Client, Cursor, bad_input};
 
@@ -115,52 +116,88 @@ struct Read {
 }
 
 impl Read {
-    async fn fetch(self, store: Store, patience: Patience) -> Result<Vec<(Segment, Bytes)>> {
+    /// Returns each segment's bytes, or why they are damaged.
+    async fn fetch(self, store: Store, patience: Patience) -> Result<Vec<(Segment, Result<Bytes, String>)>> {
         let Self { object, range: whole, segments } = self;
         let fetched = patience.for_object().retry(|| store.get_range(&object, whole.clone())).await;
-        let fetched = fetched.with_context(|| format!("the object {object} cannot be read"))?;
-        let verify = |(segment, range): (Segment, Range<u64>)| {
-            let bytes =
-                fetched.slice((range.start - whole.start) as usize..(range.end - whole.start) as usize);
+        let fetched = match fetched.with_context(|| format!("the object {object} cannot be read")) {
+            Err(error) if is_damage(&error) => Err(format!("{error:#}")),
+            fetched => Ok(fetched?),
+        };
+        let verify = |segment: &Segment, range: Range<u64>| {
+            let within = |offset: u64| (offset - whole.start) as usize;
+            let bytes = fetched.clone()?.slice(within(range.start)..within(range.end));
             let mut position = segment.from;
             position.advance(&bytes);
-            ensure!(position == segment.to, "bytes {range:?} of the object {object} are corrupt");
-            Ok((segment, bytes))
+            let corrupt = || format!("bytes {range:?} of the object {object} are corrupt");
+            (position == segment.to).then_some(bytes).ok_or_else(corrupt)
         };
-        segments.into_iter().map(verify).collect()
+        Ok(segments.into_iter().map(|(segment, range)| (segment, verify(&segment, range))).collect())
     }
 }
 
 impl Client {
     /// Hands over the selected bytes that were saved from `cursor` on, each sink's in order, and moves it
-    /// past them. A corrupt or missing object is an error, after the bytes before it.
+    /// past them. A sink is handed over up to its first corrupt or missing byte, and the others go on. The error
+    /// is then a [`Damage`](crate::Damage).
     pub async fn read_output(
         &self,
         job: &Job,
         selection: &Selection,
         cursor: &mut Cursor,
+        each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        if *cursor == Cursor::default() {
+            return self.read_on(job, selection, cursor, &mut Progress::from_start(selection), each).await;
+        }
+        let mut progress = Progress::default();
+        self.read_on(job, selection, cursor, &mut progress, each).await?;
+        progress.lost_chapter.map_or(Ok(()), |cause| bail!(cause))
+    }
+
+    async fn read_on(
+        &self,
+        job: &Job,
+        selection: &Selection,
+        cursor: &mut Cursor,
+        progress: &mut Progress,
         mut each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let (wanted, from) = (Arc::new(selection.within(job)), *cursor);
         let chapters = self.replay(job, move |chapter: &Chapter| wanted.pick(chapter, from)).await?;
-        let reads = chapters.map_ok(|picked| stream::iter(picked.items).map(anyhow::Ok)).try_flatten();
-        let mut reads = std::pin::pin!(reads.fuse());
+        let reads = chapters.map_ok(|chapter| {
+            let reads = chapter.map(|picked| picked.items.into_iter().map(Ok).collect());
+            stream::iter(reads.unwrap_or_else(|cause| vec![Err(cause)])).map(anyhow::Ok)
+        });
+        let mut reads = std::pin::pin!(reads.try_flatten().fuse());
         let (mut ahead, mut bytes_ahead) = (VecDeque::new(), 0);
-        loop {
+        while progress.damage.sinks.len() < selection.sinks.len() {
             while ahead.len() < MOST_READS_AHEAD
                 && bytes_ahead < MOST_BYTES_AHEAD
                 && let Some(read) = reads.try_next().await?
             {
-                let length = read.range.end - read.range.start;
-                bytes_ahead += length;
-                ahead.push_back((length, tokio::spawn(read.fetch(self.store.clone(), self.patience))));
+                match read {
+                    Ok(read)
+                        if read.segments.iter().all(|(segment, _)| progress.is_damaged(segment.sink)) => {}
+                    Ok(read) => {
+                        let length = read.range.end - read.range.start;
+                        bytes_ahead += length;
+                        ahead
+                            .push_back((length, tokio::spawn(read.fetch(self.store.clone(), self.patience))));
+                    }
+                    Err(cause) => _ = progress.lost_chapter.get_or_insert(cause),
+                }
             }
             let Some((length, fetching)) = ahead.pop_front() else { break };
             for (segment, bytes) in fetching.await?? {
-                each(segment.sink, &bytes[selection.part_of(&segment)])?;
+                let failure = bytes.as_ref().err().map(String::as_str);
+                if let (true, Ok(bytes)) = (progress.admit(job, selection, &segment, failure), bytes) {
+                    each(segment.sink, &bytes[selection.part_of(&segment)])?;
+                }
             }
             bytes_ahead -= length;
         }
+        progress.conclude(job, selection)?;
         cursor.0 = job.recent.first_output + job.recent.outputs.len() as u64;
         Ok(())
     }
@@ -174,10 +211,10 @@ impl Client {
         mut each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
         self.patience = Patience::ENDLESS;
-        let mut cursor = Cursor::default();
+        let (mut cursor, mut progress) = (Cursor::default(), Progress::from_start(selection));
         loop {
             let job = self.job(name)?;
-            self.read_output(job, selection, &mut cursor, &mut each).await?;
+            self.read_on(job, selection, &mut cursor, &mut progress, &mut each).await?;
             if selection.is_all_saved(job) {
                 return Ok(());
             }

@@ -98,7 +98,10 @@ impl Client {
         let job = self.job(name)?;
         let (state, cause) = match job.state {
             state if state.has_stopped() || self.leader().is_some() => (state, job.cause.as_deref()),
-            state => (if state == JobState::Running { JobState::Paused } else { state }, Some(NO_WORKER)),
+            state => (
+                if state == JobState::Running { JobState::Paused } else { state },
+                Some(self.log_trouble.as_deref().unwrap_or(NO_WORKER)),
+            ),
         };
         let sinks = job.sinks.values().map(|sink| {
             let (ended, stuck) = (sink.ending == Some(Ending::Ended), sink.ending == Some(Ending::Stuck));

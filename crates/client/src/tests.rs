@@ -176,6 +176,47 @@ async fn a_damaged_object_is_named_and_never_read_as_data() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_damaged_chapter_costs_only_its_own_bytes() -> Result<()> {
+    let (directory, mut client) = with_job(1).await?;
+    let mut chapters = vec![];
+    for part in ["a", "b", "c", "d", "e"] {
+        save(&mut client, &[part]).await?;
+        close_chapter(&mut client).await?;
+        chapters.extend(client.job(JOB)?.recent.previous.clone());
+    }
+    let job = client.job(JOB)?;
+    for (lost, chapter) in chapters.iter().enumerate() {
+        let path = directory.path().join("objects").join(&chapter.object);
+        let sound = fs::read(&path)?;
+        fs::write(&path, vec![0; sound.len()])?;
+        for (start, end) in (1..=5).flat_map(|end| (0..end).map(move |start| (start, end))) {
+            let (selection, mut text) =
+                (Selection { bytes: start as u64..end as u64, ..Selection::all(job) }, String::new());
+            let read = client.read_output(job, &selection, &mut Cursor::default(), gather(&mut text)).await;
+            let is_hit = (start..end).contains(&lost);
+            assert_eq!(text, "abcde"[start..if is_hit { lost } else { end }]);
+            assert_eq!(read.is_err_and(|error| error.to_string().contains(&chapter.object)), is_hit);
+        }
+        fs::write(&path, sound)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_gives_every_sink_but_the_damaged_one() -> Result<()> {
+    let (directory, mut client) = with_job(2).await?;
+    let object = save(&mut client, &["left", "right"]).await?;
+    save(&mut client, &["!", "!"]).await?;
+    fs::write(directory.path().join("objects").join(&object), "leptright")?;
+    let (job, out) = (client.job(JOB)?, directory.path().join("out"));
+    let error = format!("{:#}", client.export(job, &Selection::all(job), &out).await.unwrap_err());
+    assert!(error.contains("sink `out_0` cannot be read from byte 0; try `--offset 4`"), "{error}");
+    assert_eq!(fs::read_to_string(out.join("out_1.bin"))?, "right!");
+    assert_eq!(fs::read_dir(&out)?.count(), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn export_writes_a_file_for_each_of_many_sinks() -> Result<()> {
     let (directory, mut client) = with_job(1500).await?;
     let parts: Vec<_> = (0..1499)

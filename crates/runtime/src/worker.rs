@@ -12,7 +12,7 @@ use kahn_core::{Node, NodeConfig};
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::plan::Contact;
-use kahn_store::Store;
+use kahn_store::{Patience, Store};
 use kahn_transport::Listener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -68,7 +68,8 @@ async fn serve(
 ) -> Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
     let store = tokio::select! {
-        store = open_patiently(&config.store) => store?,
+        // A worker may be started before its store, or while that is down.
+        store = Patience::ENDLESS.retry(|| Store::open(&config.store)) => store?,
         _ = terminations.recv() => return Ok(()),
     };
     let credentials = store.credentials();
@@ -101,8 +102,8 @@ async fn serve(
         },
         clock.moment(),
     );
-    let mut driver = Driver::new(store, bulk.clone(), inputs, lanes, runs);
-    let mut arrived = vec![];
+    let mut driver = Driver::new(store.clone(), bulk.clone(), inputs, lanes, runs);
+    let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));
     loop {
         memory::tidy();
         let due = node.advance(clock.moment());
@@ -112,7 +113,10 @@ async fn serve(
             }
             driver.carry_out(action);
         }
-        _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)).await;
+        tokio::select! {
+            _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)) => {}
+            error = &mut superseded => return Err(error.into()),
+        }
         let moment = clock.moment();
         for event in arrived.drain(..) {
             match event {
@@ -131,17 +135,6 @@ async fn drain_when_terminated(mut signals: Signal, inputs: Inputs) {
     inputs.give(Input::Drain);
     _ = tokio::time::timeout(TERMINATION_GRACE, signals.recv()).await;
     inputs.send(Event::Exit);
-}
-
-/// A worker may be started before its store, or while that is down.
-async fn open_patiently(location: &str) -> Result<Store> {
-    loop {
-        match Store::open(location).await {
-            Err(error) if error.is_transient() => tracing::warn!("{error}"),
-            result => return Ok(result?),
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
 }
 
 async fn accept(listener: Listener, peers: Arc<Peers>, inputs: Inputs) {

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-/// A copy of the relevant variables. An empty one counts as unset.
+/// A copy of the relevant variables, without space around them. An empty one counts as unset.
 #[derive(Clone, Default)]
 pub struct Settings(pub BTreeMap<String, String>);
 
 impl Settings {
     pub fn from_environment() -> Self {
         let variables = std::env::vars_os()
-            .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
+            .filter_map(|(name, value)| Some((name.into_string().ok()?, value.to_str()?.trim().to_owned())))
             .filter(|(name, value)| {
                 (name.starts_with("AWS_") || name.starts_with("KAHN_")) && !value.is_empty()
             });

@@ -84,7 +84,7 @@ class Cluster:
             self.start_etcd(hosts[:3])
             self.start_minio(hosts[3:])
             members = ",".join(f"http://{server.host}:2379" for server in self.etcd)
-            await_success(kahn, "init", "--store", self.store, "--etcd", members)
+            await_success(kahn, "init", "--store", self.store, "--etcd", members, "--trusted-network")
         hosts = [self.hosts.add(1 + index) for index in range(layout.workers)]
         for host in hosts:
             if layout.clocks:

@@ -1,14 +1,16 @@
 //! `init` and `worker`: the commands that make a cluster.
 
 use std::net::SocketAddr;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
+use kahn_client::ledger::{self, Change, JobChange, Record};
 use kahn_client::{bad_input, opening_error};
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
-use kahn_store::{InitOptions, Store, is_log_cached};
+use kahn_store::{Adoption, InitOptions, Store, is_log_cached};
 
 use super::StoreArgument;
 use super::watch::Http;
@@ -25,11 +27,36 @@ pub struct Init {
     /// The client URLs of the etcd servers, with commas between; an S3 store needs them
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
+    /// Allow http:// to other machines: nobody but the cluster can reach or watch that network
+    #[arg(long)]
+    trusted_network: bool,
+    /// Replace the cluster's key. Every worker, feeder and capture then exits, and must be started again
+    #[arg(long, group = "adoption")]
+    new_key: bool,
+    /// This is a whole copy of a store, and takes the original's place and log. It gets a new key
+    #[arg(long, group = "adoption")]
+    moved: bool,
+    /// The log or the objects are from a backup: give up what came after it. The store gets a new key
+    #[arg(long, group = "adoption")]
+    restored: bool,
+}
+
+/// A record that keeps later runs clear of the numbers, and so of the objects, of those that the log has lost.
+fn record_of_restore() -> Result<Record> {
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let change = Change::Job(String::new(), JobChange::Begin(now.as_millis() as u64));
+    Ok(Record { author: 0, time: now.as_secs_f64(), changes: vec![change] })
 }
 
 impl Init {
     pub async fn run(self) -> Result<()> {
-        let store = Store::init(&self.store.location, InitOptions { etcd: self.etcd }).await;
+        let adoption = match self {
+            Self { restored: true, .. } => Some(Adoption::Restored(ledger::encode(&record_of_restore()?))),
+            Self { moved: true, .. } => Some(Adoption::Moved),
+            _ => self.new_key.then_some(Adoption::NewKey),
+        };
+        let options = InitOptions { etcd: self.etcd, is_network_trusted: self.trusted_network, adoption };
+        let store = Store::init(&self.store.location, options).await;
         confirm(format!("{} is ready", store.map_err(opening_error)?));
         Ok(())
     }

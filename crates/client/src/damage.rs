@@ -1,0 +1,93 @@
+//! Keeping each sink's output in order as it is read, and saying what damage has cost.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use kahn_network::ProcessId;
+use kahn_protocol::ledger::{Job, Segment};
+
+use crate::Selection;
+
+/// Some sinks' output cannot be read past a point. All of the other sinks' was.
+#[derive(Debug, Default, thiserror::Error)]
+pub struct Damage {
+    /// For each such sink, which bytes are lost and why.
+    pub sinks: BTreeMap<ProcessId, String>,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let first = self.sinks.values().next().map_or("", String::as_str);
+        match self.sinks.len() {
+            0 | 1 => write!(formatter, "{first}"),
+            count => write!(formatter, "{first}; {count} sinks are damaged in all"),
+        }
+    }
+}
+
+/// How far each sink has been handed over.
+#[derive(Default)]
+pub(crate) struct Progress {
+    next: BTreeMap<ProcessId, u64>,
+    /// Why some of the index of output cannot be read.
+    pub lost_chapter: Option<String>,
+    pub damage: Damage,
+}
+
+impl Progress {
+    /// For a reader that begins at the start of the selection. Any other begins wherever its first bytes are.
+    pub fn from_start(selection: &Selection) -> Self {
+        let next = selection.sinks.iter().map(|&sink| (sink, selection.bytes.start)).collect();
+        Self { next, ..Self::default() }
+    }
+
+    pub fn is_damaged(&self, sink: ProcessId) -> bool {
+        self.damage.sinks.contains_key(&sink)
+    }
+
+    /// Returns whether a segment's bytes come next in their sink. `failure` is why they could not be read, if so.
+    pub fn admit(
+        &mut self,
+        job: &Job,
+        selection: &Selection,
+        segment: &Segment,
+        failure: Option<&str>,
+    ) -> bool {
+        let start = segment.from.bytes.max(selection.bytes.start);
+        self.reach(job, segment.sink, start);
+        if let Some(cause) = failure {
+            self.lose(job, segment.sink, start, segment.to.bytes, cause);
+        }
+        self.next.insert(segment.sink, segment.to.bytes.min(selection.bytes.end));
+        !self.is_damaged(segment.sink)
+    }
+
+    /// Fails unless all that is selected and saved has been handed over.
+    pub fn conclude(&mut self, job: &Job, selection: &Selection) -> Result<(), Damage> {
+        for &sink in &selection.sinks {
+            let end = job.sinks[&sink].position.bytes.min(selection.bytes.end).max(selection.bytes.start);
+            self.reach(job, sink, end);
+        }
+        if self.damage.sinks.is_empty() { Ok(()) } else { Err(std::mem::take(&mut self.damage)) }
+    }
+
+    fn reach(&mut self, job: &Job, sink: ProcessId, offset: u64) {
+        let next = *self.next.entry(sink).or_insert(offset);
+        if next != offset {
+            let cause = self.lost_chapter.clone().unwrap_or("the log has changed since it was read".into());
+            self.lose(job, sink, next.min(offset), next.max(offset), &cause);
+        }
+    }
+
+    fn lose(&mut self, job: &Job, sink: ProcessId, start: u64, end: u64, cause: &str) {
+        let name = &job.sinks[&sink].name;
+        let loss =
+            || format!("sink `{name}` cannot be read from byte {start}; try `--offset {end}`: {cause}");
+        self.damage.sinks.entry(sink).or_insert_with(loss);
+    }
+}
+
+/// Whether a read failed for what the store holds, and not for want of an answer.
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<kahn_store::Error>().is_none_or(|error| error.is_corrupt() || error.is_not_found())
+}
