@@ -27,6 +27,8 @@ pub struct Usage {
     pub detector_bytes: u64,
     /// Bytes of tokens sent to other workers.
     pub token_bytes: u64,
+    /// The capacity that queues now have for speed, beyond what they started with or have grown to.
+    pub slack_bytes: u64,
 }
 
 /// Counters for the processes of one kind.
@@ -95,6 +97,7 @@ impl Usage {
         self.detector_nanoseconds += other.detector_nanoseconds;
         self.detector_bytes += other.detector_bytes;
         self.token_bytes += other.token_bytes;
+        self.slack_bytes += other.slack_bytes;
     }
 
     /// For how long the counters have been counting, on average.

@@ -239,6 +239,7 @@ impl Shard {
             shard_nanoseconds: self.running_time(),
             detector_nanoseconds: self.detection.nanoseconds,
             detector_bytes: self.detection.bytes,
+            slack_bytes: self.capacity.slack(),
             ..usage::count(&self.processes, &self.channels, self.job_age())
         }
     }
@@ -275,7 +276,12 @@ impl Shard {
     }
 
     fn keep_house(&mut self) {
-        for queue in self.capacity.review(self.now, &mut self.channels) {
+        for queue in self.capacity.review(
+            self.now,
+            self.agenda.idle_time(self.now),
+            &self.processes,
+            &mut self.channels,
+        ) {
             self.note_room(queue);
         }
         // A sink that is replaying isn't waiting, yet it saves nothing, and that must not go unexplained.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kahn_network::ProcessId;
 use kahn_process::Start;
 use kahn_process::engine::{Blocked, Ending, Quantum};
+use kahn_protocol::directive::Notice;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, Time};
 
 use crate::alarms::Alarm;
@@ -48,6 +49,9 @@ impl Shard {
         self.restore_states(&entering);
         self.attend(clock);
         self.report_growths();
+        if self.capacity.must_stop() && !matches!(self.phase, Phase::Failed) {
+            self.halt(Notice::OutOfMemory);
+        }
         if !matches!(self.phase, Phase::Running { .. }) {
             return Turn::Idle;
         }

@@ -2,24 +2,29 @@
 //!
 //! Whoever raises a share must then tell the queue's writer that there is room.
 
+mod growth;
+mod slack;
+
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
 use kahn_protocol::budget::{Account, Budget, Claim};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
+use self::growth::{Need, Room};
+use self::slack::Meter;
 use crate::channels::{Channels, Far};
-use crate::index::QueueIndex;
+use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{Outbox, Report};
+use crate::processes::{Processes, Wait};
 
 /// A grown queue is reviewed this often, and half as often after each time that shrinking it was a mistake.
 const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
-const LARGE_QUEUE: u64 = 16 << 20;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
-/// With more like queues than this on a worker, each step costs many detections.
-const MANY_ALIKE: u64 = 8;
+/// A tight queue keeps its share while that is no more than this many times the slack that it could use.
+const KEPT_SLACKS: u64 = 4;
 
 /// The memory behind one queue's share, and the share's history.
 #[derive(Default)]
@@ -31,7 +36,13 @@ struct Grant {
     stated: u64,
     /// The share before the last shrink, to go straight back to if the need returns.
     remembered: u64,
+    /// The part of the share that is there for speed.
+    slack: u64,
+    meter: Meter,
+    /// Since when the queue has been watched, the most that it has held, and whether it has been tight.
     reviewed_at: Time,
+    peak: u64,
+    was_tight: bool,
     regrowths: u32,
     /// The position at which it last lacked the memory to grow, and since when.
     refused: Option<(u64, Time)>,
@@ -56,6 +67,8 @@ pub(crate) struct Capacity {
     /// What placement reserved for restored tokens, until they have it.
     for_restored: u64,
     reclaimed_at: Time,
+    /// The time of the last review, and for how long the shard had been idle by then.
+    reviewed: Option<(Time, Time)>,
 }
 
 impl Capacity {
@@ -63,11 +76,28 @@ impl Capacity {
         account.note_granted(0, plan.windows);
         let grants =
             plan.ends.iter().map(|end| Grant { base: end.share, stated: end.stated, ..Grant::default() });
-        Self { grants: grants.collect(), account, for_restored: plan.restored, reclaimed_at: 0 }
+        Self {
+            grants: grants.collect(),
+            account,
+            for_restored: plan.restored,
+            reclaimed_at: 0,
+            reviewed: None,
+        }
     }
 
     pub fn budget(&self) -> &Budget {
         self.account.budget()
+    }
+
+    /// Whether it has overdrawn the budget, and the worker has now come to its cap.
+    #[inline]
+    pub fn must_stop(&self) -> bool {
+        self.account.must_stop()
+    }
+
+    /// The capacity that its queues have for speed.
+    pub fn slack(&self) -> u64 {
+        self.grants.iter().map(|grant| grant.slack).sum()
     }
 
     /// The share for which a queue has memory.
@@ -81,9 +111,9 @@ impl Capacity {
         footprint.grant(grant.granted) + if grant.is_retired { 0 } else { footprint.least() }
     }
 
-    /// A queue's share if that is more than it started with, or else 0.
+    /// A queue's share without its slack, if that is more than it started with, or else 0.
     pub fn grown_share(&self, channels: &Channels, index: QueueIndex) -> u64 {
-        let share = channels[index].share;
+        let share = channels[index].share - self.grants[index].slack;
         if share > self.grants[index].base { share } else { 0 }
     }
 
@@ -112,8 +142,8 @@ impl Capacity {
         let share = share.max(footprint.affordable(grown, held + budget.room_for(Claim::Spare) / 2));
         grant.remembered = if share < grown { grown } else { 0 };
         self.account.note_granted(0, held);
-        if !self.set_share(channels, index, share) {
-            self.set_share(channels, index, 0);
+        if !self.set_share(channels, index, share, None) {
+            self.set_share(channels, index, 0, None);
         }
     }
 
@@ -132,36 +162,30 @@ impl Capacity {
         Raise { least, step, claim, spared }: Raise,
         outbox: &mut Outbox,
     ) -> Option<u64> {
-        let (footprint, alike) = (channels[index].footprint, u64::from(channels[index].alike));
-        let budget = self.account.budget().clone();
-        if 2 * self.cost(channels, index, least.saturating_add(step)) > budget.room()
+        let room = self.budget().room_for(claim);
+        let plenty = if claim == Claim::Needed { room } else { self.budget().room() };
+        if 2 * self.cost(channels, index, least.saturating_add(step)) > plenty
             && now >= self.reclaimed_at + RECLAIM_GAP
         {
-            let squeeze = claim == Claim::Needed && budget.room() < budget.limit() / 4;
+            let squeeze = claim == Claim::Needed && room < self.budget().limit() / 4;
             self.reclaimed_at = now;
             self.reclaim(now, channels, squeeze, spared);
             outbox.reports.push(Report::ShortOfMemory { squeeze });
         }
-        // Refuse a tiny growth of a large queue: it would block again at once, and delay the report.
-        let (grant, position) = (&mut self.grants[index], channels.queue(index).pushed());
-        let refused = grant.refused.filter(|&(at, _)| at == position);
-        if refused.is_some_and(|(_, since)| now >= since + 2 * SECOND)
-            && least >= LARGE_QUEUE
-            && budget.room_for(claim) < least / 16
-        {
-            return None;
-        }
-        grant.refused = refused.or(Some((position, now)));
-        // A fast writer fills whatever it is given, so a step is bold only if every like queue could take it
-        // from memory that no other backlog is promised.
-        let room = budget.room_for(claim);
-        let bold = budget.room_for(Claim::Unclaimed).clamp(room / 16, room / 2) / alike;
-        let careful = step / if alike > MANY_ALIKE { 6 } else { 18 };
-        let step = bold.clamp(careful, step);
-        let wish = least.saturating_add(step).max(grant.remembered);
-        let wish = if least <= grant.stated { wish.min(grant.stated) } else { wish };
-        let spend = if room < budget.limit() / 64 { room } else { room / 2 };
-        let share = footprint.affordable(wish, footprint.grant(grant.granted) + spend).max(least);
+        let (grant, end, budget) = (&mut self.grants[index], &channels[index], self.account.budget());
+        let position = channels.queue(index).pushed();
+        grant.refused.take_if(|&mut (at, _)| at != position);
+        let (_, refused_at) = *grant.refused.get_or_insert((position, now));
+        let Grant { granted, remembered, stated, .. } = *grant;
+        let (footprint, alike, refused_for) = (end.footprint, end.alike.into(), now - refused_at);
+        let share = growth::grown_share(
+            Need { footprint, least, step, granted, remembered, stated, alike, refused_for },
+            Room {
+                claimable: budget.room_for(claim),
+                discretionary: budget.room_for(Claim::Unclaimed),
+                budget: budget.limit(),
+            },
+        )?;
         self.raise_to(now, channels, index, share, claim).then_some(share)
     }
 
@@ -174,14 +198,13 @@ impl Capacity {
         share: u64,
         claim: Claim,
     ) -> bool {
-        if self.cost(channels, index, share) > self.budget().room_for(claim)
-            || !self.set_share(channels, index, share)
-        {
+        if !self.set_share(channels, index, share, Some(claim)) {
             return false;
         }
         let grant = &mut self.grants[index];
         grant.regrowths += u32::from(std::mem::take(&mut grant.remembered) > 0);
-        (grant.reviewed_at, grant.refused) = (now, None);
+        grant.watch_from(now);
+        (grant.slack, grant.refused) = (0, None);
         true
     }
 
@@ -191,19 +214,35 @@ impl Capacity {
         if !channels[index].is_channel() {
             return;
         }
-        if share < before && before > grant.base {
-            grant.remembered = grant.remembered.max(before);
+        // Slack goes first, and is not worth remembering.
+        let needed = before - grant.slack;
+        if share < needed && needed > grant.base {
+            grant.remembered = grant.remembered.max(needed);
         }
-        self.set_share(channels, index, share.min(before));
+        grant.slack = grant.slack.min(share.saturating_sub(needed));
+        self.set_share(channels, index, share.min(before), None);
     }
 
-    fn set_share(&mut self, channels: &mut Channels, index: QueueIndex, share: u64) -> bool {
+    /// Without a claim, it takes whatever room there is.
+    fn set_share(
+        &mut self,
+        channels: &mut Channels,
+        index: QueueIndex,
+        share: u64,
+        claim: Option<Claim>,
+    ) -> bool {
         let (grant, footprint) = (&mut self.grants[index], channels[index].footprint);
         let granted = share.max(grant.granted.min(channels.occupancy(index)));
         let (before, after) = (footprint.grant(grant.granted), footprint.grant(granted));
-        if after < before {
-            self.account.release(before - after);
-        } else if !self.account.try_reserve(after - before) {
+        let is_paid = match claim {
+            _ if after <= before => {
+                self.account.release(before - after);
+                true
+            }
+            Some(claim) => self.account.try_claim(after - before, claim),
+            None => self.account.try_reserve(after - before),
+        };
+        if !is_paid {
             return false;
         }
         grant.granted = granted;
@@ -222,7 +261,8 @@ impl Capacity {
                 continue;
             }
             // A queue that has just grown is plainly needed, and would only have to grow again.
-            let is_needed = end.share > grant.base && now < grant.reviewed_at + 100 * MILLISECOND;
+            let is_needed =
+                end.share - grant.slack > grant.base && now < grant.reviewed_at + 100 * MILLISECOND;
             let in_use = if squeeze && !is_needed { 0 } else { channels.occupancy(index) };
             self.shrink(channels, index, kept.max(in_use));
         }
@@ -236,45 +276,92 @@ impl Capacity {
 
     /// Gives a queue back the share that it started with, once memory is no longer short.
     fn restore_base(&mut self, channels: &mut Channels, index: QueueIndex) -> bool {
-        let (base, budget) = (self.grants[index].base, self.budget());
+        let base = self.grants[index].base;
         channels[index].share < base
             && !channels[index].closed
-            && budget.room() >= budget.limit() / 2
-            && self.cost(channels, index, base) <= budget.room_for(Claim::Unclaimed)
-            && self.set_share(channels, index, base)
+            && !self.budget().is_short()
+            && self.set_share(channels, index, base, Some(Claim::Unclaimed))
     }
 
-    /// The review of every share, once a second. Returns the queues whose shares it has raised.
-    pub fn review(&mut self, now: Time, channels: &mut Channels) -> Vec<QueueIndex> {
-        let mut raised = vec![];
+    /// The review of every share, once a second, of a shard that has been `idle` for so long in all. Returns the
+    /// queues whose shares it has raised.
+    pub fn review(
+        &mut self,
+        now: Time,
+        idle: Time,
+        processes: &Processes,
+        channels: &mut Channels,
+    ) -> Vec<QueueIndex> {
+        let (elapsed, idle) =
+            self.reviewed.replace((now, idle)).map_or((SECOND, idle), |last| (now - last.0, idle - last.1));
+        let (mut raised, mut wishes) = (vec![], vec![]);
         for index in channels.indexes() {
             self.retire_if_over(channels, index);
             if self.restore_base(channels, index) {
                 raised.push(index);
             }
+            let (peak, grant) = (channels.take_peak(index), &mut self.grants[index]);
+            grant.meter.read(channels.queue(index).written_weight(), elapsed);
+            grant.peak = grant.peak.max(peak);
+            let end = &channels[index];
+            if grant.stated == 0 && slack::is_underused(idle, elapsed) && is_tight(index, channels, processes)
+            {
+                grant.was_tight = true;
+                wishes
+                    .push((index, grant.meter.wish(end.share, grant.slack, end.footprint.sizes.heaviest())));
+            }
             self.decay(now, channels, index);
         }
+        // Half is left for the worker's other shards, and for the next review.
+        slack::share_out(&mut wishes, self.budget().room_for(Claim::Unclaimed) / 2);
+        raised.extend(wishes.into_iter().filter_map(|(index, more)| self.add_slack(channels, index, more)));
         raised
+    }
+
+    fn add_slack(&mut self, channels: &mut Channels, index: QueueIndex, more: u64) -> Option<QueueIndex> {
+        let share = channels[index].share + more;
+        let is_added = more > 0
+            && !self.budget().is_short()
+            && self.set_share(channels, index, share, Some(Claim::Unclaimed));
+        is_added.then(|| self.grants[index].slack += more).map(|()| index)
     }
 
     /// Shrinks a grown queue that has stayed nearly empty, or that is full only because its writer is the
     /// faster. If the capacity was needed after all, a deadlock brings it back in one step.
     fn decay(&mut self, now: Time, channels: &mut Channels, index: QueueIndex) {
-        let grant = &mut self.grants[index];
-        if grant.granted <= grant.base {
-            return;
-        }
-        let mut share = channels[index].share;
+        let (grant, end) = (&mut self.grants[index], &channels[index]);
+        let mut share = end.share;
         if now >= grant.reviewed_at + (DECAY_PERIOD << grant.regrowths.min(10)) {
-            let (peak, end) = (channels.take_peak(index), &channels[index]);
             let is_moving = matches!(end.far, Far::Reader(_)) || end.moved_at + SECOND > now;
-            if peak <= share / 4 {
-                share = grant.base.max(2 * peak);
-            } else if is_moving && peak + end.footprint.sizes.heaviest() > share {
+            let is_useful = grant.was_tight && share <= KEPT_SLACKS * grant.meter.useful_slack();
+            if grant.peak <= share / 4 {
+                share = grant.base.max(2 * grant.peak);
+            } else if is_moving && !is_useful && grant.peak + end.footprint.sizes.heaviest() > share {
                 share = grant.base.max(share / 2);
             }
-            grant.reviewed_at = now;
+            grant.watch_from(now);
         }
-        self.shrink(channels, index, share);
+        if grant.granted > grant.base {
+            self.shrink(channels, index, share);
+        }
     }
+}
+
+impl Grant {
+    fn watch_from(&mut self, now: Time) {
+        (self.reviewed_at, self.peak, self.was_tight) = (now, 0, false);
+    }
+}
+
+/// Whether a queue is full while its reader waits for another.
+fn is_tight(index: QueueIndex, channels: &Channels, processes: &Processes) -> bool {
+    let end = &channels[index];
+    let is_full = match end.far {
+        // Credit goes back in lumps, so the writer may be waiting long before the queue is full.
+        Far::Writer(_) => 2 * channels.queue(index).weight() > end.share,
+        _ => channels.is_overfull(index),
+    };
+    let waits_elsewhere =
+        |reader: ProcessIndex| matches!(processes[reader].wait, Wait::Read(awaited) if awaited != index);
+    end.on_cycle && !end.closed && is_full && end.reader.is_some_and(waits_elsewhere)
 }

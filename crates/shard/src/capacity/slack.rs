@@ -1,0 +1,81 @@
+//! Slack: room in a queue that no deadlock needs, and that is there for speed.
+//!
+//! A cycle of queues carries its spare capacity once in each lap, so one that has only just enough is slow. Such a
+//! queue is *tight*: it fills up while its reader waits for some other input, on a thread with nothing to do. Behind
+//! plain backpressure the reader is busy or waits to write, so those queues get no slack.
+
+use kahn_protocol::time::{SECOND, Time};
+
+/// A queue gets room for no more than this much of its traffic, which covers a lap on the slowest network tried.
+const HORIZON: Time = 3 * SECOND;
+/// In one review a share is multiplied by no more than this.
+const STEEPEST_RISE: u64 = 4;
+/// A thread that is idle for less than this part of its time is itself what limits the job.
+const IDLE_PART: Time = 10;
+
+/// The traffic through one queue.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Meter {
+    written: u64,
+    /// Weight in [`HORIZON`], at the highest recent rate. A queue that has filled up is not written for a while.
+    in_horizon: u64,
+}
+
+impl Meter {
+    /// Takes the weight that has been written in all, `elapsed` after the last reading.
+    pub fn read(&mut self, written: u64, elapsed: Time) {
+        let lately = u128::from(written - std::mem::replace(&mut self.written, written));
+        let in_horizon = lately * u128::from(HORIZON) / u128::from(elapsed.max(1));
+        self.in_horizon = (in_horizon as u64).max(self.in_horizon / 4 * 3);
+    }
+
+    /// The most slack that the queue could use.
+    pub fn useful_slack(self) -> u64 {
+        self.in_horizon
+    }
+
+    /// How much more to give a tight queue that has `slack` in its `share`.
+    pub fn wish(self, share: u64, slack: u64, token: u64) -> u64 {
+        self.in_horizon.saturating_sub(slack).min(share.max(token).saturating_mul(STEEPEST_RISE - 1))
+    }
+}
+
+/// Whether a thread had time to spare.
+pub(super) fn is_underused(idle: Time, elapsed: Time) -> bool {
+    idle > elapsed / IDLE_PART
+}
+
+/// Cuts wishes down in proportion, until together they take no more than `room`.
+pub(super) fn share_out<T>(wishes: &mut [(T, u64)], room: u64) {
+    let total: u128 = wishes.iter().map(|&(_, wish)| u128::from(wish)).sum();
+    if total > u128::from(room) {
+        wishes.iter_mut().for_each(|(_, wish)| *wish = (u128::from(*wish) * u128::from(room) / total) as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_that_limits_its_own_rate_rises_to_the_horizon_and_stops() {
+        let (top_rate, lap) = (10_000_000, 0.5);
+        let (mut meter, mut written, mut slack) = (Meter::default(), 0, 0);
+        let mut rates = vec![];
+        for _ in 0..10 {
+            let share = 32_768 + slack;
+            rates.push(top_rate.min((share as f64 / lap) as u64));
+            written += rates[rates.len() - 1];
+            meter.read(written, SECOND);
+            slack += meter.wish(share, slack, 1024);
+        }
+        assert_eq!((rates[4], slack), (top_rate, 3 * top_rate));
+    }
+
+    #[test]
+    fn like_wishes_get_like_parts() {
+        let mut wishes = [('a', 100), ('b', 100), ('c', 200)];
+        share_out(&mut wishes, 100);
+        assert_eq!(wishes, [('a', 25), ('b', 25), ('c', 50)]);
+    }
+}
