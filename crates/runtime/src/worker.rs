@@ -51,12 +51,20 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
     memory::configure(config.memory, budget.clone());
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(config.threads.div_ceil(2) as usize).max_blocking_threads(16).thread_name("io");
+    runtime
+        .worker_threads(config.threads.div_ceil(2) as usize)
+        .max_blocking_threads(16)
+        .thread_keep_alive(memory::BLOCKING_THREAD_LIFE)
+        .thread_name("io");
     // Their sockets stay open until the process ends, so that their closing tells that it has.
     let bulk = ManuallyDrop::new(runtime.on_thread_park(memory::tidy).enable_all().build()?);
     // The node, its links and the log have this thread to themselves. The threads that carry tokens wait for
     // lanes' locks, and on a busy machine a heartbeat would be seconds late behind them.
-    let control = tokio::runtime::Builder::new_current_thread().thread_name("log").enable_all().build()?;
+    let control = tokio::runtime::Builder::new_current_thread()
+        .thread_name("log")
+        .thread_keep_alive(memory::BLOCKING_THREAD_LIFE)
+        .enable_all()
+        .build()?;
     ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), budget, bulk.handle()))
 }
 

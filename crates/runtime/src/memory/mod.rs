@@ -32,13 +32,16 @@ const HOT_CODE_BYTES: u64 = 9 * MIB;
 const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
 /// Giving memory back costs page faults, so a worker that is short of it does that no more often.
 const PURGE_GAP: Duration = Duration::from_millis(250);
+/// How long a thread that makes blocking calls outlives the last. Until it ends, it keeps the pages of whatever it
+/// has read, even once other threads have freed all that.
+pub(crate) const BLOCKING_THREAD_LIFE: Duration = Duration::from_millis(1);
 
 static GAUGE: OnceLock<Mutex<Gauge>> = OnceLock::new();
 /// All the bytes ever allocated, and the count at which the next reading is due.
 static ALLOCATED: AtomicU64 = AtomicU64::new(0);
 static LOOK_AT: AtomicU64 = AtomicU64::new(0);
-/// How often the worker has become idle.
-static RESTS: AtomicU64 = AtomicU64::new(0);
+/// How often every thread has been asked to give back all that it can.
+static PURGES: AtomicU64 = AtomicU64::new(0);
 static IS_CRAMPED: AtomicBool = AtomicBool::new(false);
 
 /// It is used inside the allocator, so none of its methods may allocate.
@@ -60,12 +63,7 @@ struct Gauge {
 
 impl Gauge {
     fn open(memory: u64, budget: Arc<Budget>) -> Option<Self> {
-        let maps = std::fs::read_to_string("/proc/self/maps").ok()?;
-        let range = |line: &str| {
-            let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
-            Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
-        };
-        let code = maps.lines().filter_map(range).find(|range| range.contains(&(rest as fn() as usize)))?;
+        let code = program_pages(&std::fs::read_to_string("/proc/self/maps").ok()?, rest as fn() as usize)?;
         let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
         Some(Self {
             budget,
@@ -98,6 +96,7 @@ impl Gauge {
         let coming = if self.budget.is_overdrawn() { coming.max(self.budget.transient()) } else { coming };
         let mut sizes = self.read()?;
         if resident(sizes) + coming > self.ceiling {
+            PURGES.fetch_add(1, Relaxed);
             collect(true);
             sizes = self.read()?;
         }
@@ -135,9 +134,29 @@ impl Gauge {
 
     /// Most of the program's resident code ran only at start-up, or merely lies near code that did.
     fn drop_code(&self) {
-        // SAFETY: this is a read-only mapping of the executable, whose pages are mapped again when touched.
+        // SAFETY: these pages of the executable have never been written, and are mapped again when touched.
         _ = unsafe { madvise(self.code.start as *mut _, self.code.len(), Advice::LinuxDontNeed) };
     }
+}
+
+/// The mapping of a file that holds the code at `address`, with the constants that lie before it. What follows
+/// has been relocated, and so cannot be read again from the file.
+fn program_pages(maps: &str, address: usize) -> Option<Range<usize>> {
+    let mappings = maps.lines().filter_map(|line| {
+        let [range, access, offset, _, inode] = line.split(' ').take(5).collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let number = |text| usize::from_str_radix(text, 16).ok();
+        let (start, end) = range.split_once('-')?;
+        (inode != "0").then_some((number(start)?..number(end)?, access, number(offset)?, inode))
+    });
+    let mappings: Vec<_> = mappings.collect();
+    let (code, .., file) =
+        mappings.iter().find(|(range, access, ..)| *access == "r-xp" && range.contains(&address))?;
+    let constants = mappings.iter().find(|(range, access, offset, inode)| {
+        (range.end, *access, *offset, inode) == (code.start, "r--p", 0, file)
+    });
+    Some(constants.map_or(code.start, |(range, ..)| range.start)..code.end)
 }
 
 fn with_gauge(act: impl FnOnce(&mut Gauge)) {
@@ -167,10 +186,10 @@ pub(crate) fn configure(memory: u64, budget: Arc<Budget>) {
 /// Lets go of the pages that this thread has emptied. It is cheap enough to call often.
 pub(crate) fn tidy() {
     thread_local!(static TIDIED: Cell<(Instant, u64)> = Cell::new((Instant::now(), 0)));
-    let ((tidied_at, known_rests), rests) = (TIDIED.get(), RESTS.load(Relaxed));
-    if rests > known_rests || tidied_at.elapsed() >= Duration::from_secs(1) {
-        TIDIED.set((Instant::now(), rests));
-        collect(rests > known_rests);
+    let ((tidied_at, known), purges) = (TIDIED.get(), PURGES.load(Relaxed));
+    if purges > known || tidied_at.elapsed() >= Duration::from_secs(1) {
+        TIDIED.set((Instant::now(), purges));
+        collect(purges > known);
     }
 }
 
@@ -211,7 +230,7 @@ pub(crate) fn measure_unused(budget: &Budget) {
 
 /// Gives back all that an idle worker can. Each thread does its part in [`tidy`].
 pub(crate) fn rest() {
-    RESTS.fetch_add(1, Relaxed);
+    PURGES.fetch_add(1, Relaxed);
     with_gauge(|gauge| {
         gauge.has_runs = false;
         gauge.drop_code();
@@ -246,5 +265,18 @@ pub(crate) fn relieve(threads: usize, relocate_tokens: impl FnOnce()) {
         }
         drop(finished);
         std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pages_that_the_file_can_give_again_are_dropped() {
+        let maps = "1000-3000 r--p 00000000 fd:00 7 /bin/kahn\n3000-8000 r-xp 00002000 fd:00 7 /bin/kahn\n\
+                    8000-9000 r--p 00007000 fd:00 7 /bin/kahn\na000-b000 r-xp 00000000 00:00 0 \n";
+        assert_eq!(program_pages(maps, 0x4000), Some(0x1000..0x8000));
+        assert_eq!(program_pages(maps, 0xa800), None);
     }
 }
