@@ -2,11 +2,16 @@
 
 use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kahn_protocol::ledger::{Change, Job};
+use kahn_protocol::ledger::{Change, Job, JobState};
 
+use crate::client::unix_time;
 use crate::{Client, bad_input};
+
+/// After a job is halted, its workers' puts may still arrive for about this long.
+const LATE_PUT_SECONDS: f64 = 2.0;
 
 impl Client {
     /// Forgets a job that has stopped, and deletes all of its objects. The log keeps the job's folder until
@@ -38,7 +43,15 @@ impl Client {
         if is_full(self.store.to_string().as_ref()) && removal(job).is_ok() {
             self.delete_folder(&job.submission.folder).await?;
         }
-        self.change_job(name, removal).await
+        self.change_job(name, removal).await?;
+        if job.state != JobState::Finished && job.origin.is_some() && self.leader().is_some() {
+            let age = unix_time() - job.stopped_at.unwrap_or(0.0);
+            tokio::time::sleep(Duration::from_secs_f64(
+                (LATE_PUT_SECONDS - age).clamp(0.0, LATE_PUT_SECONDS),
+            ))
+            .await;
+        }
+        Ok(())
     }
 
     async fn empty(&mut self, folder: &str) -> Result<()> {

@@ -69,7 +69,7 @@ impl<'a> Repeats<'a> {
         self.0.iter().fold(1, |count, (_, range)| count.saturating_mul(range.first_and_count().1))
     }
 
-    /// The value of each range in each copy.
+    /// The value of each range in each copy, in order of name.
     fn bindings(&self) -> impl Iterator<Item = Vec<(&'a str, u64)>> {
         (0..self.count()).map(|mut copy| {
             let bind = |&(name, range): &(&'a str, Range)| {
@@ -78,7 +78,9 @@ impl<'a> Repeats<'a> {
                 copy /= count;
                 (name, value)
             };
-            self.0.iter().rev().map(bind).collect()
+            let mut values: Vec<_> = self.0.iter().rev().map(bind).collect();
+            values.reverse();
+            values
         })
     }
 }

@@ -135,10 +135,14 @@ impl<'a> Formula<'a> {
     fn evaluate(&self, values: &[(&str, u64)]) -> Result<i128, String> {
         match self {
             Formula::Constant(value) => Ok((*value).into()),
-            Formula::Range(name) => match values.iter().find(|value| value.0 == *name) {
-                Some(&(_, value)) => Ok(value.into()),
-                None => Err(format!("uses `{name}`, but only the ranges in the process's name have a value")),
-            },
+            Formula::Range(name) => {
+                match values.binary_search_by(|value| value.0.cmp(name)).ok().map(|index| values[index]) {
+                    Some((_, value)) => Ok(value.into()),
+                    None => {
+                        Err(format!("uses `{name}`, but only the ranges in the process's name have a value"))
+                    }
+                }
+            }
             Formula::Operation(operator, operands) => {
                 let (left, right) = (operands[0].evaluate(values)?, operands[1].evaluate(values)?);
                 let result = match operator {
