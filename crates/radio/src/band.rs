@@ -46,6 +46,18 @@ impl Default for Band {
     }
 }
 
+impl std::fmt::Display for Band {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "{} MS/s at {} MHz, {} sideband",
+            self.sample_rate / 1e6,
+            self.centre_frequency / 1e6,
+            self.sideband
+        )
+    }
+}
+
 impl Band {
     /// The seeded sky's.
     pub const SEEDED: Self = Self {

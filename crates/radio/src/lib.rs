@@ -31,7 +31,7 @@ pub use band::{Band, Sideband};
 use kahn_dsp::{Ci8, Isa};
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
-pub use observation::{Instrument, Manifest, Observation, RecordingFormat, Site, StormTruth, Truth};
+pub use observation::{Instrument, Manifest, Observation, RecordingFormat, Site, StormTruth, Truth, Tuning};
 
 /// Adds the observation's own kinds. It also uses the general-purpose ones, and `recording`.
 pub fn register(registry: &mut Registry) {

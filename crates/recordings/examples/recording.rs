@@ -10,11 +10,11 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser};
-use kahn_recordings::{BLOCK_SAMPLES, Position, Reader, SAMPLE_RATE, Sample, Selection, Writer};
+use kahn_recordings::{BLOCK_SAMPLES, Faults, Position, Reader, SAMPLE_RATE, Sample, Selection, Writer};
 
 #[derive(Parser)]
 enum Command {
-    /// Writes one stream of a recording to standard output, and what it holds to standard error.
+    /// Writes one stream of a recording to standard output, and what it holds and any faults to standard error.
     Decode(Stream),
     /// Times the decoding of one stream.
     Time(Stream),
@@ -41,8 +41,17 @@ impl Stream {
     /// Gives the number of samples.
     fn decode(self, mut out: impl Write) -> Result<u64> {
         let Self { path, thread, channel, polarization, sample_rate, allow_truncated } = self;
-        let reader =
-            Reader::open(&path, &Selection { thread, channel, polarization, sample_rate, allow_truncated })?;
+        let reader = Reader::open(
+            &path,
+            &Selection {
+                thread,
+                channel,
+                polarization,
+                sample_rate,
+                allow_truncated,
+                ..Selection::default()
+            },
+        )?;
         eprintln!("{}", serde_json::to_string(reader.description())?);
         let samples = reader.description().samples;
         let (mut position, mut block) = (Position::default(), vec![Sample::default(); BLOCK_SAMPLES]);
@@ -50,6 +59,9 @@ impl Stream {
             block.truncate((samples - position.sample()) as usize);
             reader.read(&mut position, &mut block)?;
             out.write_all(bytemuck::cast_slice(&block))?;
+        }
+        if position.faults() != Faults::default() {
+            eprintln!("{}", serde_json::to_string(&position.faults())?);
         }
         out.flush()?;
         Ok(samples)

@@ -19,26 +19,31 @@
 #![forbid(unsafe_code)]
 
 mod dada;
+mod faults;
 mod packing;
+mod player;
 mod reader;
 mod real;
 mod recording;
+mod source_file;
 pub mod vdif;
 mod writer;
 
 use bytemuck::{Pod, Zeroable};
+pub use faults::Faults;
 use kahn_process::{Element, Registry};
-pub use reader::{Description, Position, Reader, Selection};
+pub use player::{Player, Progress};
+pub use reader::{Description, Position, Reader, Selection, is_same_rate};
 pub use real::{REAL_MARGIN, real_to_complex};
 pub use recording::Recording;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-pub use writer::Writer;
+pub use writer::{StatedBand, Writer};
 
 /// The samples in one of an antenna's blocks.
 pub const BLOCK_SAMPLES: usize = 262_144;
 
-/// An antenna's samples per second.
+/// The seeded sky's samples per second, which is also taken for a file that tells none.
 pub const SAMPLE_RATE: u32 = 2_500_000;
 
 /// One complex voltage.
@@ -68,6 +73,20 @@ pub enum Sideband {
     Upper,
     /// Higher frequencies in the samples are lower on the sky.
     Lower,
+}
+
+impl std::fmt::Display for Sideband {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if *self == Self::Upper { "upper" } else { "lower" })
+    }
+}
+
+impl std::str::FromStr for Sideband {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
 }
 
 impl Element for Sample {

@@ -1,13 +1,14 @@
 //! Opens a recording of either format.
 
-use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{SAMPLE_RATE, Sample, dada, vdif};
+use crate::source_file::SourceFile;
+use crate::{Faults, SAMPLE_RATE, Sample, Sideband, dada, vdif};
 
 /// The most bytes that a reader takes from a file at once, and so the longest frame or header.
 pub(crate) const BUFFER_BYTES: usize = 1 << 20;
@@ -15,7 +16,7 @@ pub(crate) const BUFFER_BYTES: usize = 1 << 20;
 /// Files are read in runs of about this size, which stay in the cache until they are unpacked.
 pub(crate) const RUN_BYTES: usize = 128 << 10;
 
-/// A longer hole is taken for a corrupt timestamp, which could otherwise stand for years of zeros.
+/// A longer hole needs much data beyond it, or is taken for a corrupt timestamp, which could stand for years of zeros.
 pub(crate) const LONGEST_GAP_SECONDS: u32 = 60;
 
 /// Which stream of a recording to read, and how.
@@ -31,10 +32,14 @@ pub struct Selection {
     pub sample_rate: Option<f64>,
     /// Whether to read what there is of a file that was cut short, instead of refusing it.
     pub allow_truncated: bool,
+    /// Whether to leave a DADA header's time unread, since it is known to be wrong.
+    pub ignore_start: bool,
+    /// About when it was recorded, in Unix seconds. VDIF's epochs repeat from 2032 on, and this tells them apart.
+    pub near: Option<u64>,
 }
 
 /// What the selected stream holds.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Description {
     /// Its length, gaps included.
     pub samples: u64,
@@ -46,11 +51,51 @@ pub struct Description {
     pub bits: usize,
     /// The time of sample 0, in nanoseconds of Unix time, if the file tells.
     pub start: Option<u64>,
+    /// The middle of its band on the sky, in hertz, if the file tells.
+    pub centre_frequency: Option<f64>,
+    /// Which way its spectrum runs, if the file tells.
+    pub sideband: Option<Sideband>,
+    /// Why what the file says of its band or its time makes no sense. Those are then left out.
+    pub objection: Option<String>,
+    /// Of the length and a few parts of the file, and of those that follow it.
+    pub checksum: u32,
+}
+
+impl Description {
+    /// How many of the file's samples make one complex sample.
+    pub fn samples_per_complex(&self) -> f64 {
+        if self.complex { 1.0 } else { 2.0 }
+    }
+
+    /// Complex samples a second, once real ones are converted. If the file tells no rate, it is [`SAMPLE_RATE`].
+    pub fn complex_rate(&self) -> f64 {
+        self.stored_rate() / self.samples_per_complex()
+    }
+
+    /// Which complex samples come from the file, if sample 0 is at this Unix nanosecond.
+    pub fn span(&self, origin: Option<i128>) -> Range<u64> {
+        let [start, end] = [0, self.samples as i64].map(|at| (self.lead(origin) + at).max(0) as u64);
+        if self.complex { start..end } else { start.div_ceil(2)..end.div_ceil(2) }
+    }
+
+    /// How many of the file's samples would fit between that instant and its start.
+    pub(crate) fn lead(&self, origin: Option<i128>) -> i64 {
+        let nanoseconds = self.start.zip(origin).map_or(0, |(start, origin)| i128::from(start) - origin);
+        (nanoseconds as f64 * 1e-9 * self.stored_rate()).round().clamp(-2e18, 2e18) as i64
+    }
+
+    fn stored_rate(&self) -> f64 {
+        self.sample_rate.unwrap_or(usual_rate(self.complex))
+    }
+}
+
+fn usual_rate(complex: bool) -> f64 {
+    f64::from(if complex { SAMPLE_RATE } else { 2 * SAMPLE_RATE })
 }
 
 /// The Unix nanosecond that is `samples` after another.
-pub(crate) fn instant(nanosecond: u64, samples: u64, sample_rate: Option<f64>) -> Option<u64> {
-    let later = samples as f64 * 1e9 / sample_rate.unwrap_or(SAMPLE_RATE.into());
+pub(crate) fn instant(nanosecond: u64, samples: u64, sample_rate: Option<f64>, complex: bool) -> Option<u64> {
+    let later = samples as f64 * 1e9 / sample_rate.unwrap_or(usual_rate(complex));
     nanosecond.checked_add(later.round() as u64)
 }
 
@@ -58,14 +103,19 @@ pub(crate) fn instant(nanosecond: u64, samples: u64, sample_rate: Option<f64>) -
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     pub(crate) sample: u64,
-    /// The first VDIF frame of the file that is not used up. Gaps keep it from following from `sample`.
-    pub(crate) frame: u64,
+    pub(crate) cursor: vdif::Cursor,
+    pub(crate) faults: Faults,
 }
 
 impl Position {
     /// How many samples come before it.
     pub fn sample(&self) -> u64 {
         self.sample
+    }
+
+    /// What was wrong with the file up to here.
+    pub fn faults(&self) -> Faults {
+        self.faults
     }
 }
 
@@ -85,7 +135,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Tells the format from the file's first bytes, and checks the headers at its start and end.
+    /// Tells the format from the file's first bytes, and checks a sample of its headers.
     pub fn open(path: &Path, selection: &Selection) -> Result<Self> {
         let (stream, description) =
             open_stream(path, selection).with_context(|| format!("cannot read {}", path.display()))?;
@@ -101,11 +151,13 @@ impl Reader {
     /// or beyond the end are zero.
     pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<()> {
         bytemuck::fill_zeroes(samples);
-        match &self.stream {
-            Stream::Vdif(stream) => stream.read(*position, samples).map(|frame| position.frame = frame),
+        let filled = match &self.stream {
+            Stream::Vdif(stream) => stream.read(position, samples),
             Stream::Dada(stream) => stream.read(position.sample, samples),
         }
         .with_context(|| format!("cannot read {}", self.path.display()))?;
+        let expected = self.description.samples.saturating_sub(position.sample).min(samples.len() as u64);
+        position.faults.gap_samples += expected - filled;
         position.sample += samples.len() as u64;
         Ok(())
     }
@@ -116,24 +168,22 @@ fn open_stream(path: &Path, selection: &Selection) -> Result<(Stream, Descriptio
     if let Some(rate) = selection.sample_rate {
         ensure!(rate > 0.0 && rate.is_finite(), "`sample_rate` must be positive, not {rate}");
     }
-    // Asked before opening, which would wait for ever on a pipe.
-    ensure!(path.metadata()?.is_file(), "it is not a regular file");
-    let mut start = Vec::new();
-    File::open(path)?.take(160).read_to_end(&mut start)?;
+    let (file, mut start) = (SourceFile::new(path)?, Vec::new());
+    file.open()?.take(160).read_to_end(&mut start)?;
     let is_card = |card: &[u8]| card.is_ascii() && card.get(8) == Some(&b'=') && !card.contains(&b'\n');
     let (stream, description) = match start[..] {
         [] => bail!("it is empty"),
         [0xed, 0xde, 0xad, 0xab, ..] => bail!("it is a Mark 5B recording; {FORMATS}"),
         _ if start.chunks(80).all(is_card) => bail!("it is a GUPPI raw or FITS file; {FORMATS}"),
         _ if dada::starts_header(&start) => {
-            dada::Stream::open(path, selection).map(|(stream, found)| (Stream::Dada(stream), found))?
+            dada::Stream::open(file, selection).map(|(stream, found)| (Stream::Dada(stream), found))?
         }
-        _ => vdif::Stream::open(path, selection).map(|(stream, found)| (Stream::Vdif(stream), found))?,
+        _ => vdif::Stream::open(file, selection).map(|(stream, found)| (Stream::Vdif(stream), found))?,
     };
     ensure!(description.samples > 0, "it holds no samples");
     if let (Some(stated), Some(given)) = (description.sample_rate, selection.sample_rate) {
         ensure!(
-            is_same_rate(stated, given),
+            is_same_rate(stated, given) || is_same_rate(description.complex_rate(), given),
             "it states {stated} samples a second, but `sample_rate` is {given}"
         );
     }
@@ -143,8 +193,8 @@ fn open_stream(path: &Path, selection: &Selection) -> Result<(Stream, Descriptio
     ))
 }
 
-/// DADA headers round the sampling interval, often to six digits.
-pub(crate) fn is_same_rate(one: f64, other: f64) -> bool {
+/// Whether two sample rates agree. DADA headers round the sampling interval, often to six digits.
+pub fn is_same_rate(one: f64, other: f64) -> bool {
     (one / other - 1.0).abs() < 1e-5
 }
 

@@ -4,17 +4,19 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use jiff::Timestamp;
 use kahn_process::prelude::*;
 
-use crate::reader::{BUFFER_BYTES, is_same_rate};
-use crate::{BLOCK_SAMPLES, Position, Reader, SAMPLE_RATE, Sample, Selection};
+use crate::reader::BUFFER_BYTES;
+use crate::{BLOCK_SAMPLES, Player, Progress, Reader, Sample, Selection};
 
 const SAMPLES: Out<Sample> = Out::new(0, "samples");
 
-/// CPU seconds to read and unpack one sample, from the page cache.
+/// CPU seconds to read and unpack one sample from the page cache, and to make one from real samples.
 const SAMPLE_COST: f64 = 0.5e-9;
+const REAL_SAMPLE_COST: f64 = 8e-9;
 
-/// Plays one stream of a VDIF or DADA file, in blocks of 262,144 complex samples. Missing and invalid
+/// Plays one stream of a VDIF or DADA file, in blocks of 262,144 complex samples. Missing and damaged
 /// frames become zeros. A short last block is filled up with zeros, or left out if it holds nothing else.
 #[derive(Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -30,28 +32,58 @@ pub struct Recording {
     /// The DADA polarization, from 0.
     #[serde(default, alias = "polarisation")]
     pub polarization: usize,
-    /// Samples per second. Without it, a file at any rate but 2.5 MS/s is refused.
+    /// The file's samples per second, real or complex, if it states none. A file that states another is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sample_rate: Option<f64>,
     /// Plays what there is of a file that was cut short, instead of refusing it.
     #[serde(default)]
     pub allow_truncated: bool,
-    /// Lets an observation play it beside recordings whose timestamps start at another time.
+    /// The time of the first sample to play, such as "2027-01-05T14:00:00Z"; by default the file's first. Zeros are
+    /// played until the file starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub start: Option<Timestamp>,
+    /// Takes the file's first sample to be the first of an observation, whatever its timestamps say.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignore_start: bool,
     /// The most blocks to play; by default all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub blocks: Option<u64>,
+    /// The fewest blocks to play, unless `blocks` is less. Zeros follow a file that is shorter.
+    #[serde(default)]
+    pub least_blocks: u64,
     /// Releases blocks by the clock, at this many times real time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pace: Option<f64>,
     /// Asks checkpoints to wait for a multiple of this many blocks, where later stages have least to save.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_blocks: Option<NonZeroU64>,
+    /// Tells the file from another of its name. It is filled in when a job is submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u32>,
     /// Set when the process opens.
     #[serde(skip)]
-    pub reader: Option<Reader>,
+    pub player: Option<Player>,
 }
+
+/// A recording's state.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Playing {
+    progress: Progress,
+    /// Of the file that has been played so far.
+    checksum: Option<u32>,
+    /// The weight of the faults that were last reported.
+    reported: u64,
+}
+
+impl Playing {
+    fn blocks(&self) -> u64 {
+        self.progress.played() / BLOCK_SAMPLES as u64
+    }
+}
+
+const REPLACED: &str =
+    "has been changed or replaced since the job began. Put the old file back, or start a new job";
 
 impl Recording {
     /// Plays all of the first stream of a file.
@@ -59,107 +91,113 @@ impl Recording {
         Self { path: path.into(), ..Self::default() }
     }
 
-    /// Opens the stream, and refuses one that cannot stand for an antenna.
-    pub fn open_reader(&self) -> Result<Reader> {
-        let &Self { thread, channel, polarization, sample_rate, allow_truncated, .. } = self;
-        let selection = Selection { thread, channel, polarization, sample_rate, allow_truncated };
+    /// Opens the stream.
+    pub fn open_player(&self) -> Result<Player> {
+        let &Self {
+            thread, channel, polarization, sample_rate, allow_truncated, start, ignore_start, ..
+        } = self;
+        let near = start.map(|start| start.as_second().max(0) as u64);
+        let selection =
+            Selection { thread, channel, polarization, sample_rate, allow_truncated, ignore_start, near };
         let reader = Reader::open(&self.path, &selection)?;
-        let path = self.path.display();
-        ensure!(reader.description().complex, "{path} holds real samples, but an antenna's are complex");
-        if let Some(rate) = reader.description().sample_rate {
-            ensure!(
-                is_same_rate(rate, self.rate()),
-                "{path} holds {rate} samples a second, but an antenna gives {SAMPLE_RATE}; \
-                 set `sample_rate = {rate}` to play it all the same"
-            );
+        let is_same = self.checksum.is_none_or(|checksum| checksum == reader.description().checksum);
+        ensure!(is_same, "{} {REPLACED}", self.path.display());
+        Ok(Player::new(reader, start.map(Timestamp::as_nanosecond)))
+    }
+
+    fn player(&self) -> &Player {
+        self.player.as_ref().expect("a process is opened before it runs")
+    }
+
+    fn is_same_file(&self, state: &Playing) -> bool {
+        state.checksum.is_none_or(|checksum| checksum == self.player().description().checksum)
+    }
+
+    /// In samples.
+    fn length(&self) -> u64 {
+        self.player().span().end.max(self.least_blocks.saturating_mul(BLOCK_SAMPLES as u64))
+    }
+
+    fn has_ended(&self, state: &Playing) -> bool {
+        self.blocks.is_some_and(|limit| state.blocks() >= limit) || state.progress.played() >= self.length()
+    }
+
+    /// Logs the first fault, each tenfold increase, and the totals.
+    fn report_faults(&self, state: &mut Playing) {
+        let (faults, has_ended) = (state.progress.faults(), self.has_ended(state));
+        if faults.weight() > if has_ended { 0 } else { state.reported.saturating_mul(10) } {
+            let when =
+                if has_ended { "in all".into() } else { format!("up to block {}", state.blocks() - 1) };
+            tracing::warn!("{} is damaged; {when}, {faults}", self.path.display());
+            state.reported = faults.weight();
         }
-        Ok(reader)
     }
-
-    /// The Unix nanosecond of the first sample, if the file can be read and tells, and is to be believed.
-    pub fn start(&self) -> Option<u64> {
-        (!self.ignore_start).then(|| self.open_reader().ok()?.description().start)?
-    }
-
-    /// Refuses recordings that are to be played side by side, if their files start at different times. One that
-    /// cannot be opened is left for its process to refuse.
-    pub fn check_in_step<'a>(recordings: impl IntoIterator<Item = &'a Self>) -> Result<()> {
-        let mut starts = recordings.into_iter().filter_map(|each| Some((each, each.start()?)));
-        let Some((first, first_start)) = starts.next() else { return Ok(()) };
-        for (other, start) in starts {
-            let apart = Duration::from_nanos(start.abs_diff(first_start));
-            ensure!(
-                apart.as_secs_f64() * first.rate() < 0.5,
-                "{} and {} start {apart:?} apart, so their samples would not line up. Cut them to one start; \
-                 or if only a timestamp is wrong, give that input `ignore_start = true` in an array file",
-                first.path.display(),
-                other.path.display()
-            );
-        }
-        Ok(())
-    }
-
-    fn rate(&self) -> f64 {
-        self.sample_rate.unwrap_or(SAMPLE_RATE.into())
-    }
-
-    fn reader(&self) -> &Reader {
-        self.reader.as_ref().expect("a process is opened before it runs")
-    }
-}
-
-fn blocks_before(position: &Position) -> u64 {
-    position.sample() / BLOCK_SAMPLES as u64
 }
 
 impl Kind for Recording {
     const NAME: &str = "recording";
-    type State = Position;
+    const VERSION: u32 = 2;
+    type State = Playing;
     type Input = ();
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         if let Some(pace) = self.pace {
             ensure!(pace > 0.0, "`pace` must be positive, not {pace}");
         }
-        self.open_reader()?;
-        let block = Size::Exactly(BLOCK_SAMPLES * size_of::<Sample>());
-        declare.output(SAMPLES, block).traffic(self.rate() * size_of::<Sample>() as f64);
-        declare.scratch_bytes = BUFFER_BYTES;
-        declare.cost = Some(self.rate() * SAMPLE_COST);
+        let (player, path) = (self.open_player()?, self.path.display());
+        let (description, span) = (player.description(), player.span());
+        let rate = description.complex_rate();
+        if let Some(start) = self.start {
+            ensure!(!self.ignore_start, "`start` cannot be given with `ignore_start`");
+            ensure!(
+                description.start.is_some(),
+                "{path} tells no time, so it cannot be played from a `start`"
+            );
+            ensure!(!span.is_empty(), "{path} ends before `start`, {start}");
+            ensure!(
+                span.start as f64 / rate < 86_400.0,
+                "{path} starts more than a day after `start`, {start}"
+            );
+        }
+        let block_bytes = BLOCK_SAMPLES * size_of::<Sample>();
+        declare.output(SAMPLES, Size::Exactly(block_bytes)).traffic(rate * size_of::<Sample>() as f64);
+        declare.scratch_bytes = BUFFER_BYTES + if description.complex { 0 } else { 2 * block_bytes };
+        declare.cost = Some(rate * if description.complex { SAMPLE_COST } else { REAL_SAMPLE_COST });
         Ok(())
     }
 
     fn open(&mut self) -> Result<()> {
-        self.reader = Some(self.open_reader()?);
+        self.player = Some(self.open_player()?);
         Ok(())
     }
 
-    fn read(&self, position: &Position, reads: &mut Reads) -> Read<()> {
-        let at_limit = self.blocks.is_some_and(|limit| blocks_before(position) >= limit);
-        if at_limit || position.sample() >= self.reader().description().samples {
-            return reads.end();
-        }
-        Ok(())
+    fn read(&self, state: &Playing, reads: &mut Reads) -> Read<()> {
+        // A shorter file in its place must fail the firing, and not end the stream.
+        if self.has_ended(state) && self.is_same_file(state) { reads.end() } else { Ok(()) }
     }
 
-    fn fire(&mut self, position: &mut Position, (): (), writes: &mut Writes) -> Result<()> {
+    fn fire(&mut self, state: &mut Playing, (): (), writes: &mut Writes) -> Result<()> {
+        ensure!(self.is_same_file(state), "{} {REPLACED}", self.path.display());
+        state.checksum = Some(self.player().description().checksum);
         let mut block = Token::zeroed(BLOCK_SAMPLES);
-        self.reader().read(position, block.make_mut())?;
+        self.player().play(&mut state.progress, block.make_mut())?;
+        self.report_faults(state);
         // Blocks are no whole number of VDIF frames, so a file of whole blocks ends in a little padding.
-        let is_short = position.sample() > self.reader().description().samples;
+        let is_short = state.progress.played() > self.length();
         if !is_short || block.iter().any(|&sample| sample != Sample::default()) {
             writes.write(SAMPLES, block);
         }
         Ok(())
     }
 
-    fn due(&self, position: &Position) -> Option<Duration> {
+    fn due(&self, state: &Playing) -> Option<Duration> {
         // A block is due when its last sample would have arrived.
-        let seconds = (position.sample() + BLOCK_SAMPLES as u64) as f64 / self.rate() / self.pace?;
+        let (pace, samples) = (self.pace?, state.progress.played() + BLOCK_SAMPLES as u64);
+        let seconds = samples as f64 / self.player().description().complex_rate() / pace;
         Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
     }
 
-    fn is_cheap_to_save(&self, position: &Position) -> bool {
-        self.checkpoint_blocks.is_none_or(|blocks| blocks_before(position) % blocks == 0)
+    fn is_cheap_to_save(&self, state: &Playing) -> bool {
+        self.checkpoint_blocks.is_none_or(|blocks| state.blocks() % blocks == 0)
     }
 }

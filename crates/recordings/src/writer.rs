@@ -7,12 +7,29 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::{Sample, dada, vdif};
+use crate::{Sample, Sideband, dada, vdif};
+
+/// What a new file says of its band. VDIF has room only for the rate.
+#[derive(Clone, Copy, Debug)]
+pub struct StatedBand {
+    /// Complex samples a second.
+    pub sample_rate: u32,
+    /// In hertz.
+    pub centre_frequency: Option<f64>,
+    /// Which way the spectrum runs.
+    pub sideband: Sideband,
+}
+
+impl From<u32> for StatedBand {
+    fn from(sample_rate: u32) -> Self {
+        Self { sample_rate, centre_frequency: None, sideband: Sideband::Upper }
+    }
+}
 
 #[derive(Debug)]
 enum Format {
     Vdif(vdif::Framer),
-    Dada { sample_rate: u32, payload_bytes: u64 },
+    Dada { band: StatedBand, payload_bytes: u64 },
 }
 
 /// Writes 8+8-bit samples that a [`Reader`](crate::Reader) gives back exactly. The recording is dated
@@ -26,15 +43,14 @@ pub struct Writer {
 
 impl Writer {
     /// Creates a file in the format that its extension names: `vdif` or `dada`. It replaces no file.
-    pub fn create(path: &Path, sample_rate: u32) -> Result<Self> {
+    pub fn create(path: &Path, band: impl Into<StatedBand>) -> Result<Self> {
+        let band @ StatedBand { sample_rate, .. } = band.into();
         let create = || {
             ensure!(sample_rate > 0, "the sample rate must be positive");
             let (format, header) = match path.extension().and_then(|extension| extension.to_str()) {
                 Some("vdif") => (Format::Vdif(vdif::Framer::new(sample_rate)?), Vec::new()),
                 // Until `finish` corrects the size, the file reads as truncated.
-                Some("dada") => {
-                    (Format::Dada { sample_rate, payload_bytes: 0 }, dada::header_for(sample_rate, 1 << 62))
-                }
+                Some("dada") => (Format::Dada { band, payload_bytes: 0 }, dada::header_for(band, 1 << 62)),
                 _ => bail!("its name must end in .vdif or .dada"),
             };
             let mut file = BufWriter::with_capacity(64 << 10, File::create_new(path)?);
@@ -62,9 +78,9 @@ impl Writer {
         let finish = || {
             match format {
                 Format::Vdif(framer) => framer.finish(&mut file).and_then(|()| file.flush())?,
-                Format::Dada { sample_rate, payload_bytes } => {
+                Format::Dada { band, payload_bytes } => {
                     file.flush()?;
-                    file.get_ref().write_all_at(&dada::header_for(sample_rate, payload_bytes), 0)?;
+                    file.get_ref().write_all_at(&dada::header_for(band, payload_bytes), 0)?;
                 }
             }
             file.get_ref().sync_all()

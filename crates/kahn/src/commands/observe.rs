@@ -91,7 +91,8 @@ async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) 
         .await?;
     let candidates: Vec<Candidate> = bytemuck::pod_collect_to_vec(&bytes);
     let pulses: Vec<_> = candidates.iter().filter(|candidate| candidate.confirmed == 1).collect();
-    print(format!("\nconfirmed pulses: {} of {} candidates", pulses.len(), candidates.len()))?;
+    print(format!("\nband: {band}"))?;
+    print(format!("confirmed pulses: {} of {} candidates", pulses.len(), candidates.len()))?;
     for Candidate { time, beam, measure, snr, .. } in pulses.into_iter().take(MOST_PULSES_SHOWN) {
         print(format!(
             "  at {time:.3} s in beam {beam}: dispersion measure {measure:.0}, signal-to-noise {snr:.1}"

@@ -68,6 +68,7 @@ impl Kind for Channelizer {
         let mut voltages = spares::take(BLOCK_SAMPLES);
         let out = cast_slice_mut(voltages.make_mut());
         channelize(selected_isa()?, cast_slice(history), samples, out);
+        super::offset::remove(out);
         if samples.chunks(CHANNELS).any(crate::is_silent) {
             bytemuck::fill_zeroes(out);
         }

@@ -4,6 +4,7 @@ pub mod calibrator;
 pub mod channelizer;
 pub mod gate;
 pub mod generator;
+mod offset;
 pub mod packer;
 pub mod rfi_filter;
 pub mod rfi_reporter;

@@ -7,9 +7,9 @@ use kahn_process::Params;
 use kahn_process::prelude::*;
 
 use super::inputs::Input;
-use super::{Instrument, Site, check_size};
+use super::{Instrument, Site, Tuning, check_size};
 use crate::band::{Band, Sideband};
-use crate::sky::{Catalogue, Field, Layout, Position, Source};
+use crate::sky::{Catalogue, Field, Layout, Source};
 
 const VERSION: u32 = 1;
 const MOST_SOURCES: usize = 64;
@@ -27,6 +27,7 @@ pub struct ArrayFile {
     /// A TOML date and time, or a string that holds one.
     start: Option<toml::Value>,
     sample_rate: Option<f64>,
+    #[serde(alias = "center_frequency")]
     centre_frequency: Option<f64>,
     sideband: Option<Sideband>,
     wideband: Option<bool>,
@@ -39,7 +40,7 @@ pub struct ArrayFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Antenna {
-    position: Position,
+    position: Vec<f64>,
     input: Option<Params>,
 }
 
@@ -59,9 +60,10 @@ struct Beam {
 }
 
 impl ArrayFile {
-    /// Reads and checks a file. A `start` takes the place of its own.
-    pub fn load(path: &Path, integration: u64, start: Option<Timestamp>) -> Result<(Instrument, Vec<Input>)> {
-        let file: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+    /// Reads a file, and gives its antennas' inputs too.
+    pub fn load(path: &Path) -> Result<(Self, Vec<Input>)> {
+        let text = std::fs::read_to_string(path)?;
+        let file: Self = toml::from_str(&text)?;
         ensure!(
             file.version.is_none_or(|version| version == VERSION),
             "this kahn reads only `version = {VERSION}`"
@@ -71,41 +73,58 @@ impl ArrayFile {
         let directory = path.parent().unwrap_or(Path::new("."));
         let input = |(number, antenna): (usize, &Antenna)| {
             ensure!(
-                antenna.position.iter().all(|metres| metres.abs() <= FARTHEST),
-                "antenna {number}: `position` is metres east, north and up from the site, up to 100 km"
+                antenna.position.len() == 3 && antenna.position.iter().all(|metres| metres.abs() <= FARTHEST),
+                "antenna {number}: `position` is three numbers: metres east, north and up from the site, up to 100 km"
             );
             let input = antenna.input.clone().map(|table| Input::parse(table, directory));
             input.unwrap_or(Ok(Input::Generator {})).with_context(|| format!("antenna {number}"))
         };
         let inputs = file.antennas.iter().enumerate().map(input).collect::<Result<Vec<_>>>()?;
-        let has_generator = inputs.iter().any(|input| matches!(input, Input::Generator {}));
-        let wideband = file.wideband.unwrap_or(!has_generator);
-        ensure!(!(wideband && has_generator), "generators give no wideband phases; remove `wideband = true`");
-
-        let site = file.site(start)?;
-        let instrument = Instrument {
-            band: Band::new(file.sample_rate, file.centre_frequency, file.sideband)?,
-            layout: Layout::Listed(file.antennas.iter().map(|antenna| antenna.position).collect()),
-            field: Field::Listed(file.catalogue(site, wideband)?),
-            integration,
-            site: Some(site),
-        };
-        Ok((instrument, inputs))
+        // Parsing text names the line of a fault, but drops the surplus values of a list. This refuses them.
+        text.parse::<toml::Table>()?.try_into::<Self>()?;
+        Ok((file, inputs))
     }
 
-    fn site(&self, start: Option<Timestamp>) -> Result<Site> {
+    pub fn tuning(&self) -> Tuning {
+        Tuning {
+            sample_rate: self.sample_rate,
+            centre_frequency: self.centre_frequency,
+            sideband: self.sideband,
+        }
+    }
+
+    pub fn start(&self) -> Result<Option<Timestamp>> {
+        let text = self.start.as_ref().map(|start| match start {
+            toml::Value::Datetime(start) => start.to_string(),
+            start => start.as_str().unwrap_or_default().to_owned(),
+        });
+        text.map(|text| text.parse().context("`start` must be like 2027-01-05T14:00:00Z")).transpose()
+    }
+
+    /// `is_wideband` holds unless the file says otherwise.
+    pub fn instrument(
+        &self,
+        band: Band,
+        start: Option<Timestamp>,
+        integration: u64,
+        is_wideband: bool,
+    ) -> Result<Instrument> {
+        let site = self.site(start.context("it has no `start`; add one, or give --start")?)?;
+        let position = |antenna: &Antenna| std::array::from_fn(|axis| antenna.position[axis]);
+        Ok(Instrument {
+            band,
+            layout: Layout::Listed(self.antennas.iter().map(position).collect()),
+            field: Field::Listed(self.catalogue(site, self.wideband.unwrap_or(is_wideband))?),
+            integration,
+            site: Some(site),
+        })
+    }
+
+    fn site(&self, start: Timestamp) -> Result<Site> {
         let &Self { latitude, longitude, height, .. } = self;
         ensure!(latitude.abs() <= 90.0, "`latitude` is in degrees, from -90 to 90");
         ensure!(longitude.abs() <= 360.0, "`longitude` is in degrees, from -360 to 360");
         ensure!(height.abs() <= FARTHEST, "`height` is in metres, up to 100 km");
-        let stated = || {
-            let text = match self.start.as_ref().context("it has no `start`; add one, or give --start")? {
-                toml::Value::Datetime(start) => start.to_string(),
-                start => start.as_str().unwrap_or_default().to_owned(),
-            };
-            text.parse().context("`start` must be like 2027-01-05T14:00:00Z")
-        };
-        let start = start.map_or_else(stated, Ok)?;
         Ok(Site { latitude, longitude, height, start: start.as_duration().as_secs_f64() })
     }
 

@@ -44,7 +44,7 @@ impl Input {
         Ok(input)
     }
 
-    pub fn recording(&self) -> Option<&Recording> {
+    pub fn recording_mut(&mut self) -> Option<&mut Recording> {
         if let Self::Recording(recording) = self { Some(recording) } else { None }
     }
 
@@ -66,10 +66,10 @@ impl Input {
             Self::Recording(given) => {
                 let recording = Recording {
                     path: given.path.clone(),
-                    blocks: plan.blocks.or(given.blocks),
+                    blocks: plan.blocks.into_iter().chain(given.blocks).min(),
                     pace: plan.pace.or(given.pace),
                     checkpoint_blocks: NonZeroU64::new(integration),
-                    reader: None,
+                    player: None,
                     ..**given
                 };
                 return network.add(name, recording);
@@ -98,7 +98,10 @@ pub fn recordings_in(directory: &Path) -> Result<Vec<Input>> {
     for entry in directory.read_dir()? {
         let path = entry?.path();
         ensure!(
-            paths.contains(&path) || path.extension().is_none_or(|end| end != "vdif" && end != "dada"),
+            paths.contains(&path)
+                || path
+                    .extension()
+                    .is_none_or(|end| !end.eq_ignore_ascii_case("vdif") && !end.eq_ignore_ascii_case("dada")),
             "{} would not be played: number the recordings from antenna_0, once each and with none left out",
             path.display()
         );

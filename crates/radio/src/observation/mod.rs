@@ -1,24 +1,28 @@
 //! An observation as the command line asks for it.
 
 mod array_file;
-mod doubts;
 mod inputs;
 mod manifest;
+mod recordings;
 mod site;
 mod truth;
+mod tuning;
 mod wiring;
 
 use std::path::{Path, PathBuf};
 
+use jiff::Timestamp;
 use kahn_network::Network;
 use kahn_process::prelude::*;
-use kahn_recordings::{Recording, Writer};
+use kahn_recordings::{StatedBand, Writer};
 
 use self::array_file::ArrayFile;
 use self::inputs::Input;
 pub use self::manifest::{Instrument, Manifest};
+use self::recordings::Recordings;
 pub use self::site::Site;
 pub use self::truth::{StormTruth, Truth};
+pub use self::tuning::Tuning;
 use crate::band::Band;
 use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius};
 use crate::units::FULL_INTEGRATION;
@@ -42,7 +46,7 @@ pub struct Observation {
     /// How many antennas to simulate; the full array has 1200 [default: 48]
     #[arg(long, value_name = "N")]
     pub antennas: Option<usize>,
-    /// Seconds of sky, rounded to blocks of 104.9 ms [default: 60.4, or all of a recording or feed]
+    /// Seconds of sky, rounded to blocks of 262,144 samples [default: 576 blocks, 60.4 s at 2.5 MS/s; or all of the recordings or feeds]
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
     /// Chooses the simulated array and sky
@@ -66,9 +70,12 @@ pub struct Observation {
     /// A TOML file with the site, start time, antennas, sky model and beams of an array of your own
     #[arg(long, value_name = "FILE", conflicts_with_all = ["antennas", "beams"])]
     pub array: Option<PathBuf>,
-    /// The time of the first sample, such as 2027-01-05T14:00:00Z, in place of the array file's
+    /// The time of the first sample, such as 2027-01-05T14:00:00Z, in place of the array file's or the recordings'
     #[arg(long, value_name = "TIME", requires = "array")]
-    pub start: Option<jiff::Timestamp>,
+    pub start: Option<Timestamp>,
+    /// What the antennas sample.
+    #[command(flatten)]
+    pub tuning: Tuning,
 }
 
 impl Default for Observation {
@@ -84,6 +91,7 @@ impl Default for Observation {
             input: None,
             array: None,
             start: None,
+            tuning: Tuning::default(),
         }
     }
 }
@@ -113,6 +121,8 @@ struct Plan {
     /// `None` to go on until an input ends.
     blocks: Option<u64>,
     pace: Option<f64>,
+    /// What the request allows, but probably doesn't mean.
+    doubts: Vec<String>,
 }
 
 impl Plan {
@@ -129,7 +139,7 @@ impl Observation {
 
     /// What the request allows, but probably doesn't mean.
     pub fn doubts(&self) -> Result<Vec<String>> {
-        Ok(doubts::about(&self.plan()?))
+        Ok(self.plan()?.doubts)
     }
 
     /// What generators put in the sky.
@@ -142,16 +152,22 @@ impl Observation {
         /// Antennas that are recorded together share the work on the sky, but each holds a file open.
         const OPEN_FILES: usize = 64;
         let (plan, isa) = (self.plan()?, selected_isa()?);
-        let catalogue = plan.instrument.field.catalogue();
+        let (catalogue, Band { sample_rate, centre_frequency, sideband }) =
+            (plan.instrument.field.catalogue(), plan.instrument.band);
+        ensure!(
+            f64::from(sample_rate as u32) == sample_rate,
+            "{sample_rate} samples a second cannot be recorded"
+        );
+        let band = StatedBand {
+            sample_rate: sample_rate as u32,
+            centre_frequency: Some(centre_frequency),
+            sideband,
+        };
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         for antennas in plan.simulated.chunks(OPEN_FILES) {
-            let create = |antenna: &SimulatedAntenna| {
-                Writer::create(
-                    &format.path(directory, antenna.number),
-                    plan.instrument.band.sample_rate as u32,
-                )
-            };
+            let create =
+                |antenna: &SimulatedAntenna| Writer::create(&format.path(directory, antenna.number), band);
             let mut writers = antennas.iter().map(create).collect::<Result<Vec<_>>>()?;
             for block in 0..plan.simulated_blocks() {
                 for (writer, antenna) in writers.iter_mut().zip(antennas) {
@@ -169,18 +185,46 @@ impl Observation {
             self.pace.is_none_or(|pace| pace > 0.0 && pace.is_finite()),
             "--pace must be a number above 0"
         );
-        let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
-        let (instrument, inputs) = match &self.array {
-            Some(path) => ArrayFile::load(path, self.integration, self.start)
-                .with_context(|| format!("{}", path.display()))?,
-            None => self.seeded(recordings.as_ref().map(Vec::len))?,
-        };
-        let antennas = inputs.len();
-        let inputs = recordings.unwrap_or(inputs);
-        ensure!(inputs.len() == antennas, "--input has {} recordings, for {antennas} antennas", inputs.len());
-        Recording::check_in_step(inputs.iter().filter_map(Input::recording))?;
+        let (file, mut inputs) = self.inputs()?;
+        let has_generator = inputs.iter().any(|input| matches!(input, Input::Generator {}));
+        let has_live = inputs.iter().any(|input| matches!(input, Input::Live {}));
+        let is_all_generated = inputs.iter().all(|input| matches!(input, Input::Generator {}));
+        let (antennas, mut doubts) = (inputs.len(), Vec::new());
 
-        let band = instrument.band;
+        let start = self.start.or(self.in_array_file(file.as_ref().map_or(Ok(None), ArrayFile::start))?);
+        let mut recordings = Recordings::open(&mut inputs, start.unwrap_or_else(Timestamp::now))?;
+        let mut statements = vec![("the command line".to_owned(), self.tuning)];
+        statements.extend(file.iter().map(|file| ("the array file".to_owned(), file.tuning())));
+        statements.extend(recordings.tunings());
+        let tuning = Tuning::agreed(&statements)?;
+        if tuning.lacks_frequency() && !is_all_generated {
+            let lack = "the sample rate is not the seeded sky's, and nothing tells the centre frequency";
+            // The seeded array's positions are not the recordings', so its phases mean nothing at any frequency.
+            ensure!(
+                file.is_none(),
+                "{lack}; give the array file a `centre_frequency` in hertz, and a `sideband`"
+            );
+            doubts.push(format!("{lack}; it is taken to be 150 MHz unless you give --centre-frequency"));
+        }
+        let band = tuning.band()?;
+        tuning.sample_rate.map(|rate| recordings.set_sample_rate(rate)).transpose()?;
+        let is_simulated = has_generator || self.input.is_some() && recordings.are_simulated();
+        let start = recordings.line_up(start, has_live, &mut doubts)?;
+        let instrument = match &file {
+            Some(file) => {
+                self.in_array_file(file.instrument(band, start, self.integration, !is_simulated))?
+            }
+            None => self.seeded(band, antennas)?,
+        };
+        ensure!(
+            !(has_generator && instrument.field.catalogue().wideband),
+            "generators give no wideband phases; remove `wideband = true` from the array file"
+        );
+        if self.seconds.is_none() && has_generator && has_live {
+            let seconds = DEFAULT_BLOCKS as f64 * band.block_seconds();
+            doubts.push(format!("the array's generators end the observation after {seconds:.1} s; give --seconds for a longer one"));
+        }
+
         let blocks = self.seconds.map(|seconds| {
             ensure!(seconds > 0.0 && seconds <= MOST_SECONDS, "--seconds must be above 0 and at most a year");
             Ok(((seconds / band.block_seconds()).round() as u64).max(1))
@@ -190,21 +234,48 @@ impl Observation {
         let simulated = (positions.into_iter().enumerate())
             .map(|(number, position)| SimulatedAntenna { simulation, number, position })
             .collect();
-        Ok(Plan { instrument, inputs, simulated, blocks: blocks.transpose()?, pace: self.pace })
+        Ok(Plan { instrument, inputs, simulated, blocks: blocks.transpose()?, pace: self.pace, doubts })
     }
 
-    fn seeded(&self, recordings: Option<usize>) -> Result<(Instrument, Vec<Input>)> {
-        let antennas = self.antennas.or(recordings).unwrap_or(DEFAULT_ANTENNAS);
+    /// The array file if there is one, and each antenna's input.
+    fn inputs(&self) -> Result<(Option<ArrayFile>, Vec<Input>)> {
+        let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
+        let (file, mut inputs) = match &self.array {
+            Some(path) => {
+                self.in_array_file(ArrayFile::load(path)).map(|(file, inputs)| (Some(file), inputs))?
+            }
+            None => {
+                let antennas =
+                    self.antennas.or(recordings.as_ref().map(Vec::len)).unwrap_or(DEFAULT_ANTENNAS);
+                check_size(antennas, 1)?;
+                (None, (0..antennas).map(|_| Input::Generator {}).collect())
+            }
+        };
+        let Some(recordings) = recordings else { return Ok((file, inputs)) };
+        let (found, antennas) = (recordings.len(), inputs.len());
+        ensure!(found == antennas, "--input has {found} recordings, for {antennas} antennas");
+        if let Some(number) = inputs.iter_mut().position(|input| input.recording_mut().is_some()) {
+            bail!(
+                "the array file names a recording for antenna {number}, and --input names another; give only one"
+            );
+        }
+        Ok((file, recordings))
+    }
+
+    fn in_array_file<T>(&self, result: Result<T>) -> Result<T> {
+        result.with_context(|| self.array.as_deref().unwrap_or(Path::new("")).display().to_string())
+    }
+
+    fn seeded(&self, band: Band, antennas: usize) -> Result<Instrument> {
         let beams = self.beams.unwrap_or(antennas.div_ceil(8).min(FULL_BEAMS));
         check_size(antennas, beams)?;
-        let instrument = Instrument {
-            band: Band::SEEDED,
+        Ok(Instrument {
+            band,
             layout: Layout::Seeded { seed: self.seed, antennas },
             field: Field::Seeded { seed: self.seed, beams },
             integration: self.integration,
             site: None,
-        };
-        Ok((instrument, (0..antennas).map(|_| Input::Generator {}).collect()))
+        })
     }
 }
 

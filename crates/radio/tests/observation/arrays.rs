@@ -64,12 +64,16 @@ fn a_recording_is_found_beside_the_array_file() {
 }
 
 #[test]
-fn recordings_of_another_night_are_doubted() {
+fn recordings_of_another_night_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let recorded_at = |time: &str| {
         let header = format!("HDR_SIZE 4096\nNBIT 8\nNDIM 2\nUTC_START {time}\n");
         std::fs::write(directory.path().join("a.dada"), format!("{header:5000}")).unwrap();
-        array(directory.path(), "{ kind = 'recording', path = 'a.dada' }").doubts().unwrap().concat()
+        array(directory.path(), "{ kind = 'recording', path = 'a.dada' }")
+            .network()
+            .err()
+            .map(|error| error.to_string())
+            .unwrap_or_default()
     };
     assert!(recorded_at("2025-01-06-14:00:00").contains("--start 2025-01-06T14:00:00Z"));
     assert_eq!(["2025-01-05-14:00:00", "2000-01-01-00:00:00"].map(recorded_at), ["", ""]);

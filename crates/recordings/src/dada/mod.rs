@@ -2,6 +2,9 @@
 
 mod header;
 mod stream;
+mod text;
+mod tuning;
 
-pub(crate) use header::{header_for, starts_header};
+pub(crate) use header::header_for;
 pub(crate) use stream::Stream;
+pub(crate) use text::starts_header;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use super::header::{Header, Layout};
 use crate::packing::Packing;
 use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, TRUNCATION_ADVICE, check_choice, instant};
+use crate::source_file::SourceFile;
 use crate::{Description, SAMPLE_RATE, Sample, Selection};
 
 /// The most headers in a stream: a night of files of three seconds.
@@ -18,7 +19,7 @@ const MOST_SEGMENTS: usize = 16_384;
 /// The samples that follow one header.
 #[derive(Debug)]
 struct Segment {
-    path: Arc<Path>,
+    file: Arc<SourceFile>,
     file_offset: u64,
     first_sample: u64,
     samples: u64,
@@ -40,16 +41,19 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub fn open(path: &Path, selection: &Selection) -> Result<(Self, Description)> {
-        let first = Header::read(&File::open(path)?, 0).context("the header at byte 0")?;
-        let Layout { complex, channels, polarizations, polarization_fastest, sample_rate } = first.layout;
-        let &Selection { thread, channel, polarization, allow_truncated, .. } = selection;
+    pub fn open(file: SourceFile, selection: &Selection) -> Result<(Self, Description)> {
+        let first = Header::read(&file.open()?, 0, selection.ignore_start).context("the header at byte 0")?;
+        let layout
+        @ Layout { complex, channels, polarizations, polarization_fastest, sign_flip, sample_rate } =
+            first.layout;
+        let (sequels, mut checksum) = (later_files(&file.path, first.observation_offset)?, file.checksum);
+        let &Selection { thread, channel, polarization, .. } = selection;
         ensure!(thread.is_none(), "DADA has no `thread`; choose a `polarization` or a `channel`");
         check_choice("channel", channel, channels)?;
         check_choice("polarization", polarization, polarizations)?;
         let mut this = Self {
             first,
-            packing: Packing { bits: 8, complex, streams: channels * polarizations, sign_flip: 0 },
+            packing: Packing { bits: 8, complex, streams: channels * polarizations, sign_flip },
             stream: if polarization_fastest {
                 channel * polarizations + polarization
             } else {
@@ -57,15 +61,31 @@ impl Stream {
             },
             segments: Vec::new(),
         };
-        this.add_file(path, allow_truncated)?;
-        for later in later_files(path, first.observation_offset)? {
-            this.add_file(&later, allow_truncated)
-                .with_context(|| format!("its sequel {}", later.display()))?;
+        this.add_file(file, selection)?;
+        for path in sequels {
+            let added = SourceFile::new(&path).and_then(|file| {
+                checksum = checksum.rotate_left(1) ^ file.checksum;
+                this.add_file(file, selection)
+            });
+            added.with_context(|| format!("its sequel {}", path.display()))?;
         }
         let samples = this.segments.last().map_or(0, Segment::end);
-        let earlier = first.observation_offset / this.step_bytes();
-        let start = first.observation_start.and_then(|start| instant(start, earlier, sample_rate));
-        Ok((this, Description { samples, sample_rate, complex, bits: 8, start }))
+        let earlier = this.first.observation_offset / this.step_bytes();
+        let tuning = this.first.tuning.clone().unwrap_or_default();
+        let description = Description {
+            samples,
+            sample_rate,
+            complex,
+            bits: 8,
+            start: tuning
+                .start
+                .and_then(|start| instant(start, earlier, sample_rate.or(selection.sample_rate), complex)),
+            centre_frequency: tuning.centre_of(channel, &layout),
+            sideband: tuning.sideband(),
+            objection: this.first.tuning.clone().err(),
+            checksum,
+        };
+        Ok((this, description))
     }
 
     fn step_bytes(&self) -> u64 {
@@ -73,13 +93,12 @@ impl Stream {
     }
 
     /// A file has more than one header if those of a sequence were joined.
-    fn add_file(&mut self, path: &Path, allow_truncated: bool) -> Result<()> {
-        ensure!(path.is_file(), "it is not a regular file");
-        let (file, path) = (File::open(path)?, Arc::from(path));
+    fn add_file(&mut self, source: SourceFile, selection: &Selection) -> Result<()> {
+        let (file, source) = (source.open()?, Arc::new(source));
         let mut offset = 0;
         loop {
             offset = self
-                .add_segment(&path, &file, offset, allow_truncated)
+                .add_segment(&source, &file, offset, selection)
                 .with_context(|| format!("the header at byte {offset}"))?;
             if offset >= file.metadata()?.len() {
                 return Ok(());
@@ -90,21 +109,22 @@ impl Stream {
     /// Gives the offset at which the segment ends.
     fn add_segment(
         &mut self,
-        path: &Arc<Path>,
+        source: &Arc<SourceFile>,
         file: &File,
         offset: u64,
-        allow_truncated: bool,
+        selection: &Selection,
     ) -> Result<u64> {
         ensure!(self.segments.len() < MOST_SEGMENTS, "it follows {MOST_SEGMENTS} others, which is too many");
-        let header = Header::read(file, offset)?;
+        let header = Header::read(file, offset, selection.ignore_start)?;
         let (layout, expected) = (header.layout, self.first.layout);
         ensure!(layout == expected, "it has {layout:?}, but the first has {expected:?}");
+        ensure!(header.tuning == self.first.tuning, "its FREQ, BW or UTC_START is not that of the first");
         let file_offset = offset + header.header_bytes;
         let mut bytes = file.metadata()?.len().saturating_sub(file_offset);
         if let Some(stated) = header.stated_bytes {
             let is_whole = bytes >= stated || bytes + header.header_bytes == stated;
             ensure!(
-                is_whole || allow_truncated,
+                is_whole || selection.allow_truncated,
                 "FILE_SIZE is {stated}, but the samples are truncated after {bytes} bytes; {TRUNCATION_ADVICE}"
             );
             let mut sizes = [stated, stated.saturating_sub(header.header_bytes)].into_iter();
@@ -113,11 +133,11 @@ impl Stream {
         }
         let step = self.step_bytes();
         ensure!(
-            bytes % step == 0 || allow_truncated,
+            bytes % step == 0 || selection.allow_truncated,
             "its {bytes} bytes are truncated within a time step of {step}; {TRUNCATION_ADVICE}"
         );
         let first_sample = self.place(header.observation_offset)?;
-        let segment = Segment { path: path.clone(), file_offset, first_sample, samples: bytes / step };
+        let segment = Segment { file: source.clone(), file_offset, first_sample, samples: bytes / step };
         if self.segments.last().is_none_or(|last| segment.end() > last.end()) {
             self.segments.push(segment);
         }
@@ -145,25 +165,28 @@ impl Stream {
         Ok(sample)
     }
 
-    /// Unpacks the segments that overlap `samples`. Where two hold the same time, the later one counts.
-    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<()> {
+    /// Unpacks the segments that overlap `samples`, and gives how many samples they held. Where two hold the same
+    /// time, the later one counts.
+    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<u64> {
+        let (mut filled, mut reached) = (0, from);
         let (to, step) = (from + samples.len() as u64, self.step_bytes() as usize);
         let run_samples = (RUN_BYTES / step).max(1);
         let mut buffer = vec![0; run_samples * step];
         let unread = &self.segments[self.segments.partition_point(|segment| segment.end() <= from)..];
         for segment in unread.iter().take_while(|segment| segment.first_sample < to) {
-            let file = File::open(&segment.path).with_context(|| segment.path.display().to_string())?;
+            let file = segment.file.open().with_context(|| segment.file.path.display().to_string())?;
             let (low, high) = (segment.first_sample.max(from), segment.end().min(to));
+            (filled, reached) = (filled + high - low.max(reached), high);
             let mut offset = segment.file_offset + (low - segment.first_sample) * step as u64;
             for part in samples[(low - from) as usize..(high - from) as usize].chunks_mut(run_samples) {
                 let run = &mut buffer[..part.len() * step];
                 file.read_exact_at(run, offset)
-                    .with_context(|| format!("byte {offset} of {}", segment.path.display()))?;
+                    .with_context(|| format!("byte {offset} of {}", segment.file.path.display()))?;
                 self.packing.unpack(run, self.stream, 0, part);
                 offset += run.len() as u64;
             }
         }
-        Ok(())
+        Ok(filled)
     }
 }
 

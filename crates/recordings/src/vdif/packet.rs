@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use super::FrameHeader;
 
 /// The sequence number that the VDIF Transport Protocol puts before each frame.
-const VTP_BYTES: usize = 8;
+pub(super) const VTP_BYTES: usize = 8;
 
 /// The frame in a datagram, which may have VTP's prefix.
 pub fn strip_vtp(packet: &[u8]) -> &[u8] {

@@ -1,233 +1,238 @@
 //! One channel of one thread, with each frame put where its timestamp says.
+//!
+//! Frames whose times rise, and that later frames do not contradict, are in order, and always get their slots. Any
+//! other frame can only fill a slot that those leave empty, and only if it lies near.
 
-use std::collections::BTreeSet;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 
-use super::file::FrameFile;
-use super::{FrameHeader, unix_second};
-use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, check_choice, instant};
-use crate::{Description, Position, Sample, Selection};
+use super::FrameFormat;
+use super::extent::{self, Extent};
+use super::file::{Frame, Frames, find_format};
+use super::packet::VTP_BYTES;
+use super::thread::{REORDER_FRAMES, Thread};
+use crate::reader::{TRUNCATION_ADVICE, check_choice};
+use crate::source_file::SourceFile;
+use crate::{Description, Faults, Position, Sample, Selection};
 
-/// How many valid frames at the start of a file are searched for a thread, and how many invalid ones at
-/// either end can add to its length.
-const MOST_SURVEYED: usize = 16_384;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Time {
-    second: u32,
-    number: u32,
+/// How far a file has been read. Gaps keep it from following from the sample.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    /// The first byte that is not used up.
+    offset: u64,
+    /// The end of the last frame that was in order, and the slot after it.
+    last_end: u64,
+    next_slot: i64,
 }
 
-impl Time {
-    fn of(header: &FrameHeader) -> Self {
-        Self { second: header.second, number: header.number }
-    }
-}
-
-impl std::fmt::Display for Time {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "number {} of second {}", self.number, self.second)
-    }
-}
-
-/// The frames near one end of a file.
-#[derive(Default)]
-struct Survey {
-    /// The first valid frame met of each thread, with its index.
-    threads: Vec<(u64, FrameHeader)>,
-    times: BTreeSet<Time>,
-}
-
-impl Survey {
-    /// Reads headers until all threads seem to have had their turns, and the wanted one is among them.
-    fn new(
-        frames: &FrameFile,
-        file: &File,
-        indices: impl Iterator<Item = u64>,
-        wanted: Option<u16>,
-        most_valid: usize,
-    ) -> Result<Self> {
-        let (mut survey, mut valid) = (Self::default(), 0);
-        for index in indices {
-            let Some(header) = frames.header(file, index)? else { continue };
-            if survey.times.len() < MOST_SURVEYED {
-                survey.times.insert(Time::of(&header));
-            }
-            if header.invalid {
-                continue;
-            }
-            if survey.find(header.thread).is_none() {
-                survey.threads.push((index, header));
-            }
-            valid += 1;
-            let has_wanted = wanted.is_none_or(|thread| survey.find(thread).is_some());
-            if (has_wanted && valid >= 8 * survey.threads.len()) || valid == most_valid {
-                break;
-            }
-        }
-        Ok(survey)
-    }
-
-    fn find(&self, thread: u16) -> Option<(u64, FrameHeader)> {
-        self.threads.iter().copied().find(|(_, header)| header.thread == thread)
-    }
-
-    /// The times met that are too near to `time` to be corrupt, in order.
-    fn near(&self, time: Time) -> impl DoubleEndedIterator<Item = Time> {
-        let is_near = move |other: &Time| other.second.abs_diff(time.second) <= LONGEST_GAP_SECONDS;
-        self.times.iter().copied().filter(is_near)
-    }
-}
+/// A frame and its slot, counted from the start of the recording.
+type Placed = (i64, Frame);
 
 #[derive(Debug)]
 pub(crate) struct Stream {
-    frames: FrameFile,
-    /// The thread's first valid frame.
-    first: FrameHeader,
+    file: SourceFile,
+    format: FrameFormat,
+    thread: Thread,
     channel: usize,
-    start: Time,
-    end: Time,
-    /// Unknown only if the file stays within one second, where it does not matter.
-    frames_per_second: Option<u64>,
+    extent: Range<i64>,
+    first_offset: u64,
 }
 
 impl Stream {
-    pub fn open(path: &Path, selection: &Selection) -> Result<(Self, Description)> {
-        let file = File::open(path)?;
-        let frames = FrameFile::new(path, &file, selection.allow_truncated)?;
+    pub fn open(file: SourceFile, selection: &Selection) -> Result<(Self, Description)> {
+        let opened = file.open()?;
+        let format = find_format(&opened, file.bytes)?;
+        let frames = &mut Frames::in_runs(&opened, file.bytes, format).headers();
+        if let Some(Frame { offset, .. }) = frames.cut_frame()?.filter(|_| !selection.allow_truncated) {
+            let (rest, whole) = (file.bytes - offset, format.frame_bytes as u64);
+            let number = offset / whole;
+            bail!(
+                "frame {number} at byte {offset}: it is truncated after {rest} of its {whole} bytes; {TRUNCATION_ADVICE}"
+            );
+        }
         ensure!(selection.polarization == 0, "VDIF has no `polarization`; choose a `thread` or a `channel`");
-        check_choice("channel", selection.channel, frames.format.channels)?;
+        check_choice("channel", selection.channel, format.channels)?;
 
-        let head = Survey::new(&frames, &file, 0..frames.frames, selection.thread, MOST_SURVEYED)?;
-        let threads: BTreeSet<u16> = head.threads.iter().map(|(_, header)| header.thread).collect();
-        let thread = selection.thread.unwrap_or(*threads.first().context("it has no valid frame")?);
-        let Some((first_index, first)) = head.find(thread) else {
-            bail!("it has no thread {thread}; its threads are {threads:?}");
-        };
-        let tail = Survey::new(&frames, &file, (0..frames.frames).rev(), Some(thread), usize::MAX)?;
-        let (last_index, last) = tail.find(thread).context("it changed while it was read")?;
-        let (first_time, last_time) = (Time::of(&first), Time::of(&last));
-        ensure!(
-            first_time <= last_time,
-            "{}: it is {last_time}, earlier than its thread's first frame, {first_time}",
-            frames.place(last_index)
-        );
-        // Other threads and invalid frames count here, so that threads stay in step if one starts late.
-        let start = head.near(first_time).next().map_or(first_time, |time| time.min(first_time));
-        let end = tail.near(last_time).next_back().map_or(last_time, |time| time.max(last_time));
-
-        let known_rate = first.sample_rate().map(|rate| rate as f64).or(selection.sample_rate);
-        let frames_per_second = match known_rate {
-            Some(rate) => Some(whole_frames(rate, frames.frame_samples)?),
-            None if start.second == end.second => None,
-            None => Some(count_frames_per_second(&frames, &file, first_index)?),
-        };
-        let stream = Self { frames, first, channel: selection.channel, start, end, frames_per_second };
-        stream.slot(&first).with_context(|| stream.frames.place(first_index))?;
-        stream.slot(&last).with_context(|| stream.frames.place(last_index))?;
-        let FrameFile { format, frame_samples, .. } = stream.frames;
-        let samples = (stream.frames_until(end) + 1).checked_mul(frame_samples).filter(|&all| all < 1 << 62);
-        let sample_rate = frames_per_second.map(|frames| (frames * frame_samples) as f64);
-        let second = unix_second(first.epoch, start.second);
+        let thread = Thread::find(frames, selection)?;
+        let Extent { slots: extent, first_offset } = extent::find(frames, &thread)?;
+        let samples = ((extent.end - extent.start) as u64).checked_mul(thread.frame_samples);
         let description = Description {
-            start: instant(second * 1_000_000_000, u64::from(start.number) * frame_samples, sample_rate),
-            samples: samples.context("its timestamps span an impossible time")?,
-            sample_rate,
+            samples: samples
+                .filter(|&all| all < 1 << 62)
+                .context("its timestamps span an impossible time")?,
+            sample_rate: thread.sample_rate(),
             complex: format.complex,
             bits: format.bits,
+            start: thread.start_of(extent.start, format.complex),
+            centre_frequency: None,
+            sideband: thread.sideband(),
+            objection: None,
+            checksum: file.checksum,
         };
-        Ok((stream, description))
+        Ok((Self { file, format, thread, channel: selection.channel, extent, first_offset }, description))
     }
 
-    /// Unpacks the frames that overlap `samples`, and gives the index of the first that is not used up.
-    pub fn read(&self, position: Position, samples: &mut [Sample]) -> Result<u64> {
-        let FrameFile { format, frame_samples, frames: count, .. } = self.frames;
-        let file = File::open(&self.frames.path)?;
-        let (from, to) = (position.sample, position.sample + samples.len() as u64);
-        let run_frames = (RUN_BYTES / format.frame_bytes).max(1);
-        let mut buffer = vec![0; run_frames * format.frame_bytes];
-        // The frame at `position` was checked against its forerunner by the read that stopped at it.
-        let mut previous: Option<FrameHeader> = None;
-        for run_start in (position.frame..count).step_by(run_frames) {
-            let run = &mut buffer[..run_frames.min((count - run_start) as usize) * format.frame_bytes];
-            file.read_exact_at(run, self.frames.offset(run_start))
-                .with_context(|| self.frames.place(run_start))?;
-            for (index, frame) in (run_start..).zip(run.chunks_exact(format.frame_bytes)) {
-                let header = self.frames.check(frame, index)?;
-                let Some(header) =
-                    header.filter(|header| !header.invalid && header.thread == self.first.thread)
-                else {
-                    continue;
-                };
-                let slot = check_order(previous.replace(header), &header).and_then(|()| self.slot(&header));
-                let begins = slot.with_context(|| self.frames.place(index))? * frame_samples;
-                let (low, high) = (begins.max(from), (begins + frame_samples).min(to));
-                if low < high {
-                    let part = &mut samples[(low - from) as usize..(high - from) as usize];
-                    format.unpack(frame, self.channel, (low - begins) as usize, part);
-                }
-                if begins + frame_samples > to {
-                    return Ok(index);
+    /// Unpacks the frames that overlap `samples`, and gives how many samples they held.
+    pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<u64> {
+        let Position { sample: from, cursor, faults } = position;
+        let (from, to, frame_samples) = (*from, *from + samples.len() as u64, self.thread.frame_samples);
+        let slots = self.extent.end - self.extent.start;
+        let [first, first_whole, end] =
+            [from / frame_samples, from.div_ceil(frame_samples), to.div_ceil(frame_samples)]
+                .map(|slot| slots.min(slot as i64));
+        let file = self.file.open()?;
+        let frames = &mut Frames::in_runs(&file, self.file.bytes, self.format);
+        let (mut filled, mut begun) = (0, 0);
+        let mut unpack = |frames: &mut Frames, (slot, frame): Placed| {
+            let begins = slot as u64 * frame_samples;
+            let (low, high) = (begins.max(from), (begins + frame_samples).min(to));
+            if low < high && frame.header.is_valid(self.channel) {
+                let part = &mut samples[(low - from) as usize..(high - from) as usize];
+                self.format.unpack(frames.contents(&frame)?, self.channel, (low - begins) as usize, part);
+                (filled, begun) = (filled + high - low, begun + i64::from(slot >= first_whole));
+            }
+            anyhow::Ok(())
+        };
+        loop {
+            let next = self.next_in_order(frames, cursor, faults, end)?;
+            let empty = cursor.next_slot.max(first)..next.map_or(end, |(slot, _)| slot.min(end));
+            if !empty.is_empty() {
+                for stray in self.strays(&mut frames.headers(), cursor, next.map(|(slot, _)| slot), empty)? {
+                    faults.reordered_frames += u64::from(stray.0 >= first_whole);
+                    unpack(frames, stray)?;
                 }
             }
+            let Some((slot, frame)) = next else { break };
+            unpack(frames, (slot, frame))?;
+            if (slot as u64 + 1) * frame_samples > to {
+                break;
+            }
+            *cursor = Cursor { offset: frame.end(), last_end: frame.end(), next_slot: slot + 1 };
         }
-        Ok(count)
+        faults.missing_frames += (end - first_whole - begun) as u64;
+        Ok(filled)
     }
 
-    /// How many frames of the thread, present or not, come before this one.
-    fn slot(&self, header: &FrameHeader) -> Result<u64> {
-        let (time, Self { start, end, first, .. }) = (Time::of(header), self);
-        ensure!(header.epoch == first.epoch, "its epoch is {}, not {}", header.epoch, first.epoch);
-        ensure!(header.station == first.station, "its station is {}, not {}", header.station, first.station);
-        ensure!((start..=end).contains(&&time), "it is {time}, but the file runs from {start} to {end}");
-        if let Some(frames) = self.frames_per_second {
-            ensure!(u64::from(time.number) < frames, "it is {time}, but a second has only {frames} frames");
+    /// The slot of a valid frame of the thread, if its time is within the recording.
+    fn place(&self, frame: &Frame) -> Option<Placed> {
+        let slot = self.thread.slot(&frame.header).filter(|slot| self.extent.contains(slot))?;
+        Some((slot - self.extent.start, *frame))
+    }
+
+    /// The slot that a frame here would have if none had been lost or added since the last that was in order.
+    fn slot_in_step(&self, cursor: &Cursor, frame: &Frame) -> i64 {
+        cursor.next_slot + self.thread.frames_in(frame.offset - cursor.last_end)
+    }
+
+    /// Moves the cursor up to the next frame that is in order, and counts what it passes. It gives up among invalid
+    /// frames that are well beyond slot `end`, since those can go on for hours.
+    fn next_in_order(
+        &self,
+        frames: &mut Frames,
+        cursor: &mut Cursor,
+        faults: &mut Faults,
+        end: i64,
+    ) -> Result<Option<Placed>> {
+        loop {
+            let frame = frames.next(cursor.offset, u64::MAX)?;
+            let skipped = frame.map_or(self.file.bytes, |frame| frame.offset) - cursor.offset;
+            faults.junk_bytes += if skipped == VTP_BYTES as u64 { 0 } else { skipped };
+            cursor.offset += skipped;
+            let Some(frame) = frame else { return Ok(None) };
+            if let Some((slot, _)) = self
+                .place(&frame)
+                .filter(|&(slot, _)| slot >= cursor.next_slot && frame.offset >= self.first_offset)
+            {
+                let follows_on = slot == cursor.next_slot && slot > 0;
+                if follows_on || !self.is_contradicted(&mut frames.headers(), cursor, (slot, frame))? {
+                    return Ok(Some((slot, frame)));
+                }
+            }
+            if frame.header.invalid {
+                let slot = self.slot_in_step(cursor, &frame);
+                let claimed = self.thread.claimed_slot(&frame.header).map(|slot| slot - self.extent.start);
+                if claimed.is_some_and(|claimed| claimed >= slot) && slot > end + 2 * REORDER_FRAMES {
+                    return Ok(None);
+                }
+            }
+            // With one thread, a frame that names another is damaged.
+            if frame.header.thread == self.thread.id || self.thread.threads == 1 {
+                *if frame.header.invalid {
+                    &mut faults.invalid_frames
+                } else {
+                    &mut faults.misplaced_frames
+                } += 1;
+            }
+            cursor.offset = frame.end();
         }
-        Ok(self.frames_until(time))
     }
 
-    fn frames_until(&self, time: Time) -> u64 {
-        let whole_seconds = u64::from(time.second - self.start.second) * self.frames_per_second.unwrap_or(0);
-        (whole_seconds + u64::from(time.number)).saturating_sub(self.start.number.into())
-    }
-}
-
-fn check_order(previous: Option<FrameHeader>, header: &FrameHeader) -> Result<()> {
-    let Some(previous) = previous else { return Ok(()) };
-    let (before, time) = (Time::of(&previous), Time::of(header));
-    ensure!(time != before, "it repeats {time} of its thread");
-    ensure!(time > before, "it is {time}, out of order after {before} of its thread");
-    ensure!(
-        time.second - before.second <= LONGEST_GAP_SECONDS,
-        "it is {time}, more than {LONGEST_GAP_SECONDS} s after {before} of its thread"
-    );
-    Ok(())
-}
-
-fn whole_frames(sample_rate: f64, frame_samples: u64) -> Result<u64> {
-    let frames = sample_rate / frame_samples as f64;
-    ensure!(
-        frames.fract() == 0.0 && (1.0..=f64::from(1 << 24)).contains(&frames),
-        "{sample_rate} samples a second make {frames} of its frames, which VDIF cannot number"
-    );
-    Ok(frames as u64)
-}
-
-/// For a file that states no rate: one more than the highest frame number met, up to the end of the first
-/// second that frame `from` is followed into.
-fn count_frames_per_second(frames: &FrameFile, file: &File, from: u64) -> Result<u64> {
-    let (mut first_second, mut highest) = (None, 0);
-    for index in from..frames.frames {
-        let Some(header) = frames.header(file, index)?.filter(|header| !header.invalid) else { continue };
-        // Two ends of a second are seen, so that one lost frame does not shorten them all.
-        if header.second > *first_second.get_or_insert(header.second) + 1 {
-            break;
+    /// For a frame that comes first, or skips some slots: whether later frames go back and carry on as if it had not.
+    fn is_contradicted(&self, frames: &mut Frames, cursor: &Cursor, (slot, frame): Placed) -> Result<bool> {
+        let mut following = |from: u64, count: i64| {
+            frames.all(from, from + self.thread.bytes_for(count), |it| self.place(it))
+        };
+        let skipped = cursor.next_slot..=slot;
+        // The last of the slots that it and its successors take without a break.
+        let (mut last, near) = (slot, following(frame.end(), REORDER_FRAMES)?);
+        for (index, &(later, ref other)) in near.iter().enumerate() {
+            let goes_back =
+                skipped.contains(&later) || (self.slot_in_step(cursor, other)..=last).contains(&later);
+            // A single frame that goes back is only late.
+            if goes_back && near.get(index + 1).is_none_or(|&(then, _)| then == later + 1 || then <= last) {
+                return Ok(true);
+            }
+            last += i64::from(later == last + 1);
         }
-        highest = highest.max(header.number);
+        // A clock can be wrong for a long time.
+        let jump = slot - self.slot_in_step(cursor, &frame);
+        let distances = std::iter::successors(Some(REORDER_FRAMES), |distance| Some(2 * distance));
+        let places = distances.map(|distance| frame.offset + self.thread.bytes_for(distance));
+        for from in places.take_while(|&from| jump > REORDER_FRAMES && from < self.file.bytes) {
+            if let [(later, ref other), (then, _), ..] = following(from, 4)?[..]
+                && then == later + 1
+                && (skipped.contains(&later) || (later - self.slot_in_step(cursor, other)).abs() <= 1)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
-    Ok(u64::from(highest) + 1)
+
+    /// Frames for `empty` slots, from around the last frame that was in order and the `next`. Of two for one slot,
+    /// the one nearer to its place counts.
+    fn strays(
+        &self,
+        frames: &mut Frames,
+        cursor: &Cursor,
+        next: Option<i64>,
+        empty: Range<i64>,
+    ) -> Result<Vec<Placed>> {
+        let (mut nearest, reach) =
+            (BTreeMap::<i64, (i64, Frame)>::new(), self.thread.bytes_for(2 * REORDER_FRAMES));
+        let after = (cursor.offset, next.unwrap_or(self.extent.end - self.extent.start));
+        for (offset, expected) in [(cursor.last_end, cursor.next_slot), after] {
+            if empty.start > expected + REORDER_FRAMES || empty.end < expected - REORDER_FRAMES {
+                continue;
+            }
+            let is_wanted =
+                |(slot, _): &Placed| empty.contains(slot) && (slot - expected).abs() <= REORDER_FRAMES;
+            let wanted = |frame: &Frame| self.place(frame).filter(is_wanted);
+            for (slot, frame) in frames.all(offset.saturating_sub(reach), offset + reach, wanted)? {
+                let distance = (slot - expected - self.thread.frames_in(frame.offset)
+                    + self.thread.frames_in(offset))
+                .abs();
+                if distance <= REORDER_FRAMES && nearest.get(&slot).is_none_or(|&(best, _)| distance < best) {
+                    nearest.insert(slot, (distance, frame));
+                }
+            }
+            if nearest.len() as i64 == empty.end - empty.start {
+                break;
+            }
+        }
+        Ok(nearest.into_iter().map(|(slot, (_, frame))| (slot, frame)).collect())
+    }
 }

@@ -1,10 +1,14 @@
-use kahn_recordings::Selection;
+use kahn_recordings::{Reader, Selection, Sideband};
 
 use crate::{Folder, assert_refused, real_parts};
 
-/// The first value of a key counts, so `keys` overrides the rest.
+/// `keys` override the usual ones.
 pub fn dada(keys: &str, payload: &[u8]) -> Vec<u8> {
-    let mut bytes = format!("HEADER       DADA\n{keys}\nHDR_SIZE 256\nNBIT 8\nTSAMP 0.4\n").into_bytes();
+    let usual = [("HDR_SIZE", "256"), ("NBIT", "8"), ("TSAMP", "0.4")]
+        .into_iter()
+        .filter(|(key, _)| !keys.contains(key));
+    let usual: String = usual.map(|(key, value)| format!("{key} {value}\n")).collect();
+    let mut bytes = format!("HEADER       DADA\n{keys}\n{usual}").into_bytes();
     bytes.resize(256, 0);
     [&bytes, payload].concat()
 }
@@ -73,10 +77,73 @@ fn a_bad_header_names_its_key() {
         ("HDR_SIZE 4096", "truncated after 260 of its 4096 bytes"),
         ("TSAMP 0", "TSAMP must be positive"),
         ("INSTRUMENT MKBF", "order of its own"),
+        ("INSTRUMENT MKBFRo", "MKBFRo stores samples in an order of its own"),
+        ("NPOL 1 2", "NPOL cannot be \"1 2\""),
+        ("NPOL=2", "NPOL cannot be \"=2\""),
+        ("NPOL 1\nnpol 2", "NPOL is both"),
+        ("NANT 2", "NANT is 2"),
+        ("STATE Intensity", "STATE is"),
+        ("ENCODING FLOAT", "ENCODING is"),
         ("FILE_SIZE 8", "truncated after 4 bytes"),
         ("NCHAN 3", "truncated within a time step"),
     ];
     for (keys, cause) in faults {
         assert_refused(&Folder::new().file("a", &dada(keys, &[1; 4])), &Selection::default(), cause);
+    }
+}
+
+#[test]
+fn offset_binary_codes_are_obeyed() {
+    let bytes = dada("ENCODING OFFSETBINARY", &[0, 129]);
+    assert_eq!(real_parts(&Folder::new().file("a", &bytes), &Selection::default()), [-128, 1]);
+}
+
+#[test]
+fn each_channel_has_its_own_band() {
+    let folder = Folder::new();
+    let band = |keys: &str, channel| {
+        let reader = Reader::open(
+            &folder.file("a", &dada(keys, &[1; 8])),
+            &Selection { channel, ..Selection::default() },
+        );
+        let found = reader.unwrap().description().clone();
+        (found.complex_rate(), found.centre_frequency, found.sideband, found.objection.unwrap_or_default())
+    };
+    let right = |rate, centre, sideband| (rate, Some(centre), Some(sideband), String::new());
+    assert_eq!(band("NDIM 2\nFREQ 408\nBW -10\nNCHAN 4", 0), right(2.5e6, 411.75e6, Sideband::Lower));
+    assert_eq!(band("NDIM 2\nFREQ 408\nBW 10\nNCHAN 4", 2), right(2.5e6, 409.25e6, Sideband::Upper));
+    assert_eq!(band("FREQ 1400\nBW 3\nTSAMP 0.166667", 0), right(3e6, 1400e6, Sideband::Upper));
+    assert_eq!(band("NDIM 2\nFREQ 320.1\nBW 16\nTSAMP unset", 0), right(16e6, 320.1e6, Sideband::Upper));
+    let objections = [
+        ("BW 16", "TSAMP gives 2500000 samples a second, but BW and NCHAN give 16000000"),
+        ("FREQ 1.4 GHz", "FREQ cannot be"),
+        ("FREQ 408000000", "FREQ is in megahertz"),
+        ("DSB 0", "DSB is 0"),
+        ("UTC_START 5/1/2027", "UTC_START must be like"),
+        ("UTC_START 2027-01-05-14:00:00\nMJD_START 61409.5833333333", "different times"),
+    ];
+    for (keys, cause) in objections {
+        let (.., objection) = band(&format!("NDIM 2\n{keys}"), 0);
+        assert!(objection.contains(cause), "{objection}");
+    }
+}
+
+#[test]
+fn a_start_counts_to_a_fraction_of_a_second() {
+    let starts = [
+        "UTC_START 2026-03-01-22:00:00.25",
+        "UTC_START 2026-03-01T22:00:00.25Z\nMJD_START 61100.91667",
+        "UTC_START 2026-03-01-22:00:00\nPICOSECONDS 250000000000",
+        "UTC_START 2026-03-01-22:00:00\nOBS_OFFSET 1250000",
+        "UTC_START 2026-03-01-22:00:00\nMJD_START 61100.916669560185185",
+        "MJD_START 61100.916669560185185",
+    ];
+    for keys in starts {
+        let folder = Folder::new();
+        let reader = Reader::open(
+            &folder.file("a", &dada(&format!("NDIM 2\n{keys}"), &[1; 8])),
+            &Selection::default(),
+        );
+        assert_eq!(reader.unwrap().description().start, Some(1_772_402_400_250_000_000), "{keys}");
     }
 }

@@ -1,10 +1,10 @@
+use std::f64::consts::TAU;
 use std::time::Duration;
 
 use anyhow::Result;
 use kahn_process::engine::{Blocked, OutputPort, Ports, Process, Queue, TokenSizes};
 use kahn_process::{PortCounts, Registry};
-use kahn_recordings::vdif::FrameHeader;
-use kahn_recordings::{BLOCK_SAMPLES, Recording, Sample};
+use kahn_recordings::{BLOCK_SAMPLES, Sample};
 use serde_json::{Value, json};
 
 use crate::dada::dada;
@@ -22,10 +22,14 @@ fn start(params: &Value) -> Result<Box<dyn Process>> {
     Ok(process)
 }
 
+fn plumbing() -> ([Queue; 1], Ports) {
+    let queue = Queue::new(TokenSizes { largest: BLOCK_BYTES as u32, uniform: true });
+    ([queue], Ports::new(Vec::new(), vec![OutputPort::new(0, 1, BLOCK_BYTES)]))
+}
+
 /// The samples of one firing.
 fn fire(process: &mut dyn Process, elapsed: Duration) -> Result<Vec<Sample>, Blocked> {
-    let queues = &mut [Queue::new(TokenSizes { largest: BLOCK_BYTES as u32, uniform: true })];
-    let ports = &mut Ports::new(Vec::new(), vec![OutputPort::new(0, 1, BLOCK_BYTES)]);
+    let (queues, ports) = &mut plumbing();
     process.read(queues, ports, elapsed).map_or(Ok(()), Err)?;
     process.fire(queues, ports).unwrap();
     Ok(queues[0].runs().flat_map(|run| bytemuck::cast_slice(run.bytes())).copied().collect())
@@ -80,8 +84,8 @@ fn what_cannot_be_an_antenna_is_refused_when_declared() {
     let good = folder.file("good", &dada("NDIM 2", &[1; 8]));
     let fast = folder.file("fast", &dada("NDIM 2\nTSAMP 0.0625", &[1; 8]));
     let refusals = [
-        (json!({ "path": folder.file("real", &dada("", &[1; 8])) }), "holds real samples"),
-        (json!({ "path": fast }), "set `sample_rate = 16000000`"),
+        (json!({ "path": good, "start": "2027-01-05T14:00:00Z" }), "tells no time"),
+        (json!({ "path": good, "checksum": 1 }), "has been changed or replaced"),
         (json!({ "path": good, "sample_rate": 1e6 }), "but `sample_rate` is 1000000"),
         (json!({ "path": good, "pace": 0 }), "`pace` must be positive"),
         (json!({ "path": good, "thread": 1 }), "DADA has no `thread`"),
@@ -91,35 +95,58 @@ fn what_cannot_be_an_antenna_is_refused_when_declared() {
         let message = format!("{:#}", start(&params).err().expect(cause));
         assert!(message.contains(cause), "{message}");
     }
-    assert_eq!(
-        play(json!({ "path": fast, "sample_rate": 16e6 }))[3..5],
-        [Sample { re: 1, im: 1 }, Sample::default()]
-    );
+    assert_eq!(play(json!({ "path": fast }))[3..5], [Sample { re: 1, im: 1 }, Sample::default()]);
 }
 
 #[test]
-fn recordings_that_start_apart_are_not_played_side_by_side() {
-    let (folder, samples) = (Folder::new(), noise(BLOCK_SAMPLES));
-    let [vdif, dada, late] =
-        ["a.vdif", "b.dada", "c.vdif"].map(|name| Recording::new(folder.recording(name, &samples)));
-    // Its first frame was lost.
-    let bytes = std::fs::read(&late.path).unwrap();
-    std::fs::write(&late.path, &bytes[FrameHeader::parse(&bytes).unwrap().format.frame_bytes..]).unwrap();
-    Recording::check_in_step([&vdif, &dada]).unwrap();
-    let refusal = Recording::check_in_step([&dada, &vdif, &late]).unwrap_err().to_string();
-    assert!(refusal.contains("b.dada") && refusal.contains("c.vdif start 1.6ms apart"), "{refusal}");
-    Recording::check_in_step([&vdif, &Recording { ignore_start: true, ..late }]).unwrap();
+fn a_start_lines_a_file_up_and_zeros_make_up_its_length() {
+    let (folder, samples, zeros) =
+        (Folder::new(), noise(BLOCK_SAMPLES), vec![Sample::default(); BLOCK_SAMPLES]);
+    for name in ["a.vdif", "a.dada"] {
+        let path = folder.recording(name, &samples);
+        let early = play(json!({ "path": path, "start": "1999-12-31T23:59:59.8Z", "least_blocks": 4 }));
+        let expected = [&zeros.repeat(2)[..500_000], &samples, &zeros.repeat(2)].concat();
+        assert!(early == expected[..4 * BLOCK_SAMPLES], "{name}");
+        let late = play(json!({ "path": path, "start": "2000-01-01T00:00:00.0100004Z" }));
+        assert!(late == [&samples[25_001..], &zeros[..25_001]].concat(), "{name}");
+    }
 }
 
 #[test]
-fn a_dada_start_counts_to_a_fraction_of_a_second() {
+fn real_samples_become_complex_ones_with_a_phase_that_follows_from_the_start() {
     let folder = Folder::new();
-    let [whole, fraction, picoseconds] = ["00", "00.25", "00\nPICOSECONDS 250000000000"].map(|seconds| {
-        let header = format!("NDIM 2\nUTC_START 2026-03-01-22:00:{seconds}");
-        Recording::new(folder.file(&format!("{}.dada", seconds.len()), &dada(&header, &[1; 8])))
-    });
-    Recording::check_in_step([&fraction, &picoseconds]).unwrap();
-    for late in [fraction, picoseconds] {
-        assert!(Recording::check_in_step([&whole, &late]).unwrap_err().to_string().contains("250ms apart"));
+    // A tone 1.75 MHz above the band's lower edge. The file begins three real samples after the start.
+    let tone = |tick: usize| (80.0 * (TAU * 0.35 * tick as f64).cos()).round() as i8 as u8;
+    let payload = Vec::from_iter((3..5 * BLOCK_SAMPLES).map(tone));
+    let path = folder.file("a", &dada("TSAMP 0.2\nUTC_START 2027-01-05-14:00:00\nOBS_OFFSET 3", &payload));
+    let played = play(json!({ "path": path, "start": "2027-01-05T14:00:00Z" }));
+    let (played, rest) = played.split_at(5 * BLOCK_SAMPLES / 2);
+    assert!(rest == vec![Sample::default(); BLOCK_SAMPLES / 2]);
+    for (index, sample) in played.iter().enumerate().take(played.len() - 40).skip(40) {
+        let (im, re) = (TAU * 0.2 * index as f64).sin_cos();
+        assert!((f64::from(sample.re) - 80.0 * re).hypot(f64::from(sample.im) - 80.0 * im) < 2.0, "{index}");
+    }
+}
+
+#[test]
+fn another_file_in_its_place_is_never_spliced_on() {
+    let samples = noise(3 * BLOCK_SAMPLES);
+    for (name, replacement) in [("a.vdif", &samples[1..]), ("a.dada", &samples[..100]), ("a.dada", &samples)]
+    {
+        let folder = Folder::new();
+        let params = json!({ "path": folder.recording(name, &samples) });
+        let mut running = start(&params).unwrap();
+        fire(&mut *running, Duration::MAX).unwrap();
+        std::fs::remove_file(folder.path(name)).unwrap();
+        folder.recording(name, replacement);
+        let mut restored = start(&params).unwrap();
+        restored.restore(&running.save().unwrap()).unwrap();
+        for mut process in [running, restored] {
+            let (queues, ports) = &mut plumbing();
+            assert_eq!(process.read(queues, ports, Duration::MAX), None);
+            let refusal = process.fire(queues, ports).err().map(|error| format!("{error:#}"));
+            let is_named = refusal.map(|refusal| refusal.contains(name) && refusal.contains("replaced"));
+            assert_eq!(is_named, (replacement != samples).then_some(true), "{name}");
+        }
     }
 }

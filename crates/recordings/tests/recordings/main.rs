@@ -1,6 +1,7 @@
 //! Tests of the readers, the writers and the kind, on files that they make.
 
 mod dada;
+mod damage;
 mod fuzz;
 mod kind;
 mod vdif;

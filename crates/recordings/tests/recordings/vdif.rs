@@ -1,5 +1,5 @@
-use kahn_recordings::Selection;
 use kahn_recordings::vdif::{FrameFormat, FrameHeader};
+use kahn_recordings::{Reader, Selection, Sideband};
 
 use crate::{Folder, Random, assert_refused, real_parts};
 
@@ -87,28 +87,13 @@ fn the_length_of_a_second_is_counted_unless_it_is_given() {
     let at_rate = |rate| Selection { sample_rate: Some(rate), ..thread(0) };
     assert_plays(&bytes, at_rate(16.0), &[1, 0, 0, 2, 3, 4, 0, 5]);
     let folder = Folder::new();
-    assert_refused(&folder.file("a", &bytes), &at_rate(8.0), "a second has only 2 frames");
+    assert_refused(&folder.file("a", &bytes), &at_rate(8.0), "a second has 2 frames");
+    assert_refused(
+        &folder.file("a", &bytes),
+        &at_rate(400.0),
+        "numbered up to 2, but at 400 samples a second",
+    );
     assert_refused(&folder.file("a", &bytes), &at_rate(10.0), "2.5 of its frames");
-}
-
-#[test]
-fn a_fault_deep_in_a_file_names_its_frame() {
-    let good = header(0, 2, 20);
-    let faults = [
-        (header(0, 2, 19), "it repeats number 19 of second 2"),
-        (header(0, 2, 7), "it is number 7 of second 2, out of order"),
-        (header(0, 9000, 20), "it is number 20 of second 9000, more than 60 s after"),
-        (header(0, 2, 900), "it is number 900 of second 2, but the file runs from"),
-        (FrameHeader { station: 8, ..good }, "its station is 8, not 7"),
-        (FrameHeader { format: FrameFormat { bits: 2, ..good.format }, ..good }, "it claims 40 bytes"),
-    ];
-    for (fault, cause) in faults {
-        let mut headers: Vec<_> = (0..40).map(|number| header(0, 2, number)).collect();
-        headers[20] = fault;
-        let folder = Folder::new();
-        let path = folder.file("a.vdif", &frames(&headers));
-        assert_refused(&path, &thread(0), &format!("frame 20 at byte 800: {cause}"));
-    }
 }
 
 #[test]
@@ -120,4 +105,35 @@ fn a_cut_frame_is_refused_unless_allowed() {
         "frame 2 at byte 80: it is truncated after 35",
     );
     assert_plays(bytes, Selection { allow_truncated: true, ..thread(0) }, &[1, 2]);
+}
+
+#[test]
+fn extended_headers_are_obeyed() {
+    let with = |extended, number| FrameHeader { extended, ..header(0, 0, number) };
+    let masked = [(1, 0), (0, 1), (1, 2)]
+        .map(|(mask, number)| with([4 << 24 | 1 << 16, 0xacab_feed, mask, 0], number));
+    assert_plays(&frames(&masked), thread(0), &[1, 0, 3]);
+    let folder = Folder::new();
+    for (flags, sideband) in [(0, Sideband::Lower), (1 << 16, Sideband::Upper)] {
+        let path = folder.file("a", &frames(&[with([3 << 24 | 8, 0xacab_feed, 0, flags], 0)]));
+        assert_eq!(Reader::open(&path, &thread(0)).unwrap().description().sideband, Some(sideband));
+    }
+    assert_refused(
+        &folder.file("a", &frames(&[with([0xab << 24, 0, 0, 0], 0)])),
+        &thread(0),
+        "Mark 5B samples",
+    );
+}
+
+#[test]
+fn a_recording_runs_on_into_2032() {
+    let last = 184 * 86_400 - 1;
+    let times = [(63, last, 0), (63, last, 1), (0, 0, 0), (0, 0, 1)];
+    let bytes =
+        frames(&times.map(|(epoch, second, number)| FrameHeader { epoch, ..header(0, second, number) }));
+    let selection = Selection { sample_rate: Some(8.0), near: Some(1_956_528_000), ..thread(0) };
+    assert_plays(&bytes, selection, &[1, 2, 3, 4]);
+    let folder = Folder::new();
+    let reader = Reader::open(&folder.file("a", &bytes[80..]), &selection).unwrap();
+    assert_eq!(reader.description().start, Some(1_956_528_000_000_000_000));
 }

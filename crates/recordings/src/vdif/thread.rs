@@ -1,0 +1,201 @@
+//! Which frames of a file belong to a stream, and how their times are numbered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::FrameHeader;
+use super::file::{Frame, Frames, commonest};
+use super::time::{counted_second_near, to_unix};
+use crate::reader::instant;
+use crate::{Selection, Sideband};
+
+/// How many of a thread's frames a frame may be from its place, and still be put there.
+pub(super) const REORDER_FRAMES: i64 = 128;
+
+/// The most valid frames at the start of a file that are searched for a thread.
+const MOST_SURVEYED: usize = 16_384;
+
+/// How many frames of each thread vote on what it is.
+const VOTES: usize = 16;
+
+/// A header's number has 24 bits.
+const MOST_FRAMES_PER_SECOND: i64 = 1 << 24;
+
+/// What a thread's frames have in common, besides their format.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Origin {
+    station: u16,
+    sample_rate: Option<u64>,
+    sideband: Option<Sideband>,
+}
+
+impl Origin {
+    fn of(header: &FrameHeader) -> Self {
+        Self { station: header.station, sample_rate: header.sample_rate(), sideband: header.sideband() }
+    }
+}
+
+/// A thread. Its time is cut into slots, of one frame each.
+#[derive(Debug)]
+pub(super) struct Thread {
+    pub id: u16,
+    origin: Origin,
+    /// How many threads take turns in the file.
+    pub threads: u64,
+    /// The bytes that one turn of them all takes.
+    turn_bytes: u64,
+    pub frame_samples: u64,
+    /// The second that starts with slot 0, with leap seconds counted.
+    first_second: u64,
+    /// Unknown only if the file stays within one second, where it does not matter.
+    frames_per_second: Option<i64>,
+    /// Where its first valid frame is.
+    pub first_offset: u64,
+}
+
+impl Thread {
+    pub fn find(frames: &mut Frames, selection: &Selection) -> Result<Self> {
+        let met = survey(frames, selection.thread)?;
+        // A thread with few frames is a damaged header, unless it is asked for.
+        let most = met.values().map(Vec::len).max().context("it has no valid frame")?;
+        let threads: BTreeSet<u16> = met.keys().copied().filter(|id| 4 * met[id].len() >= most).collect();
+        let id = selection.thread.or(threads.first().copied()).expect("one has the most frames");
+        let Some(own) = met.get(&id) else { bail!("it has no thread {id}; its threads are {threads:?}") };
+
+        // The start of a file may be unlike the rest.
+        let (turn_bytes, mut voters) = ((threads.len() * frames.format.frame_bytes) as u64, vec![own[0]]);
+        for from in frames.places(2 * VOTES as u64) {
+            let is_own = |frame: &Frame| frame.header.thread == id && !frame.header.invalid;
+            voters.extend(frames.first(from, from + turn_bytes, |frame| is_own(frame).then_some(*frame))?);
+        }
+        let voters = if voters.len() > own.len() { &voters } else { own };
+        let origins: Vec<_> = voters.iter().map(|frame| Origin::of(&frame.header)).collect();
+        let origin = commonest(&origins).expect("it has a frame");
+        let others: Vec<_> = origins.iter().map(|it| it.station).filter(|&it| it != origin.station).collect();
+        let votes_for = |station: &u16| others.iter().filter(|&other| other == station).count();
+        if let Some(other) = commonest(&others).filter(|other| 4 * votes_for(other) > voters.len().max(VOTES))
+        {
+            bail!("thread {id} mixes the frames of stations {} and {other}", origin.station);
+        }
+        let times: Vec<_> = own.iter().map(|frame| (frame.header.epoch, frame.header.second)).collect();
+        let (epoch, second) = commonest(&times).expect("it has a frame");
+        ensure!(
+            own.iter().any(|frame| frame.header.extended[0] >> 24 != 0xab),
+            "its frames hold Mark 5B samples (EDV 0xab), whose codes are not VDIF's"
+        );
+        let mut this = Self {
+            id,
+            origin,
+            threads: threads.len() as u64,
+            turn_bytes,
+            frame_samples: frames.format.samples()? as u64,
+            first_second: counted_second_near(epoch, second, selection.near.unwrap_or(0)),
+            frames_per_second: None,
+            first_offset: own[0].offset,
+        };
+        this.frames_per_second = match origin.sample_rate {
+            Some(rate) => Some(this.whole_frames(rate as f64)?),
+            None => this.count_frames_per_second(frames, selection.sample_rate)?,
+        };
+        Ok(this)
+    }
+
+    pub fn sample_rate(&self) -> Option<f64> {
+        self.frames_per_second.map(|frames| frames as f64 * self.frame_samples as f64)
+    }
+
+    pub fn sideband(&self) -> Option<Sideband> {
+        self.origin.sideband
+    }
+
+    pub fn slots_per_second(&self) -> i64 {
+        self.frames_per_second.unwrap_or(MOST_FRAMES_PER_SECOND)
+    }
+
+    /// The slot that any frame's time stands for, if that is a time at all.
+    pub fn claimed_slot(&self, header: &FrameHeader) -> Option<i64> {
+        let second = counted_second_near(header.epoch, header.second, self.first_second);
+        let (seconds, number) = (second as i64 - self.first_second as i64, i64::from(header.number));
+        (number < self.slots_per_second()).then(|| seconds * self.slots_per_second() + number)
+    }
+
+    /// The slot that a frame claims, if it is a valid one of this thread.
+    pub fn slot(&self, header: &FrameHeader) -> Option<i64> {
+        self.has(header).then(|| self.claimed_slot(header))?
+    }
+
+    /// The Unix nanosecond at which a slot starts.
+    pub fn start_of(&self, slot: i64, complex: bool) -> Option<u64> {
+        let (seconds, number) =
+            (slot.div_euclid(self.slots_per_second()), slot.rem_euclid(self.slots_per_second()));
+        let second = to_unix(self.first_second.checked_add_signed(seconds)?);
+        instant(second * 1_000_000_000, number as u64 * self.frame_samples, self.sample_rate(), complex)
+    }
+
+    /// About how many of its frames this many bytes of the file hold.
+    pub fn frames_in(&self, bytes: u64) -> i64 {
+        (bytes / self.turn_bytes) as i64
+    }
+
+    /// About how many bytes of the file hold this many of its frames.
+    pub fn bytes_for(&self, frames: i64) -> u64 {
+        frames as u64 * self.turn_bytes
+    }
+
+    fn has(&self, header: &FrameHeader) -> bool {
+        !header.invalid && header.thread == self.id && Origin::of(header) == self.origin
+    }
+
+    fn whole_frames(&self, sample_rate: f64) -> Result<i64> {
+        let frames = sample_rate / self.frame_samples as f64;
+        ensure!(
+            frames.fract() == 0.0 && (1.0..=MOST_FRAMES_PER_SECOND as f64).contains(&frames),
+            "{sample_rate} samples a second make {frames} of its frames, which VDIF cannot number"
+        );
+        Ok(frames as i64)
+    }
+
+    /// For a file that states no rate: one more than the highest frame number in its first seconds, or what is
+    /// `given` if the numbers allow it. Only a number that follows the one before is believed.
+    fn count_frames_per_second(&self, frames: &mut Frames, given: Option<f64>) -> Result<Option<i64>> {
+        let (mut previous, mut seconds, mut last_numbers) = (None, BTreeSet::new(), Vec::new());
+        let (mut highest, mut met) = (0, 0);
+        frames.first(self.first_offset, u64::MAX, |frame| {
+            let FrameHeader { second, number, .. } = Some(frame.header).filter(|header| self.has(header))?;
+            let (last_second, last_number) = previous.replace((second, number))?;
+            let is_new_second = (second, number) == (last_second + 1, 0);
+            if is_new_second || (second, number) == (last_second, last_number + 1) {
+                seconds.extend([last_second, second]);
+                highest = highest.max(number).max(last_number);
+                last_numbers.extend(is_new_second.then_some(last_number));
+            }
+            met += 1;
+            // Three ends of a second are seen, so that a lost frame does not shorten them all.
+            (seconds.len() > 3 || met > 4 * MOST_FRAMES_PER_SECOND).then_some(())
+        })?;
+        let counted = i64::from(highest) + 1;
+        let Some(given) = given else { return Ok((seconds.len() > 1).then_some(counted)) };
+        let expected = self.whole_frames(given)?;
+        let ends = last_numbers.iter().filter(|&&number| number == highest).count();
+        let is_short = ends > 1 && counted < expected || ends == 1 && counted + (VOTES as i64) < expected;
+        ensure!(
+            counted <= expected && !is_short,
+            "its frames are numbered up to {highest}, but at {given} samples a second, a second has {expected} frames"
+        );
+        Ok(Some(expected))
+    }
+}
+
+/// The first valid frames of each thread, until all seem to have had their turns, and the wanted one too.
+fn survey(frames: &mut Frames, wanted: Option<u16>) -> Result<BTreeMap<u16, Vec<Frame>>> {
+    let (mut met, mut valid) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    frames.first(0, u64::MAX, |frame| {
+        let thread = met.entry((!frame.header.invalid).then_some(frame.header.thread)?).or_default();
+        thread.extend((thread.len() < VOTES).then_some(*frame));
+        valid += 1;
+        let has_wanted = wanted.is_none_or(|id| met.get(&id).is_some_and(|own| own.len() == VOTES));
+        (has_wanted && valid >= VOTES * met.len() || valid == MOST_SURVEYED).then_some(())
+    })?;
+    Ok(met)
+}

@@ -1,0 +1,198 @@
+//! VDIF files as recorders leave them. Each frame's samples spell the slot that it belongs in.
+
+use std::ops::Range;
+
+use kahn_recordings::vdif::FrameHeader;
+use kahn_recordings::{Faults, Position, Reader, Sample, Selection};
+
+use crate::vdif::header;
+use crate::{Folder, Random, assert_refused};
+
+/// What is in the place of a slot's frame.
+type Damage<'a> = &'a dyn Fn(i64) -> Vec<u8>;
+
+const FRAMES: i64 = 3000;
+const PER_SECOND: i64 = 250;
+
+/// The header of a slot, in a file that starts within a second.
+fn timed(thread: u16, slot: i64) -> FrameHeader {
+    let count = 100_000 * PER_SECOND + 17 + slot;
+    let header = header(thread, (count / PER_SECOND) as u32, (count % PER_SECOND) as u32);
+    FrameHeader { extended: [1 << 24 | 1, 0xacab_feed, 0, 0], ..header }
+}
+
+fn frame(header: FrameHeader, slot: i64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    header.encode(&mut bytes);
+    bytes.extend((slot as u16 + 1).to_le_bytes().map(|byte| byte ^ 0x80).repeat(4));
+    bytes
+}
+
+/// A file's turns, in each of which every thread has a frame. The damage goes to thread 0.
+struct Night {
+    turns: Vec<Vec<u8>>,
+    threads: u16,
+}
+
+impl Night {
+    fn new(threads: u16) -> Self {
+        Self { turns: (0..FRAMES).map(|slot| frame(timed(0, slot), slot)).collect(), threads }
+    }
+
+    fn with(mut self, slots: Range<i64>, mut change: impl FnMut(i64) -> Vec<u8>) -> Self {
+        slots.for_each(|slot| self.turns[slot as usize] = change(slot));
+        self
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        let others = |slot| (1..self.threads).flat_map(move |thread| frame(timed(thread, slot), 9999));
+        (0..).zip(&self.turns).flat_map(|(slot, own)| own.iter().copied().chain(others(slot))).collect()
+    }
+
+    /// The slot that each frame of the stream came from, however it is cut into reads.
+    fn play(&self) -> (Vec<Option<i64>>, Faults) {
+        let folder = Folder::new();
+        let reader = Reader::open(&folder.file("a.vdif", &self.bytes()), &Selection::default()).unwrap();
+        let [whole, in_pieces] = [usize::MAX, 1001].map(|piece| {
+            let mut samples = vec![Sample::default(); reader.description().samples as usize];
+            let mut position = Position::default();
+            samples.chunks_mut(piece).for_each(|part| reader.read(&mut position, part).unwrap());
+            (samples, position.faults())
+        });
+        assert!(whole == in_pieces, "{:?} and {:?}", whole.1, in_pieces.1);
+        let spelt = |frame: &[Sample]| bytemuck::cast::<_, u16>(frame[0]).checked_sub(1).map(i64::from);
+        (whole.0.chunks(4).map(spelt).collect(), whole.1)
+    }
+
+    /// Checks that these slots are gaps, or left off an end, and that all others have their own frames.
+    #[track_caller]
+    fn assert_loses(&self, lost: Range<i64>, what: &str) -> Faults {
+        let (played, faults) = self.play();
+        let mut expected = Vec::from_iter((0..FRAMES).map(|slot| (!lost.contains(&slot)).then_some(slot)));
+        if played.len() < expected.len() && (lost.start == 0 || lost.end == FRAMES) {
+            expected.retain(Option::is_some);
+        }
+        let first_wrong = played.iter().zip(&expected).position(|(one, other)| one != other);
+        let context = format!("{what} at {lost:?} of {} threads", self.threads);
+        assert_eq!((played.len(), first_wrong), (expected.len(), None), "{context}");
+        faults
+    }
+}
+
+fn places(length: i64) -> [Range<i64>; 6] {
+    [0, 1, 300, 1500, FRAMES - length - 1, FRAMES - length].map(|start| start..start + length)
+}
+
+#[test]
+fn frames_that_are_lost_in_any_way_anywhere_cost_only_themselves() {
+    let good = |slot| frame(timed(0, slot), slot);
+    let other = |slot, header| frame(header, slot);
+    let random = |slot, bytes| {
+        let mut random = Random(slot as u64);
+        Vec::from_iter((0..bytes).map(|_| random.below(256) as u8))
+    };
+    let damages: [(&str, Damage); 9] = [
+        ("missing", &|_| Vec::new()),
+        ("invalid", &|slot| other(slot, FrameHeader { invalid: true, ..timed(0, slot) })),
+        ("stale", &|slot| other(slot, FrameHeader { invalid: true, ..timed(0, slot - 500) })),
+        ("filled", &|_| 0x1122_3344_u32.to_le_bytes().repeat(10)),
+        ("zeroed", &|_| vec![0; 40]),
+        ("junk", &|slot| random(slot, 40)),
+        ("odd junk", &|slot| random(slot, 53)),
+        ("foreign", &|slot| other(slot, FrameHeader { station: 8, ..timed(0, slot) })),
+        ("cut", &|slot| if slot < FRAMES - 200 { good(slot)[..35].to_vec() } else { Vec::new() }),
+    ];
+    for (what, damage) in damages {
+        for (threads, length) in [(1, 1), (1, 5), (3, 1), (1, 200)] {
+            // Alone at an end of the file, a frame cannot vouch for a long gap.
+            let is_alone = |lost: &Range<i64>| length > 5 && (lost.start == 1 || lost.end == FRAMES - 1);
+            for lost in places(length).into_iter().filter(|lost| !is_alone(lost)) {
+                Night::new(threads).with(lost.clone(), damage).assert_loses(lost, what);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_wrong_time_displaces_no_frame_and_stretches_no_recording() {
+    for error in
+        [1, 2, 3, 20, 100, PER_SECOND, 5 * PER_SECOND, 3600 * PER_SECOND].into_iter().flat_map(|it| [it, -it])
+    {
+        for (threads, length) in [(1, 1), (3, 1), (1, 3), (1, 150), (1, 600)] {
+            for wrong in places(length) {
+                // These are the very bytes of a file with a gap near one end, or with some frames sent again.
+                let is_outward = if error > 0 { wrong.end >= FRAMES - 1 } else { wrong.start <= 1 };
+                let is_gap = is_outward
+                    && (error.abs() <= 16 * length || length > 32 && error.abs() < 60 * PER_SECOND);
+                let is_small = error.abs() < length && (error < 0 || error < PER_SECOND || wrong.start <= 1);
+                let is_alone = length > 3 && (wrong.start == 1 || wrong.end == FRAMES - 1);
+                if is_gap || is_small || is_alone {
+                    continue;
+                }
+                let night =
+                    Night::new(threads).with(wrong.clone(), |slot| frame(timed(0, slot + error), slot));
+                night.assert_loses(wrong, &format!("an error of {error}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn reordered_and_repeated_frames_lose_nothing() {
+    for seed in 0..20 {
+        let (mut night, mut random) = (Night::new(1 + seed as u16 % 2), Random(seed));
+        for window in night.turns.chunks_mut([2, 5, 12, 60][seed as usize % 4]) {
+            (1..window.len()).for_each(|last| window.swap(last, random.below(last + 1)));
+            if seed >= 10 {
+                window[0] = window[0].repeat(1 + random.below(2));
+            }
+        }
+        assert_eq!(night.assert_loses(0..0, &format!("seed {seed}")).gap_samples, 0);
+    }
+}
+
+#[test]
+fn faults_are_counted() {
+    let mut night = Night::new(1)
+        .with(100..103, |_| Vec::new())
+        .with(200..202, |slot| frame(FrameHeader { invalid: true, ..timed(0, slot) }, slot))
+        .with(300..301, |_| vec![7; 61])
+        .with(400..401, |slot| frame(timed(0, slot + 900), slot));
+    night.turns.swap(500, 501);
+    let expected = "samples in gaps: 28, missing frames: 7, invalid frames: 2, reordered frames: 1, \
+                    repeated or mistimed frames: 1, bytes of junk: 61";
+    assert_eq!(night.play().1.to_string(), expected);
+}
+
+#[test]
+fn long_outages_are_gaps() {
+    // Of 40 s, and of most of the file.
+    let paused = Night::new(1).with(1400..FRAMES, |slot| frame(timed(0, slot + 40 * PER_SECOND), slot));
+    let (played, faults) = paused.play();
+    assert_eq!((played[1399], played[11_400], faults.missing_frames), (Some(1399), Some(1400), 10_000));
+    let invalid = |slot| frame(FrameHeader { invalid: true, ..timed(0, slot) }, slot);
+    assert_eq!(
+        Night::new(1).with(100..2900, invalid).assert_loses(100..2900, "invalid").invalid_frames,
+        2800
+    );
+}
+
+#[test]
+fn sequence_numbers_between_frames_are_no_fault() {
+    let night = Night::new(1)
+        .with(0..FRAMES, |slot| [&slot.to_le_bytes()[..], &frame(timed(0, slot), slot)].concat());
+    assert_eq!(night.assert_loses(0..0, "VTP"), Faults::default());
+}
+
+#[test]
+fn a_file_that_is_mostly_corrupt_is_refused() {
+    let (folder, mut random) = (Folder::new(), Random(5));
+    let junk = Night::new(1).with(500..2400, |_| vec![9; 40]);
+    let mistimed = Night::new(1).with(500..2400, |slot| frame(timed(0, random.below(1 << 20) as i64), slot));
+    for night in [junk, mistimed] {
+        assert_refused(&folder.file("a", &night.bytes()), &Selection::default(), "mostly corrupt");
+    }
+    let shared = |slot| frame(FrameHeader { station: slot as u16 % 2, ..timed(0, slot / 2) }, slot);
+    let bytes = Night::new(1).with(0..FRAMES, shared).bytes();
+    assert_refused(&folder.file("a", &bytes), &Selection::default(), "mixes the frames of stations 0 and 1");
+}
