@@ -18,7 +18,7 @@ clusters. Lay like clusters end to end, and cut that line into one slice for eac
 bonds. Place what is left greedily, pricing a crossing in CPU time. Repeat inside each worker for threads.
 Memory is a last pass that moves what overflows.
 
-Multilevel partitioning with refinement was not built or measured. It would need one balance constraint for each
+Multilevel partitioning was not built or measured. It would need one balance constraint for each
 stage, and the corner turn is all-to-all, so little traffic is left for a better cut to save: on 32 workers,
 5.8 of the 6.3 GB/s that cross are the corner turn.
 
@@ -72,6 +72,30 @@ workers give 36.4. These are computed from declared costs, not timed.
 
 The correlator was not split. In the worst row the busiest machine needs 0.21 of its core for each unit of pace, so the model
 allows over four times real time, where the aim is two. A split would also send each channel's packets to several workers.
+
+## Where bytes are dear
+
+On one-core machines with a tunnelled network a byte costs 8 to 14 ns at each end, twenty times the loopback price that placement
+assumed. A host now states its price. With the true one, and packers of three antennas, slicing fell apart: it balances *estimated* work
+along a line, and each cut that it makes adds a crossing which costs more than the piece that it moves.
+
+So placement now also deals every cluster whole, and then refines both results with exact loads: move a cluster off the busiest bin, swap
+two, or swap two bins' whole shares. The same search, started from the present seats, relieves a slow machine without moving anything else.
+
+The busiest machine's modelled load at real time, and the MB/s that cross between calibrators and packers for nothing. These are computed
+from declared costs, not timed. Each placement took 70 to 110 ms on a loaded machine, and 260 ms for 950 workers.
+
+| workers | ns a byte | speeds | sliced only | whole too, and refined | mean load |
+| --- | --- | --- | --- | --- | --- |
+| 32 | 0.4 | 1 | 1.113, 160 | the same | 1.110 |
+| 40 | 8 | 1 | 3.516, 205 | 3.160, 0 | 3.126 |
+| 400 | 0.4 | 1 | 0.107, 800 | 0.107, 0 | 0.089 |
+| 400 | 8 | 1 | 0.528, 2,505 | 0.404, 0 | 0.319 |
+| 400 | 8 | 1, 1, 0.5 | 0.755, 2,715 | 0.419, 0 | 0.382 |
+| 400 | 8 | 0.7 to 1.1 | 0.659, 2,620 | 0.419, 0 | 0.355 |
+| 950 | 8 | 1 | 0.713, 0 | 0.293, 0 | 0.139 |
+
+The two changes went in together. I had expected the new price alone to be enough.
 
 ## What went wrong on the way
 

@@ -185,16 +185,6 @@ impl<'a> Bins<'a> {
         self.loads[bin] / self.speeds[bin]
     }
 
-    /// The bits of the longest time that a bin takes, with its half of every link that is cut.
-    pub(super) fn busiest(&self) -> u64 {
-        let mut loads = vec![0.0; self.speeds.len()];
-        for ((task, neighbours), bin) in self.tasks.iter().zip(&self.neighbours).zip(&self.bin_of) {
-            let apart = neighbours.iter().filter(|&&(other, _)| self.bin_of[other] != *bin);
-            loads[bin.unwrap_or(0)] += task.work - task.sockets + apart.map(|link| link.1 / 2.0).sum::<f64>();
-        }
-        loads.iter().zip(self.speeds).map(|(load, speed)| load / speed).fold(0.0, f64::max).to_bits()
-    }
-
     pub(super) fn slice_all(&mut self, families: Vec<Vec<Cluster>>, share: f64) {
         let line_of = |family: Vec<Cluster>| {
             let line: Vec<Bead> = family.into_iter().flat_map(|cluster| cluster.line).collect();

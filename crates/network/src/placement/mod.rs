@@ -7,6 +7,7 @@
 mod bins;
 mod cluster;
 mod fit;
+mod refine;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::fit::DoesNotFit;
-use self::spread::{Link, Task, spread};
+use self::spread::{Link, Task, clusters_for, improve, spread};
 use crate::{ChannelId, Graph, GraphChannel};
 
 /// What a worker offers.
@@ -89,6 +90,27 @@ pub fn place_around(
     hosts: &[Host],
     kept: &[Option<usize>],
 ) -> Result<Vec<Seat>, DoesNotFit> {
+    place_from(graph, memory, hosts, kept, false)
+}
+
+/// Does as [`place_around`] does, and then moves as little as relieves the busiest workers. Nothing that is kept
+/// moves for a gain of a few percent.
+pub fn rebalance(
+    graph: &Graph,
+    memory: &[u64],
+    hosts: &[Host],
+    kept: &[Option<usize>],
+) -> Result<Vec<Seat>, DoesNotFit> {
+    place_from(graph, memory, hosts, kept, true)
+}
+
+fn place_from(
+    graph: &Graph,
+    memory: &[u64],
+    hosts: &[Host],
+    kept: &[Option<usize>],
+    may_move: bool,
+) -> Result<Vec<Seat>, DoesNotFit> {
     assert_eq!(memory.len(), graph.processes.len(), "each process has a reservation");
     assert!(hosts.iter().all(|host| host.threads > 0 && host.speed > 0.0), "every host can run processes");
     if hosts.is_empty() {
@@ -102,11 +124,16 @@ pub fn place_around(
     let speeds: Vec<f64> = hosts.iter().map(|host| host.speed * f64::from(host.threads)).collect();
     deal_groups(&groups, &mut tasks, &speeds);
     // Groups are dealt afresh, since they must stay evenly spread.
-    tasks.iter_mut().zip(kept).for_each(|(task, &worker)| task.pinned = task.pinned.or(worker));
+    let mut staying = tasks.clone();
+    staying.iter_mut().zip(kept).for_each(|(task, &worker)| task.pinned = task.pinned.or(worker));
 
     let crossing = Crossing::between_workers(hosts);
     let links = graph.channels.iter().map(|channel| link(channel, crossing, |process| process));
-    let workers = spread(&tasks, &links.collect::<Vec<_>>(), &speeds);
+    let links: Vec<_> = links.collect();
+    let mut workers = spread(&staying, &links, &speeds);
+    if may_move {
+        workers = improve(&tasks, &links, &speeds, &clusters_for(&tasks, &links, hosts.len()), workers).0;
+    }
     let wishes = choose_threads(graph, &tasks, &workers, hosts);
     fit::fit(graph, memory, hosts, &groups, wishes)
 }

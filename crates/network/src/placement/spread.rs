@@ -4,11 +4,16 @@
 //! equal share of every numerous stage, and the balance holds even if the costs declared for the stages
 //! are wrong. Other clusters are placed one at a time, where they add least to load and to traffic. So are
 //! those too coarse to slice, which go to the fastest bins, and those far heavier than their like.
+//! The same is tried with no cluster sliced, both are refined, and the better is kept.
 
 use std::collections::BTreeMap;
 
 use super::bins::{Bins, SMALLEST_PIECE, TOLERANCE, strands, work_of};
 use super::cluster::{Cluster, cluster};
+use super::refine::refine;
+
+/// Costs are not known better than this.
+const LEAST_GAIN: f64 = 0.03;
 
 /// A process, as placement sees it.
 #[derive(Clone, Copy)]
@@ -35,24 +40,54 @@ pub(super) fn spread(tasks: &[Task], links: &[Link], speeds: &[f64]) -> Vec<usiz
     if speeds.len() == 1 || tasks.is_empty() {
         return vec![0; tasks.len()];
     }
-    let bins = Bins::new(tasks, links, speeds);
+    let mut bins = Bins::new(tasks, links, speeds);
     let total: f64 = tasks.iter().map(|task| task.work).sum();
     let share = total / speeds.len() as f64;
 
     let mut families = BTreeMap::<&str, Vec<Cluster>>::new();
-    for cluster in cluster(tasks, links, (2.0 * share).min(total / 4.0)) {
+    for cluster in clusters_for(tasks, links, speeds.len()) {
         families.entry(chief_kind(tasks, &cluster)).or_default().push(cluster);
     }
     let (sliced, lone): (Vec<_>, Vec<_>) =
         families.into_values().partition(|family| bins.should_slice(family, total));
     let lone: Vec<Cluster> = lone.into_iter().flatten().collect();
 
-    // Slicing fewer clusters than there are bins cuts every one, which may cost more than it spreads.
-    let has_few = sliced.iter().any(|family| family.len() < speeds.len());
-    let whole = has_few.then(|| deal(bins.clone(), sliced.clone(), &lone, share, speeds.len()));
-    let best = whole.into_iter().chain([deal(bins, sliced, &lone, share, 0)]).min_by_key(Bins::busiest);
-    let bins = best.expect("one was tried").bin_of.into_iter();
-    bins.map(|bin| bin.expect("every task is pinned or in a cluster")).collect()
+    // Like chains that divide evenly among like bins are not moved to make room for anything else.
+    let (even, sliced): (Vec<_>, Vec<_>) = sliced.into_iter().partition(|family| {
+        let is_like = |cluster: &Cluster| (cluster.work - family[0].work).abs() <= LEAST_GAIN * cluster.work;
+        family.len().is_multiple_of(speeds.len())
+            && speeds.iter().all(|&speed| speed == speeds[0])
+            && family.iter().all(|cluster| strands(&cluster.line).count() == 1 && is_like(cluster))
+    });
+    bins.slice_all(even, share);
+    let clusters: Vec<Cluster> = sliced.iter().flatten().chain(&lone).cloned().collect();
+
+    // Slices are even, but their cuts may cost more than that gains.
+    let [sliced, whole] = [0, usize::MAX].map(|fewest| {
+        let dealt = deal(bins.clone(), sliced.clone(), &lone, share, fewest).bin_of.into_iter();
+        let dealt = dealt.map(|bin| bin.expect("every task is pinned or in a cluster")).collect();
+        improve(tasks, links, speeds, &clusters, dealt)
+    });
+    if whole.1 <= sliced.1 { whole.0 } else { sliced.0 }
+}
+
+/// Relieves the busiest bins of a placement, if that gains enough to be worth any move. Also returns the time of
+/// the busiest.
+pub(super) fn improve(
+    tasks: &[Task],
+    links: &[Link],
+    speeds: &[f64],
+    clusters: &[Cluster],
+    bin_of: Vec<usize>,
+) -> (Vec<usize>, f64) {
+    let mut refined = bin_of.clone();
+    let (before, after) = refine(tasks, links, speeds, clusters, &mut refined);
+    if after < before * (1.0 - LEAST_GAIN) { (refined, after) } else { (bin_of, before) }
+}
+
+pub(super) fn clusters_for(tasks: &[Task], links: &[Link], bins: usize) -> Vec<Cluster> {
+    let total: f64 = tasks.iter().map(|task| task.work).sum();
+    cluster(tasks, links, (2.0 * total / bins as f64).min(total / 4.0))
 }
 
 /// The kind that does most of a cluster's work. Which one task does most may be a matter of noise.
@@ -83,12 +118,6 @@ fn deal<'a>(
     pieces.sort_by(|left, right| right.0.total_cmp(&left.0));
     let (heavy, light) = pieces.split_at(pieces.partition_point(|piece| piece.0 > TOLERANCE * share));
 
-    // Chains that divide evenly among the bins are not cut to make room for anything else.
-    let (even, sliced) = sliced.into_iter().partition(|family: &Vec<Cluster>| {
-        family.len().is_multiple_of(speeds.len())
-            && family.iter().all(|cluster| strands(&cluster.line).count() == 1)
-    });
-    bins.slice_all(even, share);
     // Heavy pieces go before the slices, which make up for them. Light ones go after, to join neighbours.
     bins.place_each(heavy);
     bins.slice_all(sliced, share);

@@ -1,6 +1,7 @@
 //! The full array, as far as it can be checked without running it.
 
-use kahn_network::placement::{Host, bottleneck, place};
+use kahn_network::GraphChannel;
+use kahn_network::placement::{Host, bottleneck, place, rebalance};
 use kahn_radio::Observation;
 use kahn_radio::units::FULL_INTEGRATION;
 
@@ -45,4 +46,24 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
     assert!(mixed < 1.05 * even, "{mixed} against {even}");
     let (_, correlators) = placed(&[1.0, 0.45, 0.9], 400);
     assert!(correlators.as_chunks().0.iter().all(|three| matches!(three, [1, 0, 0 | 1])));
+}
+
+#[test]
+fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relieved() {
+    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
+    let memory = vec![1 << 16; graph.processes.len()];
+    let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
+    let seats = place(&graph, &memory, &hosts).unwrap();
+    let is_cut = |channel: &&GraphChannel| seats[channel.writer as usize] != seats[channel.reader as usize];
+    let crossing: f64 = graph.channels.iter().filter(is_cut).map(|channel| channel.traffic).sum();
+    assert!(crossing < 6.1e9, "{crossing} bytes a second");
+
+    let kept: Vec<_> = seats.iter().map(|seat| Some(seat.worker as usize)).collect();
+    assert_eq!(rebalance(&graph, &memory, &hosts, &kept).unwrap(), seats);
+    let usual = bottleneck(&graph, &seats, &hosts);
+    hosts[seats[graph.find("packer_7").unwrap() as usize].worker as usize].speed = 0.25;
+    let relieved = rebalance(&graph, &memory, &hosts, &kept).unwrap();
+    assert!(bottleneck(&graph, &relieved, &hosts) < 1.05 * usual);
+    let moved = seats.iter().zip(&relieved).filter(|(before, after)| before != after).count();
+    assert!(moved < seats.len() / 50, "{moved} processes moved");
 }
