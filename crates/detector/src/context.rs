@@ -10,7 +10,7 @@ use kahn_protocol::time::Time;
 use crate::allowance::Allowance;
 use crate::limits::FREE_SCOUTS;
 use crate::message::{Address, Body, Message, Probe};
-use crate::view::{Blocked, Judgement, Local, Member, Peer, QueueState, Wait, Waits};
+use crate::view::{Blocked, Judgement, Local, Member, Overfull, Peer, QueueState, Wait, Waits};
 
 /// What probes leave on a process for each other.
 pub(crate) struct Marks {
@@ -154,7 +154,8 @@ impl<S: Waits> Context<'_, S> {
     pub fn hop(&self, process: Local, blocked: &Blocked) -> Hop {
         let queue = self.shard.queue(blocked.channel);
         let full = blocked.is_write().then(|| {
-            let (excess, full_since) = self.shard.excess(process);
+            let Overfull { excess, since, .. } =
+                self.shard.overfull(blocked.channel).expect("a blocked writer has overfilled its queue");
             Box::new(Full {
                 near: self.side(&queue),
                 far: None,
@@ -165,7 +166,7 @@ impl<S: Waits> Context<'_, S> {
                 written: queue.written,
                 consumed: queue.consumed,
                 unmoved: if matches!(blocked.peer, Peer::Here(_)) { self.unmoved(&queue) } else { 0 },
-                waited: self.age(full_since),
+                waited: self.age(since),
             })
         });
         Hop {

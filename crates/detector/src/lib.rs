@@ -178,6 +178,9 @@ impl Parts {
                 self.sinks.take_outcome(cx, sink, wait, outcome)
             }
             Body::Predict(prediction) => self.predictions.add(cx, *prediction),
+            Body::PredictAtReader(prediction, queues) => {
+                predictions::apply_at_readers(cx, &prediction, queues, &mut self.unreported)
+            }
             Body::Review => {
                 self.sinks.review(cx);
                 self.inquiries.forget_old_answers(cx.now);

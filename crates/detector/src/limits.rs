@@ -29,6 +29,8 @@ pub const FIRST_RETRY: Time = 10 * MILLISECOND;
 pub const WANTED_FOR: Time = 10 * SECOND;
 /// How long a prediction also applies to queues that fill up later.
 pub const PREDICTION_LIFE: Time = 2 * SECOND;
+/// A prediction that cannot be met in full must still add this part of a queue's capacity.
+pub const LEAST_PREDICTED_PART: u64 = 4;
 
 /// A sink first asks when it has waited this long.
 pub const FIRST_INQUIRY: Time = 100 * MILLISECOND;

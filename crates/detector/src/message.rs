@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::growth::{Growth, Outcome, Requester};
 use crate::inquiries::{Asker, Inquiry, Summary};
+use crate::predictions::Shortfall;
 use crate::proofs::{Part, Proof};
 use crate::scouts::Scout;
 use crate::traces::{Purpose, Trace};
@@ -42,9 +43,11 @@ pub(crate) enum Body {
     Predict(Box<Prediction>),
     /// To itself.
     Review,
+    /// To the readers' ends of full queues whose writers' ends had no room for a prediction.
+    PredictAtReader(Box<Prediction>, Vec<Shortfall>),
     /// To whoever sent an inquiry.
     Answer(Asker, Summary),
-    /// To whoever sent a trace: the chain, and how many of its waits come before a parked cycle.
+    /// To whoever sent a trace: the chain, and how many of its waits come before any cycle.
     Traced(Purpose, Box<Chain>, u32),
 }
 

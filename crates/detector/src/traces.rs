@@ -25,7 +25,7 @@ pub(crate) struct Trace {
     /// The chain from where the trace began.
     summary: Summary,
     hops: Vec<Hop>,
-    /// How many of them come before the parked cycle in which the chain ends.
+    /// How many of them come before the cycle in which the chain ends, once that is known.
     way: Option<u32>,
 }
 
@@ -48,7 +48,8 @@ impl Trace {
                 Wait::Outside(activity, since) => break outside(cx, process, activity, since),
             };
             let id = cx.id(process);
-            if wait.on_cycle && self.hops.iter().any(|hop| hop.process == id) {
+            if wait.on_cycle && let Some(start) = self.hops.iter().position(|hop| hop.process == id) {
+                self.way = Some(start as u32);
                 break ChainEnd::Cycle(id);
             }
             if self.hops.len() == MOST_HOPS {

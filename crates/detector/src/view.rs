@@ -93,6 +93,17 @@ pub struct QueueState {
     pub read_at: Option<Time>,
 }
 
+/// The writer's end of a channel that holds more than its share.
+#[derive(Clone, Copy, Debug)]
+pub struct Overfull {
+    /// The weight of the whole tokens that must leave it.
+    pub excess: u64,
+    /// The reader's shard and its share as last heard, if that is another.
+    pub far: Option<(Seat, u64)>,
+    /// When the writer last blocked, however many tokens it has sent since.
+    pub since: Time,
+}
+
 /// Why a queue must grow, and by how much at least.
 #[derive(Clone, Copy, Debug)]
 pub struct Need<'a> {
@@ -118,12 +129,11 @@ pub trait Waits {
     /// This shard's end of a channel.
     fn queue(&self, channel: ChannelId) -> QueueState;
 
-    /// For a process that waits to write: the weight of the whole tokens that must leave its end, and when it
-    /// blocked, however many tokens it has sent since.
-    fn excess(&self, writer: Local) -> (u64, Time);
+    /// The channels of a class that lie on a cycle and are written here.
+    fn written(&self, class: u32) -> Vec<ChannelId>;
 
-    /// The channels of a class that lie on a cycle, are written here, and hold more than their share.
-    fn overfull(&self, class: u32) -> Vec<ChannelId>;
+    /// A channel that is written here, if it holds more than its share.
+    fn overfull(&self, channel: ChannelId) -> Option<Overfull>;
 }
 
 /// What the detector may do to a shard's queues.
@@ -135,7 +145,7 @@ pub trait Queues: Waits {
     /// is no room.
     fn grow(&mut self, channel: ChannelId, need: Need) -> Option<u64>;
 
-    /// Raises an overfull channel's capacity towards what like channels have needed, if that frees its writer.
-    /// Returns the capacity before and after.
-    fn grow_as_predicted(&mut self, channel: ChannelId, capacity: u64) -> Option<(u64, u64)>;
+    /// Raises this end's share to between `least` and `wish`, from its fair part of the memory for predictions.
+    /// Returns the new share, or `None` if that is too little.
+    fn grow_as_predicted(&mut self, channel: ChannelId, least: u64, wish: u64) -> Option<u64>;
 }

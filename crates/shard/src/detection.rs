@@ -1,7 +1,7 @@
 //! The shard as its deadlock detector sees it.
 
 use kahn_detector::{
-    Blocked, Detector, Judgement, Local, Member, Need, Peer, QueueState, Queues, Waits, Work,
+    Blocked, Detector, Judgement, Local, Member, Need, Overfull, Peer, QueueState, Queues, Waits, Work,
 };
 use kahn_network::ChannelId;
 use kahn_protocol::budget::Claim;
@@ -79,6 +79,7 @@ impl Shard {
             now: *now,
             is_running: matches!(phase, Phase::Running { .. }),
             ends: &detection.ends,
+            predicted_room: capacity.budget().room_for(Claim::Predicted),
             processes,
             snapshots,
             channels,
@@ -147,12 +148,14 @@ struct View<'a> {
     now: Time,
     is_running: bool,
     ends: &'a [(ChannelId, QueueIndex)],
+    /// The memory for predictions before this call, which like queues share equally.
+    predicted_room: u64,
     processes: &'a Processes,
     snapshots: &'a Snapshots,
     channels: &'a mut Channels,
     capacity: &'a mut Capacity,
     outbox: &'a mut Outbox,
-    /// Queues whose writers may go on, or be sent credit, once the detector has returned.
+    /// Queues whose writers may go on once the detector has returned.
     grown: Vec<QueueIndex>,
     to_flush: Vec<QueueIndex>,
 }
@@ -161,6 +164,13 @@ impl View<'_> {
     fn end(&self, channel: ChannelId) -> QueueIndex {
         let position = self.ends.binary_search_by_key(&channel, |&(channel, _)| channel);
         self.ends[position.expect("a probe names a channel of this shard")].1
+    }
+
+    /// Credit goes out at once. Until it has, the next growth could take the room back.
+    fn note_growth(&mut self, index: QueueIndex) {
+        self.channels.owe_credit(index);
+        self.channels.send_credit(self.outbox);
+        self.grown.push(index);
     }
 
     fn activity(&self, process: &Process) -> (Activity, Time) {
@@ -220,11 +230,17 @@ impl Waits for View<'_> {
         }
     }
 
-    fn excess(&self, writer: Local) -> (u64, Time) {
-        let writer = &self.processes[ProcessIndex::from_raw(writer)];
-        let Wait::Write(index) = writer.wait else { panic!("only a blocked writer has an excess") };
-        let queue = self.channels.queue(index);
-        let over = queue.weight().saturating_sub(self.channels[index].share);
+    fn written(&self, class: u32) -> Vec<ChannelId> {
+        let ends = self.channels.iter().map(|(end, _)| end);
+        let ends =
+            ends.filter(|end| end.class == class && end.on_cycle && end.writer.is_some() && end.is_channel());
+        ends.map(|end| end.channel).collect()
+    }
+
+    fn overfull(&self, channel: ChannelId) -> Option<Overfull> {
+        let index = Some(self.end(channel)).filter(|&index| self.channels.is_overfull(index))?;
+        let (end, queue) = (&self.channels[index], self.channels.queue(index));
+        let over = queue.weight() - end.share;
         let (mut excess, mut runs) = (0, queue.runs());
         while excess < over
             && let Some((len, count)) = runs.next().map(|run| run.shape())
@@ -232,15 +248,8 @@ impl Waits for View<'_> {
             let each = queue.weigh(len);
             excess += each * (over - excess).div_ceil(each).min(count as u64);
         }
-        (excess, writer.blocked_since)
-    }
-
-    fn overfull(&self, class: u32) -> Vec<ChannelId> {
-        let is_overfull = |&&(_, index): &&(ChannelId, QueueIndex)| {
-            let end = &self.channels[index];
-            end.class == class && end.on_cycle && end.writer.is_some() && self.channels.is_overfull(index)
-        };
-        self.ends.iter().filter(is_overfull).map(|&(channel, _)| channel).collect()
+        let far = end.far_place().map(|far| (far.seat, end.far_share()));
+        Some(Overfull { excess, far, since: self.processes[end.writer?].blocked_since })
     }
 }
 
@@ -253,26 +262,23 @@ impl Queues for View<'_> {
         let (index, raise) =
             (self.end(channel), Raise { least, step: backlog.saturating_mul(GAIN), claim, spared });
         let share = self.capacity.raise(self.now, self.channels, index, raise, self.outbox)?;
-        self.grown.push(index);
+        self.note_growth(index);
         Some(share)
     }
 
-    fn grow_as_predicted(&mut self, channel: ChannelId, capacity: u64) -> Option<(u64, u64)> {
+    fn grow_as_predicted(&mut self, channel: ChannelId, least: u64, wish: u64) -> Option<u64> {
         let index = self.end(channel);
         let end = &self.channels[index];
-        let far_share = end.far_share();
-        let (least, wish) = (self.channels.queue(index).weight(), capacity.saturating_sub(far_share));
-        if !self.channels.is_overfull(index) || wish < least {
-            return None;
-        }
         // If the first took all that is predicted, the last would get nothing, and need a detection each.
-        let fair = self.capacity.budget().room_for(Claim::Predicted) / u64::from(end.alike.max(1));
-        let granted = end.footprint.grant(self.capacity.granted(index));
-        let (before, share) = (end.share, end.footprint.affordable(wish, granted + fair).max(least));
-        if !self.capacity.raise_to(self.now, self.channels, index, share, Claim::Predicted) {
+        let fair = self.predicted_room / u64::from(end.alike.max(1));
+        let share = end.footprint.affordable(wish, end.footprint.grant(self.capacity.granted(index)) + fair);
+        if share < least
+            || end.closed
+            || !self.capacity.raise_to(self.now, self.channels, index, share, Claim::Predicted)
+        {
             return None;
         }
-        self.grown.push(index);
-        Some((before + far_share, share + far_share))
+        self.note_growth(index);
+        Some(share)
     }
 }

@@ -222,7 +222,9 @@ impl Planner<'_> {
     ) -> Vec<(u32, u32)> {
         let mut alike = BTreeMap::<(u32, u32), u32>::new();
         for (channel, &class) in self.graph.channels.iter().zip(self.classes) {
-            *alike.entry((seats[channel.writer as usize].worker, class)).or_default() += 1;
+            let [writer, reader] = [channel.writer, channel.reader].map(|id| seats[id as usize].worker);
+            *alike.entry((writer, class)).or_default() += 1;
+            *alike.entry((reader, class)).or_default() += u32::from(reader != writer);
         }
         let add = |(id, channel): (ChannelId, &GraphChannel)| {
             let next = |process: ProcessId| {

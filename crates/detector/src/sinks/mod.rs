@@ -176,7 +176,7 @@ impl Sinks {
         }
     }
 
-    /// `way` is how many of the chain's waits come before any parked cycle.
+    /// `way` is how many of the chain's waits come before any cycle.
     pub fn take_trace(
         &mut self,
         cx: &mut Context<impl Queues>,

@@ -132,11 +132,11 @@ pub(super) fn has_full_queue_on_the_way(summary: &Summary) -> bool {
     summary.first_full.is_some_and(|full| summary.refusal.is_none_or(|parked| parked.signature != full.cycle))
 }
 
-/// Whether the chain's end has stopped too. `None` if no queue may grow for it: it is backpressure, or a cycle
-/// that will be broken.
+/// Whether the chain's end has stopped too. `None` if no queue may grow for it: it is backpressure.
 fn is_end_still(summary: &Summary, end: ChainEnd) -> Option<bool> {
     match end {
-        ChainEnd::Cycle(_) => summary.refusal.map(|_| true),
+        // One that is broken may form again and again, which is like a busy reader.
+        ChainEnd::Cycle(_) => Some(summary.refusal.is_some()),
         ChainEnd::Process(_, Activity::Quiet, idle) => Some(idle >= STARVED_AFTER),
         ChainEnd::Process(_, Activity::Running, _) | ChainEnd::InFlight | ChainEnd::Moving => Some(false),
         ChainEnd::Process(..) | ChainEnd::Unknown => None,

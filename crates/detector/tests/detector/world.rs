@@ -342,12 +342,17 @@ impl Waits for Shard<'_> {
         }
     }
 
-    fn excess(&self, writer: Local) -> (u64, Time) {
-        (1, self.world.processes[self.world.members[self.worker as usize][writer as usize] as usize].since)
+    fn written(&self, _class: u32) -> Vec<ChannelId> {
+        let ids = (0..).zip(&self.world.channels);
+        ids.filter(|(_, channel)| channel.on_cycle && self.is_here(channel.writer))
+            .map(|(id, _)| id)
+            .collect()
     }
 
-    fn overfull(&self, _class: u32) -> Vec<ChannelId> {
-        unreachable!("the toy cluster has no leader to predict")
+    fn overfull(&self, channel: ChannelId) -> Option<Overfull> {
+        let Channel { writer, written, read, capacity, .. } = self.world.channels[channel as usize];
+        let since = self.world.processes[writer as usize].since;
+        (written - read > capacity).then_some(Overfull { excess: 1, far: None, since })
     }
 }
 
@@ -368,7 +373,9 @@ impl Queues for Shard<'_> {
         Some(share)
     }
 
-    fn grow_as_predicted(&mut self, _channel: ChannelId, _capacity: u64) -> Option<(u64, u64)> {
-        unreachable!("the toy cluster has no leader to predict")
+    fn grow_as_predicted(&mut self, id: ChannelId, _least: u64, wish: u64) -> Option<u64> {
+        self.world.channels[id as usize].capacity = wish;
+        self.world.settle(id);
+        Some(wish)
     }
 }

@@ -144,7 +144,7 @@ pub struct EndPlan {
     pub on_cycle: bool,
     /// Channels between the same kinds and ports have the same class.
     pub class: u32,
-    /// How many channels of its class are written on this worker.
+    /// How many channels of its class have an end on this worker.
     pub alike: u32,
     /// The stages of its writer and its reader.
     pub stages: (StageId, StageId),

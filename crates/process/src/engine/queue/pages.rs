@@ -3,6 +3,7 @@
 //! Short tokens are packed into pages, so that a backlog of 8-byte tokens takes little more than 8 bytes
 //! each. A page is a series of runs: a 2-byte token length, a 2-byte count, and the tokens.
 
+use super::sizes::largest_page;
 use super::{Cursor, PAGE_BYTES, Queue, RELOCATE_UP_TO, RUN_HEADER_BYTES, Segment};
 use crate::Buffer;
 use crate::engine::Run;
@@ -196,9 +197,9 @@ impl Queue {
             let has_room = matches!(self.segments.back(), Some(Segment::Page { bytes, .. })
                 if room(bytes) >= RUN_HEADER_BYTES + len);
             if !has_room {
-                // Pages are as large as this queue's contents have lately been.
+                // Pages are as large as this queue's contents have lately been, up to half of its capacity.
                 let needed = (self.weight as usize + RUN_HEADER_BYTES).max(self.page_bytes);
-                self.page_bytes = needed.next_power_of_two().min(PAGE_BYTES);
+                self.page_bytes = needed.next_power_of_two().min(largest_page(self.pause_above, len));
                 self.segments
                     .push_back(Segment::Page { bytes: Vec::with_capacity(self.page_bytes), last_run: 0 });
             }

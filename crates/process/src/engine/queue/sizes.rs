@@ -2,8 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{PAGE_BYTES, Segment};
+use super::{PAGE_BYTES, RUN_HEADER_BYTES, Segment};
 use crate::engine::batch::PACK_BELOW;
+
+/// The largest page for tokens of this length in a queue of this capacity. It holds at least 16 of them, so that
+/// little of it is wasted, or else it is as large as pages come.
+pub(super) fn largest_page(capacity: u64, len: usize) -> usize {
+    let half = (capacity / 2).min(PAGE_BYTES as u64) as usize;
+    let least = (16 * len + RUN_HEADER_BYTES).next_power_of_two();
+    (1 << half.max(least).ilog2()).min(PAGE_BYTES)
+}
 
 /// The sizes of a channel's tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +51,8 @@ impl TokenSizes {
 
     /// The most memory in the part-filled pages at the ends of a queue that holds up to `weight`.
     pub fn page_slack(self, weight: u64) -> u64 {
-        if self.packs() { 2 * (2 * weight).min(PAGE_BYTES as u64) } else { 0 }
+        let longest = (self.largest as usize).min(PACK_BELOW - 1);
+        if self.packs() { 2 * (2 * weight).min(largest_page(weight, longest) as u64) } else { 0 }
     }
 
     /// Whether some tokens may be short enough to be stored back to back.
