@@ -81,11 +81,12 @@ impl Post {
     pub fn take_messages(&mut self, allowance: &mut Allowance) -> Vec<(Seat, Message)> {
         let mut messages = vec![];
         for (seat, bodies) in std::mem::take(&mut self.outbox) {
-            let probes = bodies.iter().filter(|body| body.is_search()).count();
+            let message = Message(bodies);
+            let probes = message.probes();
             if probes > 0 && seat.worker != self.seat.worker {
                 allowance.spend_message(probes);
             }
-            messages.push((seat, Message(bodies)));
+            messages.push((seat, message));
         }
         messages
     }

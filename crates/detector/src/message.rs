@@ -19,6 +19,13 @@ use crate::view::Local;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Message(pub(crate) Vec<Body>);
 
+impl Message {
+    /// How many of its parts search for a cycle or for the end of a chain.
+    pub fn probes(&self) -> usize {
+        self.0.iter().filter(|body| body.is_search()).count()
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// A probe has followed a wait to the far end of its channel, where the wait is judged.
@@ -53,7 +60,7 @@ pub(crate) enum Body {
 
 impl Body {
     /// Whether it is paid for from the allowance. Breaking one deadlock must not make the next harder to find.
-    pub fn is_search(&self) -> bool {
+    fn is_search(&self) -> bool {
         matches!(self, Self::Cross(.., Probe::Scout(_) | Probe::Inquiry(_)) | Self::Answer(..))
     }
 }

@@ -48,7 +48,9 @@ impl Trace {
                 Wait::Outside(activity, since) => break outside(cx, process, activity, since),
             };
             let id = cx.id(process);
-            if wait.on_cycle && let Some(start) = self.hops.iter().position(|hop| hop.process == id) {
+            if wait.on_cycle
+                && let Some(start) = self.hops.iter().position(|hop| hop.process == id)
+            {
                 self.way = Some(start as u32);
                 break ChainEnd::Cycle(id);
             }

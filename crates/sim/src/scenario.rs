@@ -86,7 +86,10 @@ impl Scenario {
         let jobs = if random.u32(..6) == 0 { 2 } else { 1 };
         let workload =
             |job| std::iter::repeat_with(|| Workload::attempt(random, job, machines, sizes)).flatten().next();
-        let workloads = (0..jobs).flat_map(workload).collect();
+        let workloads: Vec<_> = (0..jobs).flat_map(workload).collect();
+        // A long network is tight in far more memory, and its leader must be able to hold it.
+        let processes: usize = workloads.iter().map(|workload| workload.graph.processes.len()).sum();
+        let scale = if processes > 100 { 30 } else { scale };
 
         let tight_memory = scale * spread(random, 100 << 10, 1 << 20) + u64::from(machines - 1) * (100 << 10);
         let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);

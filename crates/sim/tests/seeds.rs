@@ -28,6 +28,8 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "moves to even the load",
         "stops that cut output short",
         "stalls reported",
+        "stalls on long chains",
+        "long deadlocks",
         "looks at a job that the store holds up",
         "log compactions",
     ] {

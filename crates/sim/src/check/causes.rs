@@ -30,7 +30,12 @@ impl Checker<'_> {
                 let cycle = from_least(cycle.processes.clone());
                 let is_real =
                     picture.episodes.iter().any(|episode| episode.is_true && episode.cycle == cycle);
+                self.tally.add("long deadlocks", u64::from(cycle.len() > 256));
                 assert!(is_real, "a false deadlock is reported: {cycle:?}");
+            }
+            Finding::Stall { sink, chain, .. } => {
+                self.found_stalls.insert(*sink, now);
+                self.tally.add("stalls on long chains", u64::from(chain.omitted > 256));
             }
             _ => {}
         }

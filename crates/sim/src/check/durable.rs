@@ -202,6 +202,7 @@ impl Checker<'_> {
     pub fn conclude(mut self, objects: &Objects) -> Tally {
         let (job, meaning) = (self.job(), &self.right.meaning);
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
+        self.check_deadlock_times();
         assert_eq!(job.state, right, "the job stops in the wrong state");
         for cycle in &meaning.cycles {
             assert!(self.reported.contains(cycle), "the deadlock {cycle:?} is not reported");

@@ -3,11 +3,13 @@
 //! - `picture`: where every process and queue of a run really stands, and which cycles are deadlocked.
 //! - `causes`: nothing grows, and nothing is reported, without cause.
 //! - `promptness`: no deadlock lasts, and no sink waits in silence.
+//! - `costs`: detection costs in proportion to the graph.
 //! - `outages`: a job that the store holds up says so.
 //! - `durable`: what the log and the store hold is right, and stays so.
 //! - `tokens`: which tokens a checkpoint must hold.
 
 mod causes;
+mod costs;
 mod durable;
 mod outages;
 mod picture;
@@ -18,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use kahn_network::ProcessId;
 use kahn_network::placement::Seat;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::{Job, Ledger, RunId};
@@ -56,6 +59,8 @@ pub struct Checker<'a> {
     reported: BTreeSet<Vec<String>>,
     /// By sink: when a stall of it was last logged.
     stalls: BTreeMap<String, Time>,
+    /// The same for when a shard last found one.
+    found_stalls: BTreeMap<ProcessId, Time>,
     outage: Outage,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
@@ -84,6 +89,7 @@ impl<'a> Checker<'a> {
             read_to: BTreeMap::new(),
             reported,
             stalls,
+            found_stalls: BTreeMap::new(),
             outage: Outage::default(),
             naps: 0..0,
             is_starved_of_memory: false,
@@ -117,13 +123,14 @@ impl<'a> Checker<'a> {
     }
 
     /// A first credit makes the writer drop what the reader already has, so it must not be saving that by then.
-    pub fn note_message(&mut self, run: RunId, to: Seat, message: &Message) {
+    pub fn note_message(&mut self, now: Time, run: RunId, to: Seat, message: &Message) {
         match *message {
             Message::Channel(end, ChannelMessage::Credit(_)) => drop(self.credited.insert((run, to, end))),
             Message::Channel(end, ChannelMessage::Wave(_, WaveMessage::SaveRest)) => assert!(
                 self.credited.contains(&(run, to, end)),
                 "a writer is asked to save tokens before it knows where its reader is"
             ),
+            Message::Detector(ref message) => self.note_probes(now, run, message.probes()),
             _ => {}
         }
     }

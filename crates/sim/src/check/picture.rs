@@ -64,6 +64,8 @@ pub struct Episode {
     state: Vec<(WaitView, [u64; 3])>,
     pub is_true: bool,
     pub is_open: bool,
+    began: Time,
+    pub lasted: Time,
     /// The channels whose capacity rose while it stood.
     pub risen: Vec<ChannelId>,
     /// A queue has grown because of it.
@@ -79,6 +81,9 @@ pub struct Picture<'a> {
     pub episodes: Vec<Episode>,
     pub deadlock_growths: u64,
     pub is_whole: bool,
+    pub changed_at: Time,
+    /// Since when probes have been counted, and how many.
+    pub idle_probes: (Time, usize),
     /// When a piece of a checkpoint last set out for the store.
     pub saved_at: Time,
     /// An audit has found every sink over, or behind a deadlock that there is no memory to break.
@@ -105,6 +110,8 @@ impl<'a> Picture<'a> {
             episodes: vec![],
             deadlock_growths: 0,
             is_whole: true,
+            changed_at: 0,
+            idle_probes: (0, 0),
             saved_at: 0,
             was_out_of_memory: false,
             walks: vec![0; graph.processes.len()],
@@ -148,6 +155,7 @@ impl<'a> Picture<'a> {
         }
         shard.queues().for_each(|view| has_changed |= self.observe_queue(now, view));
         if has_changed {
+            self.changed_at = now;
             self.find_deadlocks();
         }
         has_changed
@@ -235,11 +243,9 @@ impl<'a> Picture<'a> {
 
     /// A process, and all that it waits on in turn.
     pub fn chain(&self, process: ProcessId) -> Vec<ProcessId> {
-        let mut chain = vec![process];
-        while let Some(next) = self.awaited(chain[chain.len() - 1]).filter(|next| !chain.contains(next)) {
-            chain.push(next);
-        }
-        chain
+        let mut is_seen = vec![false; self.processes.len()];
+        let chain = std::iter::successors(Some(process), |&last| self.awaited(last));
+        chain.take_while(|&next| !std::mem::replace(&mut is_seen[next as usize], true)).collect()
     }
 
     fn find_deadlocks(&mut self) {
@@ -256,6 +262,9 @@ impl<'a> Picture<'a> {
             }
         }
         for (index, episode) in self.episodes.iter_mut().enumerate() {
+            if episode.is_open {
+                episode.lasted = self.changed_at.saturating_sub(episode.began);
+            }
             episode.is_open = standing.contains(&index);
         }
     }
@@ -276,6 +285,8 @@ impl<'a> Picture<'a> {
                     state,
                     is_true,
                     is_open: true,
+                    began: self.changed_at,
+                    lasted: 0,
                     risen: vec![],
                     is_spent: false,
                     due_since: None,

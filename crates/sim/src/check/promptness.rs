@@ -9,11 +9,12 @@ use kahn_protocol::time::{NEVER, SECOND, Time};
 use kahn_shard::WaitView;
 
 use super::Checker;
-use super::picture::Picture;
+use super::picture::{Picture, from_least};
 
 const DEADLOCK_LIMIT: Time = 5 * SECOND;
 /// Five seconds, and time for the last inquiry and for the log.
 const STALL_LIMIT: Time = 6 * SECOND;
+const MANY_STALLS: usize = 8;
 
 /// Memory comes and goes, so a starved queue must have had room for this much of its limit.
 const ROOM_FOR: Time = SECOND * 3 / 2;
@@ -41,7 +42,18 @@ impl Checker<'_> {
             return;
         }
         check_budgets(picture);
-        check_deadlocks(picture, &chains, now, calm_since);
+        // A true deadlock's members are stopped by their own threads, so a long firing delays that.
+        let is_logged = |cycle: &[ProcessId]| {
+            self.reported
+                .contains(&from_least(cycle.iter().map(|&id| graph.process(id).name.clone()).collect()))
+        };
+        check_deadlocks(
+            picture,
+            &chains,
+            now,
+            calm_since,
+            |cycle| if is_logged(cycle) { self.naps.end } else { 0 },
+        );
 
         // A firing that holds its thread delays everything but the report of it.
         let free_since = calm_since.max(self.naps.end);
@@ -53,7 +65,10 @@ impl Checker<'_> {
         for chain in &chains {
             let (sink, fed_at) =
                 (&graph.process(chain[0]).name, picture.processes[chain[0] as usize].moved_at);
-            let is_reported = self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
+            // Of many stalls at once, the leader logs only the first one by one.
+            let is_folded = self.found_stalls.get(&chain[0]).is_some_and(|&at| at >= fed_at)
+                && self.stalls.len() >= MANY_STALLS;
+            let is_reported = is_folded || self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
             let is_overdue = now >= picture.still_since(chain).max(silent_since) + STALL_LIMIT;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
             self.is_starved_of_memory |= check_starvation(picture, chain, now, free_since) && is_reported;
@@ -94,7 +109,13 @@ fn check_starvation(picture: &mut Picture, chain: &[ProcessId], now: Time, free_
     is_hopeless
 }
 
-fn check_deadlocks(picture: &mut Picture, chains: &[Vec<ProcessId>], now: Time, calm_since: Time) {
+fn check_deadlocks(
+    picture: &mut Picture,
+    chains: &[Vec<ProcessId>],
+    now: Time,
+    calm_since: Time,
+    excused_until: impl Fn(&[ProcessId]) -> Time,
+) {
     for index in 0..picture.episodes.len() {
         let episode = &picture.episodes[index];
         // A sink that still gets tokens, as the queues on its way grow, does not wait on the cycle yet.
@@ -111,6 +132,7 @@ fn check_deadlocks(picture: &mut Picture, chains: &[Vec<ProcessId>], now: Time, 
             && (episode.is_true && is_awaited
                 || picture.remedies(&episode.cycle, now).iter().any(is_affordable));
         let since = episode.due_since.unwrap_or(now).max(calm_since);
+        let since = if is_due && episode.is_true { since.max(excused_until(&episode.cycle)) } else { since };
         assert!(!is_due || now < since + DEADLOCK_LIMIT, "the deadlock {:?} lasts: {picture}", episode.cycle);
         picture.episodes[index].due_since = is_due.then_some(since);
     }

@@ -220,7 +220,8 @@ impl World<'_> {
             if matches!(message, Message::Detector(_)) {
                 self.occasion(Occasion::Probe, Some(index));
             }
-            self.checker(run).note_message(run, seat, &message);
+            let now = self.now;
+            self.checker(run).note_message(now, run, seat, &message);
             if seat.worker == own.worker {
                 self.post(index, seat.thread, Mail::Message(run, message));
             } else {

@@ -1,5 +1,7 @@
 //! Random networks, built by applying random moves to a pool of loose streams.
 
+mod long;
+
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
@@ -43,8 +45,10 @@ pub fn draw(
     let groups = pick(random, &[0, workers, workers, workers + 2]);
     let (feeds, streams, loops) = Default::default();
     let mut builder = Builder { random, network, feeds, streams, loops, job, groups, sizes };
-    for _ in 0..spread(builder.random, 1, 12) {
-        builder.make_move();
+    if builder.random.u32(..100) == 0 {
+        builder.make_long();
+    } else {
+        (0..spread(builder.random, 1, 12)).for_each(|_| builder.make_move());
     }
     builder.tie_up();
     (builder.network, builder.feeds)
