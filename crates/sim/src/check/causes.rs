@@ -8,7 +8,7 @@ use kahn_protocol::plan::Footprint;
 use kahn_protocol::time::Time;
 
 use super::Checker;
-use super::picture::{Picture, from_least};
+use super::picture::{Episode, Picture, from_least};
 use crate::scenario::{Scenario, Workload};
 
 /// More than the runtime needs for one process or channel, for one sink, and for one peer or live source.
@@ -87,12 +87,17 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             // One growth can leave a fork blocked on its next output, and a shard can prove and break that
             // deadlock too within the same call, unseen.
             let seat = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
-            let may_be_unseen =
-                follows_another && cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
-            let causes = picture
-                .episodes
-                .iter_mut()
-                .filter(|episode| episode.has_full(channel) && episode.cycle == cycle);
+            let is_local = cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
+            let may_be_unseen = follows_another && is_local;
+            // So can slack, which is not reported. Both queues are then seen to rise together.
+            let follows_slack = |episode: &Episode| {
+                is_local
+                    && episode.risen.contains(&channel)
+                    && episode.risen.iter().any(|&other| episode.has_full(other))
+            };
+            let causes = picture.episodes.iter_mut().filter(|episode| {
+                episode.cycle == cycle && (episode.has_full(channel) || follows_slack(episode))
+            });
             // Growths are reported out of order, so each takes the deadlock that it was seen to break.
             match causes
                 .filter(|episode| !episode.is_spent && !episode.is_open)
