@@ -6,15 +6,15 @@ import subprocess
 import threading
 import time
 
-from cluster import KAHN, Cluster
+from cluster import KAHN
 
 
 class Arrivals:
     """Notes the time at which each record of a sink could be read."""
 
-    def __init__(self, workers: Cluster, job: str, sink: str, record_bytes: int) -> None:
+    def __init__(self, store: str, job: str, sink: str, record_bytes: int) -> None:
         self.times: list[float] = []
-        command = [KAHN, "cat", job, sink, "--follow", "--store", workers.store]
+        command = [KAHN, "cat", job, sink, "--follow", "--store", store]
         self.thread = threading.Thread(target=self.follow, args=(command, record_bytes), daemon=True)
         self.thread.start()
 

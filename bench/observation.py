@@ -104,7 +104,9 @@ def follow(workers: Cluster, truth: Json) -> dict[str, tuple[Arrivals, int]]:
         "visibilities_0": (antennas * (antennas + 1) * 4, truth["integration_blocks"]),
         "verdicts": (1, 1),
     }
-    return {sink: (Arrivals(workers, JOB, sink, size), blocks) for sink, (size, blocks) in records.items()}
+    return {
+        sink: (Arrivals(workers.store, JOB, sink, size), blocks) for sink, (size, blocks) in records.items()
+    }
 
 
 def fail_half_way(options: argparse.Namespace, workers: Cluster, beam: Arrivals) -> float:

@@ -68,6 +68,42 @@ the others' confirmation, or the second would be declared out of memory just as 
   growth could take the whole part again. That hardly mattered at 512 KiB each. Once a busy channel could have 16 MiB, 14 of them could hold
   232 MiB of a 2 GiB worker, and leave 1,076 MiB for a backlog of 1,024 with its rounding. A review found it; no run had met it.
 
+## The cap in recovery
+
+Four workers of 64 MiB held six backlogs while three of them were killed in rounds. The survivor reached 76 to 88 MiB, and stayed over its
+cap for half a minute. Counting live bytes in the allocator showed that the budget was right (45 MiB live, 46 reserved), but that 23 MiB
+more were resident, against 7 before the first restore.
+
+| tried | highest resident size, MiB, in two runs |
+| --- | --- |
+| nothing | 76, 84 |
+| giving back the unused tail of each of a thread's pages, with `madvise` (not kept) | 83.5, 87.8 |
+| that, and threads for blocking calls end after 5 ms idle | 64.3, 64.2 |
+| that, and they end at once | 63.4, 61.1 |
+| they end after 1 ms; every thread purges near the cap; the program's constants are dropped with its code | 62.7, 60.9 |
+
+I had guessed that new 4 MiB pages were being laid over dirty memory, and wrote the `unsafe` code for that first. The cause was tokio's
+pool for blocking calls. Each of its threads owns the pages of what it has read, only the owner can free them, and a checkpoint four times
+a second kept every thread from ever reaching its ten idle seconds. Four more shapes (8, 1,032 and 70,000-byte tokens; two and four
+threads) then peaked at 60.9 to 62.1.
+
+## Reserved and never touched
+
+`kahn observe --workers 1` stopped as out of memory with 1,261 MiB resident of 2,048, though it finishes in about 1,700. Its 32 threads
+each reserve 32 MiB of scratch that most never touch. A token that a fork shares is reserved in each queue, and every queue reserves for a
+firing's reads and writes even if depth-first scheduling keeps it empty.
+
+| option | verdict |
+| --- | --- |
+| Make each reservation exact | Not built. What is touched depends on the schedule, so there is always another case |
+| Reserve nothing, and go by the resident size alone | Not built. No promise would be left: a job could only be stopped once it was at the cap, with no cycle to report |
+| Keep the reservations, and let a *needed* growth overdraw them by what is measured unused | Chosen |
+
+A worker that is over half reserved reads its resident size every 20 ms, and that sets an allowance. A job whose reservations don't fit at
+all may start overdrawn too, if it has workers of some size to itself and its states fit. The price is that an untouched reservation may be
+touched later. The allocator's gauge then stops the run that overdrew, before the cap, and it is out of memory without a cycle. A job that
+never overdraws is never stopped that way. The same command now finishes, with a peak of 1,774 MiB.
+
 ## A restore beside another job
 
 Restores and saves share one allowance for bytes on their way from or to the store. In seed 90469816 on 5e600a4, one job's restore took 10 s,

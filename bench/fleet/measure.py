@@ -6,16 +6,23 @@ Flags that aren't listed here go to `kahn observe`. The report folder gets NAME.
 from __future__ import annotations
 
 import argparse
+import itertools
 import json
+import os
+import re
 import statistics
 import subprocess
 import time
 from collections import Counter
 from pathlib import Path
 
+from arrivals import Arrivals
 from cluster import Json, digest, kahn, percentile
 from fleet.live import array_file
-from observation import BLOCK_BYTES, BLOCK_SECONDS, report_growths
+from observation import BEAM_BLOCK_BYTES, BLOCK_BYTES, BLOCK_SECONDS, report_growths
+
+# Capacities that no deadlock needs more than, by a pattern of the channel's name.
+GENEROUS = {"raw_fork_.*->gate_": "90MiB", "->(station_rfi_|rfi_merge)": "1MiB"}
 
 
 def arguments() -> tuple[argparse.Namespace, list[str]]:
@@ -26,8 +33,23 @@ def arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--antennas", type=int, default=1200)
     parser.add_argument("--live", action="store_true", help="take the antennas from `fleet.live`")
     parser.add_argument("--no-balancing", action="store_true", help="as for `kahn submit`")
+    parser.add_argument("--pace", type=float, help="as for `kahn observe`; the beams' lag is then measured")
+    parser.add_argument("--generous", action="store_true", help="state large capacities, with detection off")
     parser.add_argument("--give-up", type=float, default=900, help="cancel the job after this many seconds")
     return parser.parse_known_args()
+
+
+def make_generous(network: Json) -> None:
+    for channel in network["channels"]:
+        for pattern, capacity in GENEROUS.items():
+            if re.search(pattern, f"{channel['from']}->{channel['to']}"):
+                channel["capacity"] = capacity
+
+
+def beam_lags(run: Json) -> list[tuple[float, float]]:
+    """For each block of a beam: how far into the run it was saved, and how long after its last sample."""
+    saved = [at - run["status"]["origin"] for at in run["arrivals"]]
+    return [(at, at - (block + 1) * BLOCK_SECONDS / run["pace"]) for block, at in enumerate(saved)]
 
 
 def sample(job: str) -> tuple[Json, Json]:
@@ -81,12 +103,18 @@ def summarize(run: Json) -> None:
         f"started {status['origin'] - run['submitted']:.1f} s after submission; {samples[-1]['judged']} s of sky in "
         f"{seconds:.1f} s: {speed:.0f} MB/s, {speed / samples[-1]['used']:.1f} a worker"
     )
-    lags = [sample["lag"] for sample in samples if sample["lag"] is not None]
-    tenths = (lags[len(lags) * tenth // 10 : len(lags) * (tenth + 1) // 10] for tenth in range(10))
-    medians = " ".join(f"{statistics.median(tenth):.2f}" for tenth in tenths if tenth)
-    print(
-        f"lag, median of each tenth: {medians}; p99 {percentile(lags, 99):.2f}, max {max(lags, default=0):.2f} s"
-    )
+    times = [run["status"]["origin"], *run["arrivals"]]
+    tenths = [len(run["arrivals"]) * tenth // 10 for tenth in range(11)]
+    speeds = [(b - a) * BLOCK_SECONDS / max(times[b] - times[a], 1e-3) for a, b in itertools.pairwise(tenths)]
+    print(f"{samples[-1]['judged'] / seconds:.2f} times real time; by tenths:", *(f"{x:.2f}" for x in speeds))
+    if run["pace"] and len(run["arrivals"]) >= 10:
+        lags = [lag for _, lag in beam_lags(run)]
+        medians = (f"{statistics.median(lags[a:b]):.2f}" for a, b in itertools.pairwise(tenths))
+        print(
+            f"sample to saved beam: median {percentile(lags, 50):.2f} s, p99 {percentile(lags, 99):.2f}, "
+            f"max {max(lags):.2f}; by tenths:",
+            *medians,
+        )
     report_growths([event for event in events if event["event"] == "grow"])
     print(
         f"events: {dict(Counter(event['event'] for event in events))}; gap bytes: {samples[-1]['gap_bytes']}"
@@ -104,18 +132,31 @@ def main() -> None:
     array = options.report / f"{job}.toml"
     array.write_text(array_file(options.antennas))
     inputs = ["--array", array] if options.live else ["--antennas", options.antennas]
-    network.write_text(kahn("observe", "--print", "--name", job, *inputs, *flags))
-    run: Json = {"antennas": options.antennas, "flags": flags, "submitted": time.time()}
+    pace = ["--pace", options.pace] if options.pace else []
+    described = json.loads(kahn("observe", "--print", "--name", job, *inputs, *pace, *flags))
+    if options.generous:
+        make_generous(described)
+    network.write_text(json.dumps(described))
+    run: Json = {"antennas": options.antennas, "flags": flags, "pace": options.pace, "submitted": time.time()}
     workers = ["--workers", options.workers] if options.workers else []
-    kahn("submit", network, *workers, *["--no-balancing"] * options.no_balancing)
+    switches = ["--no-balancing"] * options.no_balancing + ["--no-detection"] * options.generous
+    kahn("submit", network, *workers, *switches)
+    beam = Arrivals(os.environ["KAHN_STORE"], job, "beam_0", BEAM_BLOCK_BYTES)
     network.unlink()
     array.unlink()
     status, samples = follow(job, options)
+    beam.thread.join(30)
     events = [json.loads(line) for line in kahn("events", job, "--json").splitlines()]
     brief = [
         {key: value for key, value in event.items() if key not in ("cycle", "waits")} for event in events
     ]
-    run |= {"status": status, "samples": samples, "events": brief, "digest": digest(status)}
+    run |= {
+        "status": status,
+        "samples": samples,
+        "events": brief,
+        "arrivals": beam.times,
+        "digest": digest(status),
+    }
     (options.report / f"{job}.json").write_text(json.dumps(run))
     summarize(run)
 

@@ -11,10 +11,10 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from cluster import Json
-from fleet.measure import summarize
+from fleet.measure import beam_lags, summarize
 
-# The sources have caught up once their lag is below this many seconds.
-CAUGHT_UP = 1.0
+# The beams have caught up once their lag is within this many seconds of its median.
+CAUGHT_UP = 1.5
 LOADS = ("cpu", "machine_cpu", "stolen_cpu", "segments", "resent", "bytes_in", "bytes_out")
 
 
@@ -56,13 +56,17 @@ def report_role(role: str, programs: list[Json]) -> None:
 
 
 def report_lagging(run: Json) -> None:
-    """Lists the spells in which the sources were behind."""
-    known = (sample for sample in run["samples"] if sample["lag"] is not None)
-    for is_behind, samples in itertools.groupby(known, lambda sample: sample["lag"] >= CAUGHT_UP):
-        spell = [(sample["time"] - run["status"]["origin"], sample["lag"]) for sample in samples]
+    """Lists the spells in which the saved beams were further behind than usual."""
+    if not run["pace"] or not run["arrivals"]:
+        return
+    lags = beam_lags(run)
+    usual = statistics.median(lag for _, lag in lags)
+    for is_behind, blocks in itertools.groupby(lags, lambda block: block[1] >= usual + CAUGHT_UP):
+        spell = list(blocks)
         if is_behind:
+            (first, lag), worst = spell[0], max(lag for _, lag in spell)
             print(
-                f"behind from {spell[0][0]:.0f} to {spell[-1][0]:.0f} s, by up to {max(s[1] for s in spell):.1f} s"
+                f"behind from {first - lag:.0f} to {spell[-1][0]:.0f} s, by up to {worst - usual:.1f} s more"
             )
 
 

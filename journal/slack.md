@@ -1,0 +1,26 @@
+# Slack: capacity for speed
+
+## The problem
+
+On 400 machines, the observation with no stated capacity ran at 69% of its speed with generous ones, while no worker held over 650 MiB.
+A queue was grown until its deadlock went, and no further. But a cycle of queues carries only its *spare* capacity in each lap: a dump queue
+of 32 MiB holds 6.7 s of sky, a long verdict needs 6, and a lap over the network takes a second or more. Decay made it worse. It took a
+queue that was full and moving for one behind a fast writer, and halved it every 10 s.
+
+## Which queues
+
+| rule | verdict |
+| --- | --- |
+| Every queue whose writer blocks, while the thread is idle, gets some seconds of its traffic | Not built. Behind plain backpressure every queue of a chain would fill, so 40 hops would hold two minutes of work, and checkpoints would wait for it |
+| Measure each cycle's lap with probes | Not built. It costs messages, and Little's law makes the lap look as long as the queue is, whatever the network |
+| A queue that is full *while its reader waits for another input*, on a cycle, on a thread with idle time | Chosen |
+
+The chosen rule limits itself. If the other branch is truly the slow one, the fork blocks on that branch once the short one has room for
+all that it holds, and the short one is no longer full.
+
+## How much
+
+Once a second such a queue gains up to three times its share, until its slack is three seconds of its measured traffic. While the queue
+limits the rate, that traffic is its share over the lap, so it rises for any lap under three seconds, and stops when the rate does. All of it
+comes from the discretionary part of the budget, shared in proportion to the wishes, so the half that backlogs are promised is untouched.
+Slack is not saved in checkpoints, and is the first thing that a queue gives up.
