@@ -8,6 +8,7 @@ import astropy.units as u
 import baseband.data
 import numpy as np
 import pytest
+import scipy.signal
 from astropy.time import Time
 from baseband import dada, vdif
 
@@ -52,7 +53,7 @@ def decode(recording_tool):
         done = subprocess.run([recording_tool, "decode", path, *flags], capture_output=True, check=False)
         assert done.returncode == 0, done.stderr
         samples = np.frombuffer(done.stdout, np.int8).astype(np.float32).view(np.complex64)
-        return samples, json.loads(done.stderr)
+        return samples, json.loads(done.stderr.splitlines()[0])
 
     return decode
 
@@ -94,14 +95,70 @@ def test_shipped_vdif(decode, name, rate):
 def test_shipped_dada(decode, name):
     with dada.open(SHIPPED / name, "rs", squeeze=False) as stream:
         expected, rate = stream.read(), stream.sample_rate.to_value(u.Hz)
+        start = int(stream.start_time.to_value("unix", "decimal") * 10**9)
     assert_streams_equal(decode, SHIPPED / name, expected, "polarization")
-    assert decode(SHIPPED / name)[1]["sample_rate"] == pytest.approx(rate)
+    description = decode(SHIPPED / name)[1]
+    assert description["sample_rate"] == pytest.approx(rate)
+    assert description["start"] == pytest.approx(start, abs=1000)
 
 
 def test_the_corrupt_recording_is_refused_by_frame_and_fault(refusal):
     message = refusal(SHIPPED / CORRUPT)
     assert "frame 0" in message
     assert "5 bits" in message
+
+
+def as_complex(real):
+    """The same band at half the rate, by one long Fourier transform."""
+    return (scipy.signal.hilbert(real) * (-1j) ** np.arange(len(real)))[::2]
+
+
+@pytest.mark.parametrize("name", [*SHIPPED_VDIF, *SHIPPED_DADA])
+def test_every_stream_of_a_shipped_recording_plays(kahn, tmp_path, name):
+    is_vdif = name in SHIPPED_VDIF
+    options = {"sample_rate": SHIPPED_VDIF[name], "verify": False} if is_vdif else {}
+    with (vdif if is_vdif else dada).open(SHIPPED / name, "rs", squeeze=False, **options) as stream:
+        expected, bits = stream.read(), stream.bps
+    streams = {f"{index}_{channel}": (index, channel) for index, channel in np.ndindex(expected.shape[1:])}
+    axis, source = "thread" if is_vdif else "polarization", {"kind": "recording", "path": str(SHIPPED / name)}
+    # The CHIME recording has 2,048 streams.
+    streams = dict(list(streams.items())[:: 1 + len(streams) // 32])
+    processes = {
+        f"in_{key}": {**source, axis: index, "channel": channel} for key, (index, channel) in streams.items()
+    }
+    processes |= {f"out_{key}": {"kind": "sink"} for key in streams}
+    channels = [{"from": f"in_{key}", "to": f"out_{key}"} for key in streams]
+    (tmp_path / "play.json").write_text(
+        json.dumps({"name": "play", "processes": processes, "channels": channels})
+    )
+    for words in ["run play.json --workers 1 --threads 1", "export play out --no-sync"]:
+        subprocess.run([kahn, *words.split(), "--store=store"], cwd=tmp_path, check=True)
+
+    for key, (index, channel) in streams.items():
+        played = np.fromfile(tmp_path / f"out/out_{key}.bin", np.int8).astype(np.float32).view(np.complex64)
+        wanted = expected[:, index, channel]
+        wanted = in_kahn_levels(wanted, bits) if is_vdif else wanted
+        if np.iscomplexobj(wanted):
+            np.testing.assert_array_equal(played[: len(wanted)], wanted)
+        else:
+            wanted = as_complex(wanted) * {1: 16, 2: 3, 8: 1}[bits]
+            # The two filters differ only at the edges of the band.
+            is_inside = np.abs(np.fft.fftfreq(len(wanted))) < 0.47
+            error, spectrum = (
+                np.fft.fft(part)[is_inside] for part in (played[: len(wanted)] - wanted, wanted)
+            )
+            assert np.linalg.norm(error) < 0.05 * np.linalg.norm(spectrum)
+        assert not played[len(wanted) :].any()
+
+
+@pytest.mark.parametrize(
+    ("name", "band"), [("sample.dada", [16e6, 320e6]), ("sample_meerkat.dada", [400e6, 1400e6])]
+)
+def test_an_observation_has_the_band_of_a_shipped_recording(kahn, tmp_path, name, band):
+    (tmp_path / "antenna_0.dada").symlink_to(SHIPPED / name)
+    subprocess.run([kahn, "observe", "--input=.", "--reference=out"], cwd=tmp_path, check=True)
+    manifest = json.loads((tmp_path / "out/manifest.bin").read_text())
+    assert [manifest[key] for key in ("sample_rate", "centre_frequency", "sideband")] == [*band, "upper"]
 
 
 OTHER_FORMATS = [
