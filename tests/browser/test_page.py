@@ -19,7 +19,9 @@ def stage(page, name):
 
 
 def test_an_observation_and_its_recovery(scene, page):
-    network = scene.run("observe", "--print", "--antennas=4", "--seconds=600", "--pace=0.2").stdout
+    network = scene.run(
+        "observe", "--print", "--antennas=4", "--seconds=600", "--pace=0.2", "--centre-frequency=408e6"
+    ).stdout
     (scene.directory / "night.json").write_text(network)
     scene.run("submit", "night.json", "--workers=3")
     size = ["--threads=1", "--memory=1GiB"]
@@ -32,6 +34,7 @@ def test_an_observation_and_its_recovery(scene, page):
     expect(page.locator("#state")).to_have_text("running")
     expect(stage(page, "antenna_*")).to_contain_text("×4")
     expect(stage(page, "antenna_*")).to_contain_text(SOME_RATE)
+    expect(tile(page, "Input")).to_contain_text("2.5 MS/s at 408 MHz, upper sideband")
     expect(tile(page, "Source lag")).to_contain_text("behind the clock")
     expect(page.locator("#worker-map i")).to_have_count(3)
     expect(page.locator("#worker-table tr").last).to_contain_text(re.compile(r"MiB\d+ MiB\d+%"))

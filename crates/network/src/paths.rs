@@ -11,7 +11,8 @@ use serde_json::Value;
 use crate::Network;
 
 impl Network {
-    /// The network with each relative `PathBuf` parameter joined to the current directory, if it has any.
+    /// The network with each relative `PathBuf` parameter joined to the current directory, and with what kinds
+    /// [pin](kahn_process::Declaration::pinned) of their files. It is `None` if that changes nothing.
     pub fn with_absolute_paths(&self, registry: &Registry) -> io::Result<Option<Network>> {
         let (mut absolute, mut is_path) = (None, HashMap::new());
         for (index, process) in self.processes.iter().enumerate() {
@@ -31,9 +32,21 @@ impl Network {
                     *value_at(&mut network.processes[index].params, &place) = path.into();
                 }
             }
+            for (key, value) in pinned(kind, &process.params) {
+                absolute.get_or_insert_with(|| self.clone()).processes[index].params.insert(key, value);
+            }
         }
         Ok(absolute)
     }
+}
+
+/// What a kind would add to its parameters. Most processes name no file, and are not asked.
+fn pinned(kind: &KindEntry, params: &Params) -> Params {
+    let declare = || guarded(|| (kind.declare)(params, PortCounts::default())).ok();
+    let declaration = params.values().any(Value::is_string).then(declare).flatten();
+    let mut pinned = declaration.map(|declaration| declaration.pinned).unwrap_or_default();
+    pinned.retain(|key, _| !params.contains_key(key));
+    pinned
 }
 
 /// One step into a process's parameters. The first is a key.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Element, FED, In, Out, SAVED};
+use crate::{Element, FED, In, Out, Params, SAVED};
 
 /// How many ports of a process the network connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +120,9 @@ pub struct Declaration {
     pub scratch_bytes: usize,
     /// Estimated CPU seconds for each second of the stream, if known. It guides placement.
     pub cost: Option<f64>,
+    /// Parameters that are added when a job is submitted, by a kind that is given the name of a file. With a
+    /// checksum among them, it can refuse another file that has taken that name.
+    pub pinned: Params,
 }
 
 impl Declaration {

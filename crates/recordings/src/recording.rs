@@ -159,6 +159,7 @@ impl Kind for Recording {
                 "{path} starts more than a day after `start`, {start}"
             );
         }
+        declare.pinned.insert("checksum".into(), description.checksum.into());
         let block_bytes = BLOCK_SAMPLES * size_of::<Sample>();
         declare.output(SAMPLES, Size::Exactly(block_bytes)).traffic(rate * size_of::<Sample>() as f64);
         declare.scratch_bytes = BUFFER_BYTES + if description.complex { 0 } else { 2 * block_bytes };

@@ -15,7 +15,9 @@ export function showTiles(cluster, job) {
     "tiles",
     tile("Input", {
       value: rate(isRunning ? trend.at(-1)?.source_rate : null),
-      note: sources.length > 0 && `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}`,
+      note:
+        sources.length > 0 &&
+        `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}${band(job.band)}`,
       spark: spark(trend, "source_rate"),
     }),
     tile("Source lag", { ...lag(job, isRunning), spark: spark(trend, "lag_seconds", 1) }),
@@ -42,6 +44,9 @@ const tile = (label, { value, note, level, spark }) =>
     spark,
     html("span", { class: "muted" }, note),
   );
+
+const band = (band) =>
+  band ? `: ${band.sample_rate / 1e6} MS/s at ${band.centre_frequency / 1e6} MHz, ${band.sideband} sideband` : "";
 
 const levelOf = (isBad, isWorrying) => (isBad ? "bad" : isWorrying ? "warning" : null);
 

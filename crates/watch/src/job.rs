@@ -33,6 +33,7 @@ pub struct JobView {
     origin: Option<f64>,
     stopped_at: Option<f64>,
     workers: usize,
+    band: Option<serde_json::Value>,
     #[serde(flatten)]
     pub lag: Lag,
     /// How long the unread bytes took to arrive, at the present rate.
@@ -194,6 +195,7 @@ impl JobWatch {
             trend: self.trend.iter().copied().collect(),
             history: self.history.borrow().clone(),
             is_history_whole: self.cursor == Cursor::after_events(job),
+            band: self.outline.band.clone(),
             outline: self.outline.clone(),
         }
     }

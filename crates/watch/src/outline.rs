@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use kahn_network::{Network, ProcessId, Stages};
 use kahn_protocol::usage::StageId;
 use serde::Serialize;
+use serde_json::Value;
 
 /// Stages are numbered as the leader numbers them.
 pub struct Outline {
@@ -14,6 +15,8 @@ pub struct Outline {
     /// By process.
     pub stage_of: Vec<usize>,
     pub processes: HashMap<String, ProcessId>,
+    /// What an observation's antennas sample, unless that is the seeded sky's band.
+    pub band: Option<Value>,
 }
 
 #[derive(Clone, Serialize)]
@@ -66,7 +69,15 @@ impl Outline {
             to: to as StageId,
             channels: channels.len(),
         });
-        Ok(Self { stages: stages.collect(), links: links.collect(), stage_of: folded.stage_of, processes })
+        let instrument = network.processes.iter().find(|process| process.kind == "instrument");
+        let band = instrument.and_then(|process| process.params.get("band").cloned());
+        Ok(Self {
+            stages: stages.collect(),
+            links: links.collect(),
+            stage_of: folded.stage_of,
+            processes,
+            band,
+        })
     }
 
     /// The stage of the process with this name.

@@ -2,6 +2,7 @@
 
 mod arrays;
 mod full_size;
+mod recordings;
 mod same_bytes;
 mod science;
 
