@@ -16,7 +16,8 @@ const AT_408: &str = "FREQ 408\nBW -10\nUTC_START 2025-01-05-14:00:00";
 fn record(directory: &Path, antenna: usize, keys: &str, blocks: usize) {
     let mut bytes = format!("HDR_SIZE 4096\nNBIT 8\nNDIM 2\n{keys}\n").into_bytes();
     bytes.resize(4096, 0);
-    let mut random = fastrand::Rng::with_seed(antenna as u64);
+    // Neighbouring seeds give correlated streams.
+    let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(antenna as u64).u64(..));
     bytes.extend((0..blocks * BLOCK_BYTES).map(|_| random.i8(-32..32) as u8));
     std::fs::write(directory.join(format!("antenna_{antenna}.dada")), bytes).unwrap();
 }
