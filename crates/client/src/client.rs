@@ -21,6 +21,7 @@ pub struct Client {
     pub(crate) patience: Patience,
     ledger: Ledger,
     changed_at: Instant,
+    pub(crate) opened_at: Instant,
     /// When the leader was last seen to write.
     pub(crate) beat_seen_at: Option<Instant>,
     /// Why no leader can write to the log, if that is known.
@@ -45,6 +46,7 @@ impl Client {
             patience: Patience::BRIEF,
             ledger: Ledger::default(),
             changed_at: Instant::now(),
+            opened_at: Instant::now(),
             beat_seen_at: None,
             log_trouble: None,
         };

@@ -53,10 +53,14 @@ impl Client {
             absolute.as_ref().map_or((graph, network), |(graph, network)| (graph, network));
         let (name, json) = (&network.name, Bytes::from(network.to_json()));
         let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
-        let submission = Submission::new(folder, network, &json, graph, registry);
+        let mut submission = Submission::new(folder, network, &json, graph, registry);
         self.refresh().await?;
         if !self.ledger().jobs.contains_key(name) {
-            self.patience.retry(|| self.store.put(&submission.network.object, vec![json.clone()])).await?;
+            for (object, bytes) in
+                [submission.attach_graph(graph), (submission.network.object.clone(), json.clone())]
+            {
+                self.patience.retry(|| self.store.put(&object, vec![bytes.clone()])).await?;
+            }
             let change = Change::Submit(name.clone(), submission.clone(), options);
             self.commit(|client| Ok(client.job(name).is_err().then(|| change.clone()))).await?;
             if self.job(name)?.submission.folder == submission.folder {

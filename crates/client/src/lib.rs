@@ -32,7 +32,7 @@ pub use export::{Durability, SinkFiles};
 pub use history::Cursor;
 pub use kahn_protocol::ledger;
 pub use output::Selection;
-pub use status::{NO_WORKER, SinkStatus, Status, StopStatus};
+pub use status::{NO_WORKER, SinkStatus, StallStatus, Status, StopStatus};
 pub use stopping::{Shortfall, Shortfalls};
 
 /// An error that is the request's fault, such as a name that no job has. Nothing was changed.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use kahn_process::engine::Ending;
 use kahn_protocol::ledger::{JobState, StopPosition};
+use kahn_protocol::limits::{HEARTBEAT, LEADER_ABSENCE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::usage::Usage;
 use serde::Serialize;
@@ -14,9 +15,7 @@ use serde::Serialize;
 use crate::Client;
 use crate::client::unix_time;
 
-/// A leader writes to the log more often than this, even when idle.
-const LONGEST_SILENCE_SECONDS: f64 = 10.0;
-const TWO_BEATS: Duration = Duration::from_secs(1);
+const TWO_BEATS: Duration = Duration::from_nanos(2 * HEARTBEAT);
 
 /// What it means when there is no [`Client::leader`].
 pub const NO_WORKER: &str = "no worker is up";
@@ -30,6 +29,8 @@ pub struct Status<'a> {
     pub state: JobState,
     /// Why it is not running, unless it has finished.
     pub cause: Option<&'a str>,
+    /// What has held it up the longest, while that lasts: a sink's wait, or whatever has paused the job.
+    pub stall: Option<StallStatus<'a>>,
     /// The workers on which it last ran.
     pub workers: Vec<SocketAddr>,
     /// When it first started, in Unix seconds.
@@ -42,6 +43,17 @@ pub struct Status<'a> {
     pub sinks: BTreeMap<&'a str, SinkStatus>,
     /// Its last run's counters, once it has stopped.
     pub usage: Option<&'a Usage>,
+}
+
+/// Something that holds a job up.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct StallStatus<'a> {
+    /// What.
+    pub cause: &'a str,
+    /// Since when, in Unix seconds.
+    pub since: f64,
+    /// For how long by now.
+    pub seconds: f64,
 }
 
 /// A request that a job's sources end.
@@ -76,16 +88,19 @@ impl Status<'_> {
 impl Client {
     /// The leader, unless it has been silent for too long to be alive.
     pub fn leader(&self) -> Option<Contact> {
-        let by_date = unix_time() - self.ledger().beat;
-        let silence = self.beat_seen_at.map_or(by_date, |seen| seen.elapsed().as_secs_f64());
-        self.ledger().leader.filter(|_| silence < LONGEST_SILENCE_SECONDS)
+        // A beat that is dated in the future says nothing of how old it is.
+        let by_date = Duration::try_from_secs_f64(unix_time() - self.ledger().beat + TWO_BEATS.as_secs_f64());
+        let unseen =
+            by_date.map_or(Duration::MAX, |age| age.saturating_sub(TWO_BEATS).max(self.opened_at.elapsed()));
+        let silence = self.beat_seen_at.map_or(unseen, |seen| seen.elapsed());
+        self.ledger().leader.filter(|_| silence < Duration::from_nanos(LEADER_ABSENCE))
     }
 
-    /// If a running job's leader seems dead, watches for a beat: its date may only be behind this machine's.
+    /// If a running job's leader seems dead, watches for a beat: its date may only differ from this machine's.
     pub async fn look_for_leader(mut self) -> Result<Self> {
         let deadline = Instant::now() + TWO_BEATS;
         let is_running =
-            |client: &Self| client.ledger().jobs.values().any(|job| job.state == JobState::Running);
+            |client: &Self| client.ledger().jobs.values().any(|job| !job.state.has_stopped() && job.run > 0);
         while self.leader().is_none() && is_running(&self) && Instant::now() < deadline {
             tokio::time::sleep(TWO_BEATS / 20).await;
             self.refresh().await?;
@@ -103,6 +118,13 @@ impl Client {
                 Some(self.log_trouble.as_deref().unwrap_or(NO_WORKER)),
             ),
         };
+        let stall = match (state, cause) {
+            (JobState::Running, _) => job.stall.as_ref().map(|stall| (stall.cause.as_str(), stall.since)),
+            (JobState::Paused, Some(cause)) => Some((cause, job.paused_at.unwrap_or(self.ledger().beat))),
+            _ => None,
+        };
+        let stall =
+            stall.map(|(cause, since)| StallStatus { cause, since, seconds: (unix_time() - since).max(0.0) });
         let sinks = job.sinks.values().map(|sink| {
             let (ended, stuck) = (sink.ending == Some(Ending::Ended), sink.ending == Some(Ending::Stuck));
             let position = sink.position;
@@ -115,6 +137,7 @@ impl Client {
             name,
             state,
             cause,
+            stall,
             workers: job.workers.iter().map(|worker| worker.address).collect(),
             origin: job.origin,
             stopped_at: job.stopped_at,

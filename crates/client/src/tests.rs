@@ -77,7 +77,10 @@ async fn racing_submitters_share_one_job_and_leave_one_network() -> Result<()> {
     let (mut left, mut right) = (open(&directory).await?, open(&directory).await?);
     let (one, other) = tokio::try_join!(submit(&mut left, 1, 0), submit(&mut right, 1, 0))?;
     assert_eq!(one.submission.folder, other.submission.folder);
-    assert_eq!(left.store().list("jobs").await?, [one.submission.network.object]);
+    assert_eq!(
+        left.store().list("jobs").await?,
+        [one.submission.graph.unwrap().extent.object, one.submission.network.object]
+    );
     Ok(())
 }
 

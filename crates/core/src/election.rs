@@ -4,339 +4,354 @@
 //! clock. The rules here only keep the lead from flapping. A worker takes over at once if the leader's
 //! process is surely dead. If the leader is merely out of reach, it waits until the log is silent too.
 //!
-//! A thousand workers that all read the log would silence it, and so depose a healthy leader. So the leader
-//! ranks them: a few heirs look at once, the others ever later, and whoever wins summons the rest.
-//! Opening a link to each would take seconds, so in a large cluster all keep one to the first heir.
+//! The leader names one standby, which looks first. Every other worker keeps a link to it, so that joining it
+//! opens no connection. Until a worker has won, it reads only the end of the log.
 
-use kahn_protocol::control::{Control, Profile, SILENCE, reticence};
-use kahn_protocol::ledger::{self, Change, Ledger, Record};
+use kahn_protocol::control::{Control, Heartbeat};
+use kahn_protocol::ledger::{self, Change, Ledger, LogTail, Record};
+use kahn_protocol::limits::{
+    LEADER_DOUBT, LOG_SILENCE, LOG_SILENCE_IF_REFUSED, LONGEST_SILENCE, SILENCE, STANDBY_HEAD_START,
+};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds, scramble};
 
 use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
+use crate::latency::Latency;
 
-/// After this much silence a follower starts to watch the log.
-const DOUBT: Time = SECOND;
-/// Hanging up ends every run, and is needless if the leader is replaced or can still hear this worker.
-const GIVE_UP: Time = 3 * SILENCE;
-const READ_PERIOD: Time = 200 * MILLISECOND;
-/// How long the leader's beat must be missing from the log, if it is silent and if it refuses connections.
-const LOG_SILENCE: Time = 1800 * MILLISECOND;
-const LOG_SILENCE_IF_REFUSED: Time = SECOND;
-/// A worker that lacks some job's kinds leaves the others time to claim first.
-const LOG_SILENCE_IF_UNFIT: Time = 5 * SECOND;
-/// Heirs claim at random times within this.
+/// The rest between two reads of the log is four times what they take, within these bounds.
+const SHORTEST_REST: Time = 100 * MILLISECOND;
+const LONGEST_REST: Time = 2 * SECOND;
+const REST_IF_UNREADABLE: Time = 10 * SECOND;
+/// Workers that find the leader dead look at random times within this.
 const STAGGER: Time = 16 * MILLISECOND;
-/// The others leave the first heir this long to win.
-const HEAD_START: Time = 500 * MILLISECOND;
-/// Workers that start together have no ranks yet, so they read less often when the log is slow.
-const LONGEST_NEWCOMERS_REST: Time = 2 * SECOND;
-const REDIAL_AFTER: Time = SECOND;
 
-pub(crate) enum Outcome {
-    Unchanged,
-    /// The link to the leader is gone, and with it every run.
-    Lost,
-    Won(Box<Ledger>),
+/// A won election.
+pub(crate) struct Victory {
+    pub ledger: Ledger,
+    pub predecessor: Predecessor,
 }
 
-enum Purpose {
-    Read { asked_at: Time },
-    Claim(Record),
+/// What the winner knows of the last leader.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Predecessor {
+    /// Who it was and what became of it, unless it is alive and has given way.
+    pub lost: Option<(Contact, Loss)>,
+    /// When this worker last heard it doing its job, if ever.
+    pub heard_at: Option<Time>,
+}
+
+/// How a worker was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Loss {
+    Died,
+    Silent,
+    Reconnected,
+}
+
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Died => "died or closed its connection",
+            Self::Silent => "fell silent",
+            Self::Reconnected => "lost touch with the leader",
+        })
+    }
+}
+
+enum State {
+    /// There is no reason to read the log yet.
+    Following,
+    /// It reads the log, next at this time, which is `NEVER` while a read is under way.
+    Searching { read_at: Time, log_silent_since: Time },
+    /// Its `Lead` record is on its way.
+    Claiming(Predecessor),
+    /// It has won, and reads the whole log.
+    Loading(Predecessor),
+}
+
+/// The way to the leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Connection {
+    Closed,
+    Dialing(Link),
+    Joined(Link),
 }
 
 pub(crate) struct Election {
-    profile: Profile,
-    /// The leader, by the last reading of the log or the last summons.
-    target: Option<Contact>,
-    /// How far the log had got then.
-    known_index: u64,
-    dial_at: Time,
-    link: Option<Link>,
-    is_welcome: bool,
+    contact: Contact,
+    state: State,
+    connection: Connection,
+    /// The end of the log as last known: its index, its leader and that one's beat. It has no jobs.
+    head: Ledger,
+    /// The idle link to the standby.
+    standby: Option<(Contact, Link)>,
+    /// When the leader was last heard, or first looked for.
     heard_at: Time,
-    is_refused: bool,
+    /// Since when it has asked to be replaced.
+    unable_since: Option<Time>,
+    has_joined: bool,
     /// A refusal proves the leader dead only to a worker that it has just dropped, or that has just
     /// started. To any other it may be a firewall, and taking over would start a tug of war.
     trusts_refusal: bool,
-    has_joined: bool,
-    reticence: Time,
-    /// The part of `reticence` that is left to the first heir.
-    head_start: Time,
-    /// The idle link to that heir.
-    standby: Option<(Contact, Link)>,
-    is_leader_able: bool,
-    search: Option<Search>,
-    requests: Requests<Purpose>,
-    retry_at: Time,
-}
-
-/// A watch on the log, kept while the leader is in doubt.
-struct Search {
-    ledger: Ledger,
-    beat_seen_at: Time,
-    /// `NEVER` while a request is open.
-    read_at: Time,
-}
-
-pub(crate) fn open_link(io: &mut Io, to: Contact) -> Link {
-    let link = Link::Dialed(io.number());
-    io.act(Action::Dial(link, to));
-    link
+    /// Whether the last dial that ended was refused.
+    was_refused: bool,
+    log_latency: Latency,
+    /// Each with the time at which it was made.
+    requests: Requests<Time>,
 }
 
 impl Election {
-    pub fn new(profile: Profile, now: Time) -> Self {
+    pub fn new(contact: Contact, now: Time) -> Self {
         Self {
-            profile,
-            target: None,
-            known_index: 0,
-            dial_at: NEVER,
-            link: None,
-            is_welcome: false,
-            heard_at: now,
-            is_refused: false,
-            trusts_refusal: true,
-            has_joined: false,
-            reticence: 0,
-            head_start: 0,
+            contact,
+            state: State::Following,
+            connection: Connection::Closed,
+            head: Ledger::default(),
             standby: None,
-            is_leader_able: true,
-            search: None,
+            heard_at: now,
+            unable_since: None,
+            has_joined: false,
+            trusts_refusal: true,
+            was_refused: false,
+            log_latency: Latency::default(),
             requests: Requests::default(),
-            retry_at: NEVER,
         }
     }
 
-    pub fn deposed(profile: Profile, now: Time) -> Self {
-        Self { trusts_refusal: false, has_joined: true, ..Self::new(profile, now) }
+    pub fn deposed(contact: Contact, now: Time) -> Self {
+        Self { trusts_refusal: false, has_joined: true, ..Self::new(contact, now) }
     }
 
+    /// The link to the leader, which may still be opening.
     pub fn link(&self) -> Option<Link> {
-        self.link
+        match self.connection {
+            Connection::Dialing(link) | Connection::Joined(link) => Some(link),
+            Connection::Closed => None,
+        }
     }
 
-    pub fn is_standby(&self, link: Link) -> bool {
-        self.standby.is_some_and(|(_, standby)| standby == link)
-    }
-
-    fn stand_by(&mut self, io: &mut Io, heir: Option<Contact>) {
-        if let Some((_, link)) = self.standby.take_if(|(known, _)| Some(*known) != heir) {
-            io.act(Action::HangUp(link));
-        }
-        if let (Some(heir), None) = (heir, self.standby) {
-            let link = open_link(io, heir);
-            io.send(link, Control::Standby(self.profile.contact.id));
-            self.standby = Some((heir, link));
-        }
+    fn is_joined(&self) -> bool {
+        matches!(self.connection, Connection::Joined(_))
     }
 
     pub fn forgive(&mut self, pause: Time) {
         self.heard_at += pause;
     }
 
-    pub fn hear(&mut self, io: &mut Io, message: &Control) -> Outcome {
+    /// Takes a message on a link that it has dialled. Returns whether that came from the leader.
+    pub fn receive(&mut self, io: &mut Io, link: Link, message: &Control) -> bool {
         match *message {
+            Control::Elected(leader, index) => {
+                if index > self.head.index && Some(leader) != self.head.leader {
+                    self.head = Ledger { index, leader: Some(leader), ..Ledger::default() };
+                    self.end_search(io);
+                    self.turn_to_leader(io);
+                }
+                return false;
+            }
+            _ if self.link() != Some(link) => return false,
             // Another worker may have been given a dead leader's address.
             Control::NotLeader(id) => {
-                return self.drop_link(io, self.target.is_some_and(|target| target.id != id));
+                self.hang_up(io, self.head.leader.is_some_and(|leader| leader.id != id));
+                return false;
             }
-            Control::Beat { rank, is_able, heir } => {
-                self.stand_by(io, heir.filter(|&heir| heir != self.profile.contact));
-                self.head_start = if self.standby.is_some() { HEAD_START } else { 0 };
-                (self.reticence, self.is_leader_able) = (reticence(rank) + self.head_start, is_able)
-            }
-            // It was sent before the link became this one, and the Hello has yet to be answered.
-            Control::Summons(..) => return Outcome::Unchanged,
+            Control::Heartbeat(heartbeat) => self.take_heartbeat(io, heartbeat),
             _ => {}
         }
-        (self.heard_at, self.is_welcome, self.has_joined, self.is_refused) = (io.now, true, true, false);
-        if self.is_leader_able {
+        (self.connection, self.heard_at) = (Connection::Joined(link), io.now);
+        (self.has_joined, self.was_refused) = (true, false);
+        if self.unable_since.is_none() {
             self.end_search(io);
         }
-        Outcome::Unchanged
+        true
     }
 
-    pub fn summon(&mut self, io: &mut Io, leader: Contact, index: u64) -> Outcome {
-        if index <= self.known_index || Some(leader) == self.target {
-            return Outcome::Unchanged;
+    fn take_heartbeat(&mut self, io: &mut Io, Heartbeat { index, is_able, standby, .. }: Heartbeat) {
+        self.unable_since = (!is_able).then(|| self.unable_since.unwrap_or(io.now));
+        if matches!(self.state, State::Following) {
+            self.head.index = self.head.index.max(index);
         }
-        self.known_index = index;
-        self.end_search(io);
-        self.turn_to(io, leader)
+        self.keep_link_to(io, standby.filter(|&standby| standby != self.contact));
     }
 
-    fn turn_to(&mut self, io: &mut Io, leader: Contact) -> Outcome {
-        let outcome = self.drop_link(io, false);
-        (self.target, self.heard_at, self.trusts_refusal) = (Some(leader), io.now, !self.has_joined);
-        self.is_leader_able = true;
-        self.dial(io);
-        outcome
+    fn keep_link_to(&mut self, io: &mut Io, standby: Option<Contact>) {
+        if let Some((_, link)) = self.standby.take_if(|(known, _)| Some(*known) != standby) {
+            io.act(Action::HangUp(link));
+        }
+        if let (Some(standby), None) = (standby, self.standby) {
+            let link = io.dial(standby);
+            io.send(link, Control::Standby);
+            self.standby = Some((standby, link));
+        }
     }
 
+    /// A claim under way may yet succeed, and must be seen through.
     fn end_search(&mut self, io: &mut Io) {
-        // A claim under way may yet succeed, and must be seen through.
-        if self.search.is_some()
-            && !self.requests.pending().any(|(purpose, ..)| matches!(purpose, Purpose::Claim(_)))
-        {
+        if matches!(self.state, State::Searching { .. }) {
             self.requests.cancel(io, |_| true);
-            self.search = None;
+            self.state = State::Following;
         }
     }
 
-    pub fn closed(&mut self, io: &mut Io, link: Link, refused: bool) -> Outcome {
+    fn turn_to_leader(&mut self, io: &mut Io) {
+        self.hang_up(io, false);
+        (self.heard_at, self.unable_since, self.trusts_refusal) = (io.now, None, !self.has_joined);
+        self.dial(io);
+    }
+
+    pub fn closed(&mut self, io: &mut Io, link: Link, refused: bool) {
         self.standby.take_if(|(_, standby)| *standby == link);
-        if self.link != Some(link) {
-            return Outcome::Unchanged;
+        if self.link() == Some(link) {
+            let was_joined = self.is_joined();
+            self.hang_up(io, refused);
+            if was_joined {
+                self.trusts_refusal = io.now < self.heard_at + SILENCE;
+                self.dial(io);
+            }
         }
-        let was_welcome = self.is_welcome;
-        let outcome = self.drop_link(io, refused);
-        if was_welcome {
-            self.trusts_refusal = io.now < self.heard_at + SILENCE;
-            self.dial(io);
-        }
-        outcome
     }
 
-    fn drop_link(&mut self, io: &mut Io, refused: bool) -> Outcome {
-        self.link.take().into_iter().for_each(|link| io.act(Action::HangUp(link)));
-        let turn = self.reticence + scramble(self.profile.contact.id ^ io.now) % STAGGER;
-        // Each look at the log is followed by a dial, but a reticent worker seldom looks.
-        self.dial_at = if refused || self.reticence < REDIAL_AFTER { NEVER } else { io.now + REDIAL_AFTER };
-        if let Some(search) =
-            self.search.as_mut().filter(|search| refused && !self.is_refused && search.read_at != NEVER)
-        {
-            search.read_at = io.now + turn;
+    fn hang_up(&mut self, io: &mut Io, refused: bool) {
+        if let Some(link) = self.link() {
+            io.act(Action::HangUp(link));
         }
-        (self.is_welcome, self.is_refused) = (false, refused);
-        Outcome::Lost
+        self.connection = Connection::Closed;
+        let was_refused = std::mem::replace(&mut self.was_refused, refused);
+        if let State::Searching { read_at, .. } = &mut self.state
+            && *read_at != NEVER
+            && refused
+            && !was_refused
+        {
+            *read_at = io.now + scramble(self.contact.id ^ io.now) % STAGGER;
+        }
     }
 
     fn dial(&mut self, io: &mut Io) {
-        self.dial_at = NEVER;
-        if let (Some(target), None) = (self.target, self.link) {
-            let standby = self.standby.take_if(|(heir, _)| *heir == target);
-            let link = standby.map_or_else(|| open_link(io, target), |(_, link)| link);
-            io.send(link, Control::Hello(self.profile.clone().into()));
-            self.link = Some(link);
+        if let (Some(leader), None) =
+            (self.head.leader.filter(|leader| leader.id != self.contact.id), self.link())
+        {
+            let kept = self.standby.take_if(|(standby, _)| *standby == leader);
+            self.connection = Connection::Dialing(kept.map_or_else(|| io.dial(leader), |(_, link)| link));
         }
     }
 
-    pub fn advance(&mut self, io: &mut Io) -> Outcome {
-        let silence = io.now.saturating_sub(self.heard_at);
-        let mut outcome = Outcome::Unchanged;
-        if io.now >= self.dial_at {
+    /// When the leader comes into doubt, if nothing more is heard.
+    fn doubt_at(&self) -> Time {
+        let head_start = if self.standby.is_some() { STANDBY_HEAD_START } else { 0 };
+        let silent_at = self.heard_at + if self.link().is_some() { LEADER_DOUBT } else { 0 };
+        silent_at.min(self.unable_since.unwrap_or(NEVER)) + head_start
+    }
+
+    /// Returns when it next has something to do.
+    pub fn advance(&mut self, io: &mut Io) -> Time {
+        if self.is_joined() && io.now >= self.heard_at + LONGEST_SILENCE {
+            tracing::info!("the leader has been silent for {:.0} ms", milliseconds(io.now - self.heard_at));
+            self.trusts_refusal = false;
+            self.hang_up(io, false);
+        }
+        if matches!(self.state, State::Following) && io.now >= self.doubt_at() {
+            self.state = State::Searching { read_at: io.now, log_silent_since: io.now };
+        }
+        let due = match &mut self.state {
+            State::Searching { read_at, .. } if io.now >= *read_at => {
+                *read_at = NEVER;
+                self.requests.ask(io, Request::ReadLog { from: self.head.index + 1 }, io.now);
+                NEVER
+            }
+            State::Searching { read_at, .. } => *read_at,
+            State::Following => self.doubt_at(),
+            State::Claiming(_) | State::Loading(_) => NEVER,
+        };
+        let give_up_at = if self.is_joined() { self.heard_at + LONGEST_SILENCE } else { NEVER };
+        due.min(give_up_at).min(self.requests.retry(io))
+    }
+
+    pub fn take_answer(
+        &mut self,
+        io: &mut Io,
+        ticket: Ticket,
+        result: Result<Reply, String>,
+    ) -> Option<Victory> {
+        let (asked_at, reply) = self.requests.answer(io, ticket, result)?;
+        match (&self.state, reply) {
+            (&State::Searching { log_silent_since, .. }, Reply::Tail(tail)) => {
+                self.log_latency.note(io.now - asked_at);
+                self.take_tail(io, &tail, asked_at, log_silent_since);
+            }
+            (&State::Claiming(predecessor), Reply::Appended(true)) => {
+                self.state = State::Loading(predecessor);
+                self.requests.ask(io, Request::ReadLog { from: 1 }, io.now);
+            }
+            (State::Claiming(_), _) => self.search_again(io.now),
+            (&State::Loading(predecessor), Reply::Tail(tail)) => {
+                let mut ledger = Ledger::default();
+                match ledger.catch_up(&tail) {
+                    Ok(()) if ledger.leader == Some(self.contact) => {
+                        self.hang_up(io, false);
+                        self.keep_link_to(io, None);
+                        return Some(Victory { ledger, predecessor });
+                    }
+                    Ok(()) => self.search_again(io.now),
+                    Err(error) => self.rest_after(io.now, &error),
+                }
+            }
+            _ => unreachable!("a reply fits the state in which its request was made"),
+        }
+        None
+    }
+
+    /// Somebody else has appended. If that was a client, the leader has been silent for as long as before.
+    fn search_again(&mut self, now: Time) {
+        self.state = State::Searching { read_at: now, log_silent_since: now.saturating_sub(LOG_SILENCE) };
+    }
+
+    fn rest_after(&mut self, now: Time, error: &anyhow::Error) {
+        tracing::error!("{error:#}");
+        self.state = State::Searching { read_at: now + REST_IF_UNREADABLE, log_silent_since: now };
+    }
+
+    fn take_tail(&mut self, io: &mut Io, tail: &LogTail, asked_at: Time, mut log_silent_since: Time) {
+        let (leader, beat) = (self.head.leader, self.head.beat);
+        let result = self.head.catch_up(tail);
+        self.head.jobs.clear();
+        if let Err(error) = result {
+            return self.rest_after(io.now, &error);
+        }
+        if self.head.beat != beat {
+            log_silent_since = io.now;
+        }
+        let rest = (4 * self.log_latency.mean()).clamp(SHORTEST_REST, LONGEST_REST);
+        self.state = State::Searching { read_at: io.now + rest, log_silent_since };
+        match self.head.leader.filter(|other| other.id != self.contact.id) {
+            None => self.claim(io, None),
+            Some(other) if Some(other) != leader => self.turn_to_leader(io),
+            Some(other) => self.judge(io, other, asked_at.saturating_sub(log_silent_since)),
+        }
+    }
+
+    fn judge(&mut self, io: &mut Io, leader: Contact, log_silence: Time) {
+        if self.was_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED) {
+            self.claim(io, Some((leader, Loss::Died)));
+        } else if log_silence >= LOG_SILENCE && io.now >= self.heard_at + SILENCE {
+            self.claim(io, Some((leader, Loss::Silent)));
+        } else if log_silence >= LOG_SILENCE && self.unable_since.is_some() {
+            self.claim(io, None);
+        } else {
             self.dial(io);
         }
-        if self.is_welcome && silence >= GIVE_UP + self.reticence {
-            tracing::info!("the leader has been silent for {:.0} ms", milliseconds(silence));
-            self.trusts_refusal = false;
-            outcome = self.drop_link(io, false);
-        }
-        if !self.is_welcome || silence >= DOUBT || !self.is_leader_able {
-            // A worker that has just been dropped first learns whether the leader still takes connections.
-            let read_at = if self.link.is_some() && !self.is_welcome { io.now + READ_PERIOD } else { io.now };
-            let search = self.search.get_or_insert_with(|| Search {
-                ledger: Ledger::default(),
-                beat_seen_at: io.now,
-                read_at: read_at + self.reticence,
-            });
-            if io.now >= search.read_at {
-                search.read_at = NEVER;
-                self.requests.ask(
-                    io,
-                    Request::ReadLog { from: search.ledger.index + 1 },
-                    Purpose::Read { asked_at: io.now },
-                );
-            }
-        }
-        self.retry_at = self.requests.retry(io);
-        outcome
     }
 
-    pub fn next_due(&self) -> Time {
-        let doubt = if self.search.is_none() { self.heard_at + DOUBT } else { NEVER };
-        let give_up = if self.is_welcome { self.heard_at + GIVE_UP + self.reticence } else { self.dial_at };
-        self.search.as_ref().map_or(NEVER, |search| search.read_at).min(doubt).min(give_up).min(self.retry_at)
-    }
-
-    pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) -> Outcome {
-        let (Some(answer), Some(search)) = (self.requests.answer(io, ticket, result), &mut self.search)
-        else {
-            return Outcome::Unchanged;
-        };
-        search.read_at = io.now + READ_PERIOD.max(self.reticence);
-        match answer {
-            (Purpose::Read { asked_at }, Reply::Tail(tail)) => {
-                if !self.has_joined {
-                    search.read_at += (4 * (io.now - asked_at)).min(LONGEST_NEWCOMERS_REST);
-                }
-                let beat = search.ledger.beat;
-                if let Err(error) = search.ledger.catch_up(&tail) {
-                    tracing::error!("{error:#}");
-                    search.read_at += 10 * SECOND;
-                    return Outcome::Unchanged;
-                }
-                if search.ledger.beat != beat {
-                    search.beat_seen_at = io.now;
-                }
-                if search.ledger.index < self.known_index {
-                    return Outcome::Unchanged;
-                }
-                self.known_index = search.ledger.index;
-                let (leader, log_silence) =
-                    (search.ledger.leader, asked_at.saturating_sub(search.beat_seen_at));
-                self.consider(io, leader, log_silence)
-            }
-            (Purpose::Claim(record), Reply::Appended(true)) => {
-                let mut ledger = std::mem::take(&mut search.ledger);
-                ledger.apply(&record);
-                self.drop_link(io, false);
-                self.stand_by(io, None);
-                self.search = None;
-                Outcome::Won(Box::new(ledger))
-            }
-            _ if self.is_welcome => {
-                self.search = None;
-                Outcome::Unchanged
-            }
-            _ => {
-                search.read_at = io.now;
-                Outcome::Unchanged
-            }
-        }
-    }
-
-    fn consider(&mut self, io: &mut Io, leader: Option<Contact>, log_silence: Time) -> Outcome {
-        let leader = leader.filter(|leader| leader.id != self.profile.contact.id);
-        if let Some(leader) = leader.filter(|&leader| Some(leader) != self.target) {
-            return self.turn_to(io, leader);
-        }
-        let is_dead = self.is_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED);
-        let is_silent = log_silence >= LOG_SILENCE
-            && (io.now >= self.heard_at + SILENCE + self.head_start || !self.is_leader_able);
-        match &mut self.search {
-            Some(search)
-                if (leader.is_none() || is_dead || is_silent)
-                    && (self.profile.can_lead(&search.ledger) || log_silence >= LOG_SILENCE_IF_UNFIT) =>
-            {
-                let (contact, silence) = (self.profile.contact, io.now.saturating_sub(self.heard_at));
-                tracing::info!(
-                    refused = self.is_refused,
-                    able = self.is_leader_able,
-                    silent_ms = milliseconds(silence),
-                    silent_in_log_ms = milliseconds(log_silence),
-                    "claiming the lead"
-                );
-                let record =
-                    Record { author: contact.id, time: io.unix, changes: vec![Change::Lead(contact)] };
-                let append =
-                    Request::Append { index: search.ledger.index + 1, record: ledger::encode(&record) };
-                search.read_at = NEVER;
-                self.requests.ask(io, append, Purpose::Claim(record));
-            }
-            _ => self.dial(io),
-        }
-        Outcome::Unchanged
+    fn claim(&mut self, io: &mut Io, lost: Option<(Contact, Loss)>) {
+        tracing::info!(
+            ?lost,
+            silent_ms = milliseconds(io.now.saturating_sub(self.heard_at)),
+            "claiming the lead"
+        );
+        let record =
+            Record { author: self.contact.id, time: io.unix, changes: vec![Change::Lead(self.contact)] };
+        let append = Request::Append { index: self.head.index + 1, record: ledger::encode(&record) };
+        self.requests.ask(io, append, io.now);
+        let heard_at = self.has_joined.then_some(self.heard_at.min(self.unable_since.unwrap_or(NEVER)));
+        self.state = State::Claiming(Predecessor { lost, heard_at });
     }
 }

@@ -157,6 +157,12 @@ impl Io {
         self.act(Action::Send(link, message));
     }
 
+    pub fn dial(&mut self, to: Contact) -> Link {
+        let link = Link::Dialed(self.number());
+        self.act(Action::Dial(link, to));
+        link
+    }
+
     /// A number that this node has not used before.
     pub fn number(&mut self) -> u64 {
         self.numbers += 1;
@@ -196,6 +202,11 @@ impl<P> Requests<P> {
 
     pub fn owns(&self, ticket: Ticket) -> bool {
         self.open.contains_key(&ticket)
+    }
+
+    /// When an open request was first made.
+    pub fn asked_at(&self, ticket: Ticket) -> Option<Time> {
+        self.open.get(&ticket).map(|open| open.since)
     }
 
     pub fn answer(&mut self, io: &Io, ticket: Ticket, result: Result<Reply, String>) -> Option<(P, Reply)> {

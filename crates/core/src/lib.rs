@@ -8,6 +8,7 @@
 
 mod election;
 pub mod io;
+mod latency;
 mod leader;
 mod node;
 mod plan;

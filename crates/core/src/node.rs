@@ -1,16 +1,16 @@
 //! One worker's control plane: its election, its runs, and the leader if it leads.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::control::{BEAT, Control, News, Profile, Timings};
-use kahn_protocol::ledger::{Ledger, WorkerId};
+use kahn_protocol::control::{Control, News, Profile, Status, Timings};
+use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{Moment, SECOND, Time};
+use kahn_protocol::time::{Moment, Time};
 
-use crate::election::{Election, Outcome, open_link};
+use crate::election::{Election, Victory};
 use crate::io::{Action, Input, Io, Link};
 use crate::leader::Leader;
 use crate::worker::Worker;
@@ -31,17 +31,24 @@ pub struct NodeConfig {
     pub only_job: Option<String>,
 }
 
+enum Role {
+    Follower(Box<Election>),
+    Leader(Box<Leader>),
+}
+
 /// Everything of a worker but its shards. Give it each [`Input`] with [`Node::handle`], and after some of
 /// them, or at the time that it asked for, call [`Node::advance`] and carry out every [`Node::action`].
 pub struct Node {
     io: Io,
     profile: Profile,
     registry: Arc<Registry>,
-    election: Election,
-    leader: Option<Leader>,
+    budget: Arc<Budget>,
+    role: Role,
     worker: Worker,
+    /// The link to a leader on which its worker has said hello.
+    greeted: Option<Link>,
     /// The links that workers keep to this one, in case it takes the lead.
-    standbys: BTreeMap<Link, WorkerId>,
+    standby_links: BTreeSet<Link>,
     status_at: Time,
     is_leaving: bool,
     actions: VecDeque<Action>,
@@ -65,12 +72,13 @@ impl Node {
         };
         Self {
             io: Io::new(moment),
-            election: Election::new(profile.clone(), moment.now),
+            role: Role::Follower(Election::new(contact, moment.now).into()),
             profile,
             registry,
-            leader: None,
-            worker: Worker::new(budget),
-            standbys: BTreeMap::new(),
+            worker: Worker::new(contact.id, budget.clone()),
+            budget,
+            greeted: None,
+            standby_links: BTreeSet::new(),
             status_at: 0,
             is_leaving: false,
             actions: Default::default(),
@@ -79,64 +87,50 @@ impl Node {
 
     /// Whether it believes that it leads.
     pub fn is_leader(&self) -> bool {
-        self.leader.is_some()
+        matches!(self.role, Role::Leader(_))
     }
 
     /// Takes one input.
     pub fn handle(&mut self, moment: Moment, input: Input) {
         self.set_time(moment);
         let io = &mut self.io;
-        match input {
-            Input::Answer(ticket, result) => match &mut self.leader {
-                _ if self.worker.owns(ticket) => self.worker.take_answer(io, ticket, result),
-                Some(leader) => leader.take_answer(io, ticket, result),
-                None => {
-                    let outcome = self.election.take_answer(io, ticket, result);
-                    self.follow(outcome);
-                }
-            },
-            Input::Received(link @ Link::Dialed(_), message) if self.election.link() == Some(link) => {
-                match self.election.hear(io, &message) {
-                    Outcome::Unchanged => self.worker.obey(io, message),
-                    outcome => self.follow(outcome),
+        match (input, &mut self.role) {
+            (Input::Answer(ticket, result), _) if self.worker.owns(ticket) => {
+                self.worker.take_answer(io, ticket, result)
+            }
+            (Input::Answer(ticket, result), Role::Leader(leader)) => leader.take_answer(io, ticket, result),
+            (Input::Answer(ticket, result), Role::Follower(election)) => {
+                if let Some(victory) = election.take_answer(io, ticket, result) {
+                    self.take_the_lead(victory);
                 }
             }
-            Input::Received(link, Control::Summons(leader, index)) if self.election.is_standby(link) => {
-                let outcome = self.election.summon(io, leader, index);
-                self.follow(outcome);
+            (Input::Received(link @ Link::Dialed(_), message), role) => {
+                if let Role::Follower(election) = role
+                    && election.receive(io, link, &message)
+                {
+                    self.worker.obey(io, message);
+                }
             }
-            Input::Received(Link::Dialed(_), _) => {}
-            Input::Received(link, Control::Standby(worker)) => _ = self.standbys.insert(link, worker),
-            Input::Received(link, Control::Summons(leader, index)) => {
+            (Input::Drain | Input::Received(_, Control::Drain), _) => {
+                (self.is_leaving, self.status_at) = (true, 0)
+            }
+            (Input::Received(link, message), Role::Leader(leader)) => leader.receive(io, link, message),
+            (Input::Received(link, Control::Standby), Role::Follower(_)) => {
+                _ = self.standby_links.insert(link)
+            }
+            (Input::Received(link, _), Role::Follower(_)) => {
+                self.standby_links.remove(&link);
+                io.send(link, Control::NotLeader(self.profile.contact.id));
                 io.act(Action::HangUp(link));
-                if self.leader.is_none() {
-                    let outcome = self.election.summon(io, leader, index);
-                    self.follow(outcome);
-                }
             }
-            Input::Drain | Input::Received(_, Control::Drain) => {
-                self.is_leaving = true;
-                self.worker.announce_leaving();
+            (Input::Closed { link, .. }, Role::Leader(leader)) => leader.closed(io, link),
+            (Input::Closed { link, refused }, Role::Follower(election)) => {
+                self.standby_links.remove(&link);
+                election.closed(io, link, refused);
             }
-            Input::Received(link, message) => match &mut self.leader {
-                Some(leader) => leader.receive(io, link, message),
-                None => {
-                    self.standbys.remove(&link);
-                    io.send(link, Control::NotLeader(self.profile.contact.id));
-                    io.act(Action::HangUp(link));
-                }
-            },
-            Input::Closed { link: link @ Link::Dialed(_), refused } => {
-                let outcome = self.election.closed(io, link, refused);
-                self.follow(outcome);
-            }
-            Input::Closed { link, .. } => {
-                self.standbys.remove(&link);
-                self.leader.iter_mut().for_each(|leader| leader.closed(io, link));
-            }
-            Input::Report(run, thread, report) => self.worker.take_report(io, run, thread, report),
-            Input::PeerLost(run, peer) => self.worker.pass_on(run, News::PeerLost(peer)),
-            Input::Hung(run, process) => self.worker.pass_on(run, News::Hung(process)),
+            (Input::Report(run, thread, report), _) => self.worker.take_report(io, run, thread, report),
+            (Input::PeerLost(run, peer), _) => self.worker.pass_on(run, News::PeerLost(peer)),
+            (Input::Hung(run, process), _) => self.worker.pass_on(run, News::Hung(process)),
         }
     }
 
@@ -145,29 +139,35 @@ impl Node {
         self.set_time(moment);
         loop {
             let mut next = self.worker.advance(&mut self.io);
-            self.tell_leader();
-            next = next.min(self.status_at);
-            if let Some(leader) = &mut self.leader {
-                next = next.min(leader.advance(&mut self.io));
-            } else {
-                let outcome = self.election.advance(&mut self.io);
-                self.follow(outcome);
-                next = next.min(self.election.next_due());
+            if let Role::Follower(election) = &mut self.role {
+                next = next.min(election.advance(&mut self.io));
             }
-            if let Some(leader) = self.leader.take_if(|leader| leader.is_deposed()) {
-                tracing::info!("this worker no longer leads");
-                leader.step_down(&mut self.io);
-                self.election = Election::deposed(self.profile.clone(), self.io.now);
-                self.worker.stop_all(&mut self.io);
-            } else if !self.deliver_own() {
-                if self.is_leaving
-                    && self.leader.as_ref().map_or(self.worker.is_idle(), Leader::has_handed_over)
-                {
+            self.tell_leader();
+            if let Role::Leader(leader) = &mut self.role {
+                next = next.min(leader.advance(&mut self.io));
+                if leader.take_need_for_memory() {
+                    self.worker.reclaim(&mut self.io, true, None);
+                }
+                if leader.is_deposed() {
+                    tracing::info!("this worker no longer leads");
+                    leader.step_down(&mut self.io);
+                    self.role = Role::Follower(Election::deposed(self.profile.contact, self.io.now).into());
+                    self.greeted = None;
+                    continue;
+                }
+            }
+            if !self.deliver_own() {
+                if self.may_exit() {
                     self.actions.push_back(Action::Exit);
                 }
-                return next;
+                return next.min(self.status_at);
             }
         }
+    }
+
+    fn may_exit(&self) -> bool {
+        let is_needed = matches!(&self.role, Role::Leader(leader) if !leader.is_at_rest());
+        self.is_leaving && self.worker.is_idle() && !is_needed
     }
 
     /// The next thing for the driver to do.
@@ -178,52 +178,50 @@ impl Node {
     fn set_time(&mut self, Moment { now, unix }: Moment) {
         // A node that was itself paused has not been listening, and must not take others for silent.
         let gap = now.saturating_sub(self.io.now);
-        if gap > SECOND {
-            self.election.forgive(gap - BEAT);
-            self.leader.iter_mut().for_each(|leader| leader.forgive(gap - BEAT));
+        if gap > LEADER_DOUBT {
+            self.worker.forgive(gap - HEARTBEAT);
+            match &mut self.role {
+                Role::Follower(election) => election.forgive(gap - HEARTBEAT),
+                Role::Leader(leader) => leader.forgive(gap - HEARTBEAT),
+            }
         }
         (self.io.now, self.io.unix) = (now.max(self.io.now), unix);
     }
 
-    fn follow(&mut self, outcome: Outcome) {
-        if !matches!(outcome, Outcome::Unchanged) {
-            self.worker.stop_all(&mut self.io);
+    fn take_the_lead(&mut self, victory: Victory) {
+        tracing::info!("this worker leads");
+        let (registry, budget) = (self.registry.clone(), self.budget.clone());
+        let mut leader = Leader::new(self.profile.contact, victory, registry, budget, &mut self.io);
+        for link in std::mem::take(&mut self.standby_links) {
+            leader.receive(&mut self.io, link, Control::Standby);
         }
-        if let Outcome::Won(ledger) = outcome {
-            tracing::info!("this worker leads");
-            self.summon_workers(&ledger);
-            let mut leader = Leader::new(self.profile.contact, *ledger, self.registry.clone(), &mut self.io);
-            leader.receive(&mut self.io, Link::Own, Control::Hello(self.profile.clone().into()));
-            self.leader = Some(leader);
-        }
-    }
-
-    fn summon_workers(&mut self, ledger: &Ledger) {
-        let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
-        let workers: BTreeSet<Contact> = live.flat_map(|job| &job.workers).copied().collect();
-        let mut told = BTreeSet::from([self.profile.contact.id]);
-        for (link, worker) in std::mem::take(&mut self.standbys) {
-            self.io.send(link, Control::Summons(self.profile.contact, ledger.index));
-            told.insert(worker);
-        }
-        for worker in workers.into_iter().filter(|worker| !told.contains(&worker.id)) {
-            let link = open_link(&mut self.io, worker);
-            self.io.send(link, Control::Summons(self.profile.contact, ledger.index));
-            self.io.act(Action::HangUp(link));
-        }
+        (self.role, self.greeted) = (Role::Leader(leader.into()), None);
+        self.tell_leader();
     }
 
     fn tell_leader(&mut self) {
-        let mut messages = self.worker.take_news();
-        if self.io.now >= self.status_at {
-            self.status_at = self.io.now + BEAT;
-            messages.push(self.worker.status());
+        let link = match &self.role {
+            Role::Leader(_) => Some(Link::Own),
+            Role::Follower(election) => election.link(),
+        };
+        let mut messages = vec![];
+        if std::mem::replace(&mut self.greeted, link) != link && link.is_some() {
+            messages.push(Control::Hello(self.profile.clone().into(), self.worker.rejoin(self.io.now)));
+            self.status_at = 0;
         }
+        if self.io.now >= self.status_at {
+            self.status_at = self.io.now + HEARTBEAT;
+            messages.push(Control::Status(Status {
+                is_leaving: self.is_leaving,
+                ..self.worker.status(self.io.now)
+            }));
+        }
+        messages.extend(self.worker.take_news());
         for message in messages {
-            match (&mut self.leader, self.election.link()) {
-                (Some(leader), _) => leader.receive(&mut self.io, Link::Own, message),
-                (None, Some(link)) => self.io.send(link, message),
-                (None, None) => {}
+            match (&mut self.role, link) {
+                (Role::Leader(leader), _) => leader.receive(&mut self.io, Link::Own, message),
+                (Role::Follower(_), Some(link)) => self.io.send(link, message),
+                (Role::Follower(_), None) => {}
             }
         }
     }
@@ -234,7 +232,7 @@ impl Node {
         let mut has_delivered = false;
         while let Some(action) = self.io.actions.pop_front() {
             match action {
-                Action::Send(Link::Own, message) if self.leader.is_some() => {
+                Action::Send(Link::Own, message) if self.is_leader() => {
                     self.worker.obey(&mut self.io, message);
                     has_delivered = true;
                 }

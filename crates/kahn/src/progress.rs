@@ -91,6 +91,8 @@ impl Progress {
                 self.seen.growths += 1;
                 return;
             }
+            // The command's last words are the cause.
+            EventKind::Failure { fatal: true, .. } => return,
             EventKind::Stall { chain, cause, .. } if chain.is_empty() => {
                 self.hold = Some((cause.clone(), Instant::now()))
             }

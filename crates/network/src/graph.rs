@@ -11,7 +11,7 @@ pub type ProcessId = u32;
 pub type ChannelId = u32;
 
 /// A resolved network. Ids do not depend on the order in which a file lists things.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Graph {
     /// The job's name.
     pub name: String,
@@ -22,7 +22,7 @@ pub struct Graph {
 }
 
 /// One process of a [`Graph`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphProcess {
     /// Its name.
     pub name: String,
@@ -60,7 +60,7 @@ pub struct SavedOutput {
 }
 
 /// One channel of a [`Graph`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphChannel {
     /// The process that writes it.
     pub writer: ProcessId,

@@ -1,77 +1,125 @@
 //! Messages between the leader and its workers and clients.
+//!
+//! A run outlives its leader. So a link to a leader starts with the whole state of the worker's runs, and then
+//! carries changes, and any of these may be repeated without harm.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
+use crate::assignment::Assignment;
 use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
-use crate::ledger::{Extent, Job, Ledger, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
+use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
 use crate::plan::{Contact, WorkerPlan};
-use crate::time::{MILLISECOND, SECOND, Time};
+use crate::time::Time;
 use crate::usage::Usage;
 
-/// How often the leader and each worker show that they are alive.
-pub const BEAT: Time = 500 * MILLISECOND;
-/// A worker or leader that is silent this long is given up.
-pub const SILENCE: Time = 3 * SECOND;
-/// So many workers look at the log as soon as the leader is in doubt, and the rest one by one, this far apart.
-const HEIRS: u32 = 4;
-const DELAY_PER_RANK: Time = 40 * MILLISECOND;
-
-/// How much longer than an heir a worker waits before it looks for another leader, and between looks.
-pub fn reticence(rank: u32) -> Time {
-    Time::from((rank + 1).saturating_sub(HEIRS)) * DELAY_PER_RANK
-}
-
-/// A message on a [`Link`](crate::io::Link).
+/// A message on a link to or from the leader.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Control {
-    /// From a worker: it has no runs, and wants to join.
-    Hello(Box<Profile>),
+    /// From a worker: it joins, with these runs. Their news that it has not seen committed follows.
+    Hello(Box<Profile>, Vec<RunReport>),
     /// From a worker: it is alive.
-    Status {
-        /// Its free memory.
-        room: u64,
-        /// Its resident size.
-        resident: u64,
-        /// Its runs' counters.
-        usages: Vec<(RunId, Usage)>,
-    },
-    /// From a worker: it wants no more runs, and exits once it has none.
-    Leaving,
-    /// From a client to any worker: leave. The link closes when it has.
-    Drain,
-    /// From a worker: news of a run.
-    News(RunId, News),
+    Status(Status),
+    /// From a worker: news of a run, with a number that rises.
+    News(RunId, u64, News),
+    /// From a worker to the standby: this link is for [`Control::Elected`], and for joining after that.
+    Standby,
     /// To a worker: the leader is alive.
-    Beat {
-        /// This worker's place in the line of those that would take over.
-        rank: u32,
-        /// Whether the log and the store answer it. If not, a worker that they do answer should take over.
-        is_able: bool,
-        /// In a large cluster, the first in that line. Every worker keeps a link to it.
-        heir: Option<Contact>,
-    },
-    /// To the heir, from the worker with this id: the link is for a summons, and for joining after it.
-    Standby(WorkerId),
-    /// To a worker that may not know yet: this one has taken the lead, with the log record of this index.
-    Summons(Contact, u64),
+    Heartbeat(Heartbeat),
+    /// To a worker on its link to the standby: this one now leads, as of this index of the log.
+    Elected(Contact, u64),
     /// To a worker or client: the node that it reached, with this id, does not lead.
     NotLeader(WorkerId),
     /// To a worker: build and restore its part of a run.
     Prepare(Box<WorkerPlan>),
     /// To a worker: something for all its shards of a run.
     Direct(RunId, Directive),
+    /// To a worker: what follows from a run's news, up to this number, is in the log.
+    Committed(RunId, u64),
     /// To a worker: drop a run.
     Stop(RunId),
+    /// From a client to any worker: leave. The link closes when it has.
+    Drain,
     /// From a client.
     Ask(Question),
     /// To a client.
     Answer(Result<Answer, String>),
+}
+
+impl Control {
+    /// MessagePack, with the name of every variant and field, so that a build never takes one for another.
+    pub fn encode(&self) -> Bytes {
+        rmp_serde::to_vec_named(self).expect("a vector has room").into()
+    }
+
+    /// Reads what [`Control::encode`] wrote. Fields that this build doesn't know are skipped.
+    pub fn decode(bytes: &[u8]) -> Result<Self, rmp_serde::decode::Error> {
+        rmp_serde::from_slice(bytes)
+    }
+}
+
+/// The leader's state.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// How far the log has got, so that a worker need read only what follows.
+    pub index: u64,
+    /// False if another worker should take over, such as when the log doesn't answer this one.
+    pub is_able: bool,
+    /// The worker that takes over first. Every other keeps a link to it.
+    pub standby: Option<Contact>,
+    /// Whether this worker should try the store, to show whether another's trouble is its own.
+    pub tries_store: bool,
+}
+
+/// A worker's state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Its free memory.
+    pub room: u64,
+    /// Its resident size.
+    pub resident: u64,
+    /// It wants no more runs, and exits once it has none.
+    pub is_leaving: bool,
+    /// How the store treats it.
+    pub store: StoreAccess,
+    /// Its runs' counters.
+    pub usages: Vec<(RunId, Usage)>,
+}
+
+/// How the store treats a worker.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoreAccess {
+    /// Whether it has had an answer lately.
+    pub is_served: bool,
+    /// Whether it has had none for seconds, though it tries fresh keys.
+    pub is_unanswered: bool,
+    /// How long an answer usually takes.
+    pub latency: Time,
+}
+
+/// What a new leader must know of a worker's part of a run, to adopt it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunReport {
+    /// The run.
+    pub run: RunId,
+    /// The worker's index in it.
+    pub index: u32,
+    /// The processes on each of its threads.
+    pub processes: BTreeMap<u32, Vec<ProcessId>>,
+    /// The memory that placement has set aside for it.
+    pub reserved: u64,
+    /// Whether the run only looks for a process that is not deterministic.
+    pub is_audit: bool,
+    /// The job's age, once the run has started.
+    pub age: Option<Time>,
+    /// What the worker has been told.
+    pub assignment: Assignment,
 }
 
 /// What a worker has to offer.
@@ -110,22 +158,13 @@ impl Profile {
     /// Whether it is there for the job, and its build has the job's kinds with the same code.
     pub fn can_run(&self, job: &Job) -> bool {
         self.only_job.as_ref().is_none_or(|folder| *folder == job.submission.folder)
-            && self.has_kinds(job)
+            && job.submission.kinds.iter().all(|(kind, version)| self.kinds.get(kind) == Some(version))
             && job.submission.kind_with_other_code(&self.code).is_none()
-    }
-
-    fn has_kinds(&self, job: &Job) -> bool {
-        job.submission.kinds.iter().all(|(kind, version)| self.kinds.get(kind) == Some(version))
-    }
-
-    /// Placing a job takes its kinds, so a leader needs those of every job.
-    pub fn can_lead(&self, ledger: &Ledger) -> bool {
-        ledger.jobs.values().all(|job| job.state.has_stopped() || self.has_kinds(job))
     }
 }
 
 /// What a worker tells the leader about a run.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum News {
     /// Its shards are restored.
     Ready,
@@ -148,7 +187,7 @@ pub enum News {
 }
 
 /// What a worker waits for the store to do.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreWait {
     /// The sinks whose output waits, and the sources whose input does.
     pub processes: Vec<ProcessId>,
@@ -156,12 +195,10 @@ pub struct StoreWait {
     pub task: String,
     /// How that last failed, if it has had any answer.
     pub error: Option<String>,
-    /// Whether another worker might fare better.
-    pub may_be_local: bool,
 }
 
 /// One worker's part of a checkpoint.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     /// The checkpoint.
     pub wave: u64,

@@ -56,7 +56,7 @@ pub struct Prediction {
 }
 
 /// What a shard tells the leader.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
     /// A process failed, which fails the job.
     Failed(ProcessId, String),
@@ -81,7 +81,7 @@ pub enum Notice {
 }
 
 /// How far some sources have come.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     /// A position that each has not passed.
     pub reached: Vec<(ProcessId, u64)>,

@@ -4,12 +4,15 @@
 
 #![forbid(unsafe_code)]
 
+pub mod assignment;
 pub mod budget;
 pub mod checkpoint;
 pub mod control;
 pub mod directive;
 pub mod finding;
+pub mod graph;
 pub mod ledger;
+pub mod limits;
 pub mod load;
 pub mod plan;
 pub mod time;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::time::Time;
 
 /// A shard's counters since the start of its run.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     /// The shard.
     pub seat: Seat,

@@ -9,6 +9,7 @@ use kahn_protocol::control::{Answer, Control, Overview, Question, Why};
 use kahn_protocol::plan::Contact;
 use kahn_store::Store;
 
+use crate::links;
 use crate::wire::{self, Greeting};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -45,8 +46,8 @@ pub async fn may_leave(store: &Store, leader: Contact, address: SocketAddr) -> R
 pub async fn drain(store: &Store, worker: Contact) -> Result<()> {
     let exchange = async {
         let mut stream = wire::connect(worker, &store.credentials(), Greeting::Control).await?;
-        wire::write(&mut stream, &Control::Drain).await?;
-        match wire::read::<Control>(&mut stream).await {
+        links::write(&mut stream, &Control::Drain).await?;
+        match links::read(&mut stream).await {
             Err(error) if error.kind() == ErrorKind::TimedOut => Err(error),
             _ => Ok(()),
         }
@@ -57,8 +58,8 @@ pub async fn drain(store: &Store, worker: Contact) -> Result<()> {
 async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answer> {
     let exchange = async {
         let mut stream = wire::connect(leader, &store.credentials(), Greeting::Control).await?;
-        wire::write(&mut stream, &Control::Ask(question)).await?;
-        wire::read(&mut stream).await
+        links::write(&mut stream, &Control::Ask(question)).await?;
+        links::read(&mut stream).await
     };
     let reply = tokio::time::timeout(PATIENCE, exchange)
         .await

@@ -2,15 +2,24 @@
 
 use std::io;
 
+use bytes::Bytes;
 use kahn_core::io::{Input, Link};
 use kahn_protocol::control::Control;
 use kahn_protocol::plan::Contact;
 use kahn_transport::{Credentials, Stream};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::inputs::Inputs;
 use crate::wire::{self, Greeting};
+
+pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), message: &Control) -> io::Result<()> {
+    wire::write(stream, &message.encode()).await
+}
+
+pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Control> {
+    Control::decode(&wire::read::<Bytes>(stream).await?).map_err(io::Error::other)
+}
 
 pub(crate) async fn dial(
     link: Link,
@@ -40,12 +49,12 @@ async fn serve(link: Link, stream: Stream, mut outgoing: UnboundedReceiver<Contr
     let (mut reader, mut writer) = tokio::io::split(stream);
     let receive = async {
         loop {
-            inputs.give(Input::Received(link, wire::read(&mut reader).await?));
+            inputs.give(Input::Received(link, read(&mut reader).await?));
         }
     };
     let send = async {
         while let Some(message) = outgoing.recv().await {
-            wire::write(&mut writer, &message).await?;
+            write(&mut writer, &message).await?;
         }
         writer.shutdown().await
     };

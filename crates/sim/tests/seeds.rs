@@ -23,6 +23,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "checkpoints that keep earlier tokens",
         "jobs failed by a panic",
         "restores",
+        "runs adopted",
         "drains completed",
         "moves for workers that come or go",
         "moves to even the load",

@@ -58,11 +58,14 @@ pub struct History {
     bins: BTreeMap<u64, BTreeMap<Sort, u64>>,
     /// A bin lasts 2 to this power seconds.
     bin_exponent: u32,
+    #[serde(skip)]
+    events: u64,
 }
 
 impl History {
     pub fn add(&mut self, event: &Event) {
-        let new = Episode::of(self.totals.values().sum(), event);
+        self.events += 1;
+        let Some(new) = Episode::of(self.events - 1, event) else { return };
         *self.totals.entry(new.sort).or_default() += 1;
         self.count(event.time as u64, new.sort, 1);
         while self.bins.len() > MOST_BINS {
@@ -91,7 +94,8 @@ impl History {
 }
 
 impl Episode {
-    fn of(id: u64, event: &Event) -> Self {
+    /// `None` for the start of a recovery and the end of a stall, which have their episodes.
+    fn of(id: u64, event: &Event) -> Option<Self> {
         let stages = |cycle: &[String]| {
             Vec::from_iter(cycle.iter().map(|name| stage_of(name)).collect::<BTreeSet<_>>()).join(", ")
         };
@@ -109,13 +113,14 @@ impl Episode {
             }
             EventKind::Gap { sources, cause, .. } if sources.is_empty() => (Sort::Gap, cause.clone(), 0.0, 0),
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
+            EventKind::Failure { .. } | EventKind::Resume { .. } => return None,
             EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
             EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),
         };
         // Each recovery names its own workers.
         let likeness = if sort == Sort::Recovery { id.to_string() } else { stage_of(&subject) };
         let (first, last, example) = (event.time, event.time, Arc::new(event.clone()));
-        Self { id, sort, subject, first, last, count: 1, worst_ms, largest_bytes, likeness, example }
+        Some(Self { id, sort, subject, first, last, count: 1, worst_ms, largest_bytes, likeness, example })
     }
 
     fn goes_on_with(&self, new: &Self) -> bool {

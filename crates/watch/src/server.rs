@@ -181,7 +181,10 @@ async fn episode(
         | EventKind::Deadlock { cycle, .. }
         | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
         EventKind::Stall { chain, .. } | EventKind::Gap { sources: chain, .. } => chain,
-        EventKind::Recovery { .. } | EventKind::Move { .. } => &[],
+        EventKind::Failure { .. }
+        | EventKind::Resume { .. }
+        | EventKind::Recovery { .. }
+        | EventKind::Move { .. } => &[],
     };
     Ok(Json(json!({ "event": event, "stages": stages(&job, names) })).into_response())
 }

@@ -15,8 +15,8 @@ impl Leader {
             Question::Overview => Ok(Answer::Overview(self.overview())),
             Question::MayLeave(address) => self.may_leave(io, address).map(Answer::MayLeave),
             Question::Why { job, process } => {
-                let driver = self.drivers.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
-                match driver.and_then(|driver| driver.ask_why(io, link, &process)) {
+                let asked = self.jobs.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
+                match asked.and_then(|asked| asked.ask_why(io, link, &job, &process)) {
                     Ok(()) => return,
                     Err(error) => Err(error),
                 }
@@ -26,34 +26,41 @@ impl Leader {
     }
 
     fn may_leave(&mut self, io: &mut Io, address: SocketAddr) -> Result<Option<Contact>, String> {
-        let mut contacts = self.members.iter().map(|(&link, member)| (link, member.profile.contact));
-        let Some((link, contact)) = contacts.find(|(_, contact)| contact.address == address) else {
+        let found = self.members.iter().find(|(_, member)| member.contact().address == address);
+        let Some((link, contact)) = found.map(|(link, member)| (link, member.contact())) else {
             return Ok(None);
         };
-        drop(contacts);
-        let (drivers, context) = self.split(io);
-        drivers.values().try_for_each(|driver| driver.check_without(&context, link))?;
-        Ok(Some(contact))
+        let mut result = Ok(Some(contact));
+        self.with_jobs(
+            io,
+            |_, _| true,
+            |job, scope| {
+                if let Err(why) = job.check_without(scope, link) {
+                    result = Err(why);
+                }
+            },
+        );
+        result
     }
 
     fn overview(&self) -> Overview {
-        let running = self.drivers.values().filter(|driver| driver.is_placed());
         Overview {
-            workers: self.members.iter().map(|(&link, member)| self.view(link, member)).collect(),
-            jobs: running.map(|driver| (driver.name.clone(), driver.usage())).collect(),
+            workers: self.members.iter().map(|(link, member)| self.view(link, member)).collect(),
+            jobs: self.jobs.iter().filter_map(|(name, job)| Some((name.clone(), job.usage()?))).collect(),
         }
     }
 
     fn view(&self, link: Link, member: &Member) -> WorkerView {
-        let usages = || self.drivers.values().filter_map(|driver| driver.usage_on(link));
+        let usages = || self.jobs.values().filter_map(|job| job.usage_on(link));
+        let jobs = self.jobs.iter().filter(|(_, job)| member.runs.contains_key(&job.run()));
         let stages = || usages().flat_map(|usage| usage.stages.values());
         WorkerView {
             address: member.profile.contact.address.to_string(),
             is_leader: link == Link::Own,
             threads: member.profile.threads,
             memory: member.profile.memory,
-            room: member.room,
-            resident: member.resident,
+            room: member.status.room,
+            resident: member.status.resident,
             queued_bytes: stages()
                 .flat_map(|stage| stage.outputs.values())
                 .map(|queues| queues.queued_bytes)
@@ -61,7 +68,7 @@ impl Leader {
             sent_bytes: usages().map(|usage| usage.token_bytes).sum(),
             busy_nanoseconds: stages().map(|stage| stage.nanoseconds).sum(),
             counted_nanoseconds: usages().map(|usage| usage.mean_nanoseconds()).max().unwrap_or(0),
-            jobs: member.reserved.keys().cloned().collect(),
+            jobs: jobs.map(|(name, _)| name.clone()).collect(),
         }
     }
 }

@@ -1,122 +1,163 @@
-//! The workers that the leader is in touch with.
+//! The workers that the leader is in touch with, and the runs that each has.
 
 use std::collections::BTreeMap;
 
-use kahn_protocol::control::{BEAT, Control, Profile, SILENCE, reticence};
-use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::control::{Control, Heartbeat, Profile, RunReport, Status};
+use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{SECOND, Time};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::usage::Usage;
 
+use crate::election::Loss;
 use crate::io::{Io, Link};
+use crate::latency::Latency;
 
-/// A worker that is blamed twice in this time is left out of new runs.
-const BLAME_MEMORY: Time = 60 * SECOND;
-/// For this long at first, and twice as long each time after.
-const FIRST_SHUNNING: Time = 15 * SECOND;
-/// A worker that would be slow to doubt the leader needs fewer beats, but one in this many.
-const MOST_BEATS_APART: u64 = 4;
-/// In a smaller cluster, workers find a new leader quickly enough without a link to it beforehand.
-const FEWEST_FOR_HEIR: usize = 32;
-/// Opening those links must not compete with a recovery.
-const CALM_FOR_HEIR: Time = 5 * SECOND;
+/// Workers have stopped arriving once none has for half as long as they have been, within these bounds.
+const SHORTEST_SETTLING: Time = 500 * MILLISECOND;
+const LONGEST_SETTLING: Time = 8 * SECOND;
+const LOSS_MEMORY: Time = 600 * SECOND;
 
-/// Whether these are too many of all the workers to have failed by chance at one time.
-pub(super) fn is_crowd(some: usize, all: usize) -> bool {
-    some > (all / 8).max(16)
+/// A worker's part of a run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Share {
+    pub reserved: u64,
+    /// The weight in its queues.
+    pub queued: u64,
+    /// Its job has waited for its turn, and is known to need most of the memory.
+    pub has_turn: bool,
 }
 
 pub(super) struct Member {
     pub profile: Profile,
+    /// As last reported, without the counters.
+    pub status: Status,
+    pub runs: BTreeMap<RunId, Share>,
     heard_at: Time,
-    /// As it was last told.
-    rank: u32,
-    pub room: u64,
-    /// It is being drained, and gets no new runs.
-    pub is_leaving: bool,
-    pub resident: u64,
-    /// By job.
-    pub reserved: BTreeMap<String, u64>,
-    /// The weight in each job's queues.
-    queued: BTreeMap<String, u64>,
+    status_at: Option<Time>,
+    heartbeat_gap: Latency,
 }
 
 impl Member {
-    /// Whether other jobs hold enough of its memory to be the reason why this one lacks some.
-    pub fn is_crowded(&self, job: &str) -> bool {
-        let others = self.reserved.iter().chain(&self.queued).filter(|(name, _)| *name != job);
-        others.map(|(_, bytes)| bytes).sum::<u64>() > self.profile.memory / 8
+    pub fn contact(&self) -> Contact {
+        self.profile.contact
     }
-}
 
-#[derive(Default)]
-struct Blame {
-    count: u32,
-    last_at: Time,
-    shunnings: u32,
-    shunned_until: Time,
+    pub fn other_runs(&self, run: RunId) -> impl Iterator<Item = &Share> {
+        self.runs.iter().filter(move |(other, _)| **other != run).map(|(_, share)| share)
+    }
+
+    /// Whether other runs hold enough of its memory to be the reason why this one lacks some.
+    pub fn is_crowded(&self, run: RunId) -> bool {
+        self.other_runs(run).any(|share| share.has_turn)
+            || self.other_runs(run).map(|share| share.reserved + share.queued).sum::<u64>()
+                > self.profile.memory / 8
+    }
 }
 
 pub(super) struct Members {
     by_link: BTreeMap<Link, Member>,
-    blame: BTreeMap<WorkerId, Blame>,
-    beat_at: Time,
-    heir: Option<Link>,
-    /// When a worker last joined.
-    pub changed_at: Time,
-    /// When a job last let go of its memory.
+    links: BTreeMap<WorkerId, Link>,
+    lost: BTreeMap<WorkerId, (Loss, Time)>,
+    standby: Option<Link>,
+    reviewed_at: Time,
+    heartbeat_at: Time,
+    /// When the first and the last of the latest wave of workers joined.
+    arrivals: (Time, Time),
+    /// When a run last let go of its memory.
     pub released_at: Time,
+    /// The memory that the leader's own worker holds for each job's graph.
+    pub leading: BTreeMap<String, u64>,
 }
 
 impl Members {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, lost: Option<(Contact, Loss)>) -> Self {
         Self {
             by_link: BTreeMap::new(),
-            blame: BTreeMap::new(),
-            beat_at: now,
-            heir: None,
-            changed_at: now,
+            links: BTreeMap::new(),
+            lost: lost.into_iter().map(|(contact, loss)| (contact.id, (loss, now))).collect(),
+            standby: None,
+            reviewed_at: now,
+            heartbeat_at: now,
+            arrivals: (now, now),
             released_at: now,
+            leading: BTreeMap::new(),
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.by_link.len()
+    pub fn leading_bytes(&self) -> u64 {
+        self.leading.values().sum()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&Link, &Member)> {
-        self.by_link.iter()
+    pub fn iter(&self) -> impl Iterator<Item = (Link, &Member)> {
+        self.by_link.iter().map(|(&link, member)| (link, member))
     }
 
-    pub fn heir(&self) -> Option<Link> {
-        self.heir
+    pub fn get(&self, link: Link) -> Option<&Member> {
+        self.by_link.get(&link)
     }
 
     pub fn link_of(&self, id: WorkerId) -> Option<Link> {
-        self.by_link.iter().find(|(_, member)| member.profile.contact.id == id).map(|(&link, _)| link)
+        self.links.get(&id).copied()
     }
 
-    pub fn join(&mut self, io: &mut Io, link: Link, profile: Profile) {
-        let rank = self.count().saturating_sub(1) as u32;
-        self.by_link.insert(
-            link,
-            Member {
-                room: profile.memory,
-                is_leaving: false,
-                resident: 0,
-                profile,
-                heard_at: io.now,
-                rank,
-                reserved: BTreeMap::new(),
-                queued: BTreeMap::new(),
-            },
-        );
-        self.changed_at = io.now;
-        io.send(link, Control::Beat { rank, is_able: true, heir: None });
+    pub fn find(&self, id: WorkerId) -> Option<(Link, &Member)> {
+        self.link_of(id).map(|link| (link, &self.by_link[&link]))
     }
 
-    pub fn remove(&mut self, link: Link) -> Option<Contact> {
-        self.heir.take_if(|heir| *heir == link);
-        self.by_link.remove(&link).map(|member| member.profile.contact)
+    pub fn standby(&self) -> Option<Contact> {
+        self.standby.map(|link| self.by_link[&link].contact())
+    }
+
+    /// How a worker was lost, if this leader knows that it was.
+    pub fn loss(&self, id: WorkerId) -> Option<Loss> {
+        self.lost.get(&id).map(|(loss, _)| *loss)
+    }
+
+    /// Whether this leader has heard nothing of a worker, which may be on its way.
+    pub fn is_awaited(&self, id: WorkerId) -> bool {
+        !self.links.contains_key(&id) && !self.lost.contains_key(&id)
+    }
+
+    pub fn joined_at(&self) -> Time {
+        self.arrivals.1
+    }
+
+    /// When what there is to place on last changed.
+    pub fn changed_at(&self) -> Time {
+        self.joined_at().max(self.released_at)
+    }
+
+    /// When workers can be taken to have stopped arriving. The longer they took, the longer the last may.
+    pub fn settled_at(&self) -> Time {
+        let (first, last) = self.arrivals;
+        last + ((last - first) / 2).clamp(SHORTEST_SETTLING, LONGEST_SETTLING)
+    }
+
+    pub fn join(&mut self, now: Time, link: Link, profile: Profile, runs: &[RunReport]) {
+        self.arrivals = (if now < self.settled_at() { self.arrivals.0 } else { now }, now);
+        self.lost.remove(&profile.contact.id);
+        self.links.insert(profile.contact.id, link);
+        let share =
+            |report: &RunReport| (report.run, Share { reserved: report.reserved, ..Share::default() });
+        let member = Member {
+            status: Status { room: profile.memory, ..Status::default() },
+            profile,
+            runs: runs.iter().map(share).collect(),
+            heard_at: now,
+            status_at: None,
+            heartbeat_gap: Latency::default(),
+        };
+        assert!(self.by_link.insert(link, member).is_none(), "a link has one worker");
+    }
+
+    pub fn remove(&mut self, now: Time, link: Link, loss: Loss) -> Option<Contact> {
+        let contact = self.by_link.remove(&link)?.contact();
+        self.standby.take_if(|standby| *standby == link);
+        self.links.remove(&contact.id);
+        self.lost.retain(|_, (_, at)| now < *at + LOSS_MEMORY);
+        self.lost.insert(contact.id, (loss, now));
+        Some(contact)
     }
 
     /// Returns whether the link is a member's.
@@ -124,105 +165,92 @@ impl Members {
         self.by_link.get_mut(&link).map(|member| member.heard_at = now).is_some()
     }
 
-    pub fn note_memory(&mut self, link: Link, room: u64, resident: u64) {
-        self.by_link.entry(link).and_modify(|member| (member.room, member.resident) = (room, resident));
-    }
-
-    pub fn note_leaving(&mut self, link: Link) {
-        self.by_link.entry(link).and_modify(|member| member.is_leaving = true);
-    }
-
-    pub fn reserve(&mut self, link: Link, job: &str, bytes: u64) {
-        self.by_link.entry(link).and_modify(|member| _ = member.reserved.insert(job.to_owned(), bytes));
-    }
-
-    pub fn note_queued(&mut self, link: Link, job: &str, bytes: u64) {
-        if let Some(member) = self.by_link.get_mut(&link).filter(|member| member.reserved.contains_key(job)) {
-            member.queued.insert(job.to_owned(), bytes);
+    pub fn note_status(&mut self, now: Time, link: Link, status: Status, usages: &[(RunId, Usage)]) {
+        let member = self.by_link.get_mut(&link).expect("only members report");
+        if let Some(last) = member.status_at.replace(now) {
+            member.heartbeat_gap.note(now.saturating_sub(last));
         }
-    }
-
-    pub fn release(&mut self, now: Time, job: &str) {
-        for member in self.by_link.values_mut() {
-            member.reserved.remove(job);
-            member.queued.remove(job);
-        }
-        self.released_at = now;
-    }
-
-    pub fn forgive(&mut self, pause: Time) {
-        self.by_link.values_mut().for_each(|member| member.heard_at += pause);
-    }
-
-    /// Sends a beat if one is due, and returns the members that have been silent too long.
-    pub fn beat(&mut self, io: &mut Io, is_able: bool) -> Vec<Link> {
-        if io.now < self.beat_at + BEAT / 2 {
-            return vec![];
-        }
-        let is_beat_due = (self.beat_at / BEAT) != (io.now / BEAT);
-        self.beat_at = io.now;
-        if is_beat_due {
-            self.appoint_heir(io.now);
-            self.send_beats(io, is_able);
-            self.blame.retain(|_, blame| io.now < blame.last_at.max(blame.shunned_until) + 10 * BLAME_MEMORY);
-        }
-        let now = io.now;
-        let silent_for = |span: Time| {
-            let is_silent =
-                move |link: Link, member: &Member| link != Link::Own && now >= member.heard_at + span;
-            self.by_link.iter().filter(move |(link, member)| is_silent(**link, member)).map(|(&link, _)| link)
-        };
-        // Then it may be the leader that is hard of hearing.
-        let is_crowd = is_crowd(silent_for(SILENCE / 2).count(), self.count());
-        silent_for(if is_crowd { 3 * SILENCE } else { SILENCE }).collect()
-    }
-
-    /// Every worker dials a new heir, so it changes only to go from a busy worker to a spare.
-    fn appoint_heir(&mut self, now: Time) {
-        let has_runs = self.by_link.values().any(|member| !member.reserved.is_empty());
-        if has_runs && self.count() >= FEWEST_FOR_HEIR && now >= self.released_at + CALM_FOR_HEIR {
-            let others = self.by_link.iter().filter(|(link, _)| **link != Link::Own);
-            let first = others.min_by_key(|&(&link, member)| {
-                (!member.reserved.is_empty(), self.heir != Some(link), member.profile.contact.id)
-            });
-            self.heir = first.map(|(&link, _)| link);
-        }
-    }
-
-    /// Spares rank first, having a core to lead with. Ids are random, so those in front seldom fail together.
-    fn send_beats(&mut self, io: &mut Io, is_able: bool) {
-        let heir = self.heir.map(|link| self.by_link[&link].profile.contact);
-        let mut line: Vec<_> = self.by_link.iter_mut().filter(|(link, _)| **link != Link::Own).collect();
-        line.sort_by_key(|(_, Member { profile, reserved, .. })| {
-            (heir != Some(profile.contact), !reserved.is_empty(), profile.contact.id)
-        });
-        for (rank, (&link, member)) in (0..).zip(line) {
-            let apart = (1 + reticence(rank.min(member.rank)) / SECOND).min(MOST_BEATS_APART);
-            if (io.now / BEAT + Time::from(rank)).is_multiple_of(apart) {
-                member.rank = rank;
-                io.send(link, Control::Beat { rank, is_able, heir });
+        member.status = status;
+        for (run, usage) in usages {
+            if let Some(share) = member.runs.get_mut(run) {
+                share.queued = usage.kinds.values().map(|kind| kind.queued_bytes).sum();
             }
         }
     }
 
-    /// Notes a fault that lies with one of some workers, such as a link that fails between two. When the
-    /// blame comes again, the worker with the most is shunned: one is enough to settle it.
-    pub fn blame(&mut self, now: Time, suspects: &[WorkerId]) {
-        for &suspect in suspects {
-            let blame = self.blame.entry(suspect).or_default();
-            let is_recent = now < blame.last_at.max(blame.shunned_until) + BLAME_MEMORY;
-            (blame.count, blame.last_at) = (if is_recent { blame.count + 1 } else { 1 }, now);
-        }
-        let worst = suspects.iter().max_by_key(|suspect| self.blame[suspect].count);
-        if let Some(blame) =
-            worst.and_then(|worst| self.blame.get_mut(worst)).filter(|blame| blame.count >= 2)
-        {
-            blame.shunned_until = now + (FIRST_SHUNNING << blame.shunnings.min(6));
-            blame.shunnings += 1;
+    pub fn add_run(&mut self, link: Link, run: RunId, share: Share) {
+        self.by_link.get_mut(&link).expect("runs are placed on members").runs.insert(run, share);
+    }
+
+    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId) -> bool) {
+        for (&link, member) in &mut self.by_link {
+            for (run, _) in member.runs.extract_if(.., |&run, _| has_ended(run)) {
+                io.send(link, Control::Stop(run));
+                self.released_at = io.now;
+            }
         }
     }
 
-    pub fn is_shunned(&self, id: WorkerId, now: Time) -> bool {
-        self.blame.get(&id).is_some_and(|blame| now < blame.shunned_until)
+    /// The leader was itself paused, and has not been listening.
+    pub fn forgive(&mut self, pause: Time) {
+        for member in self.by_link.values_mut() {
+            (member.heard_at, member.status_at) = (member.heard_at + pause, None);
+        }
+    }
+
+    pub fn is_review_due(&mut self, now: Time) -> bool {
+        let is_due = now >= self.reviewed_at + HEARTBEAT / 4;
+        self.reviewed_at = if is_due { now } else { self.reviewed_at };
+        is_due
+    }
+
+    /// The members that have been silent for too long. One whose heartbeats have been irregular gets longer, and
+    /// so do all if most are silent, as it may then be the leader that doesn't hear.
+    pub fn silent(&self, now: Time) -> Vec<Link> {
+        let silence = |link: Link, member: &Member| {
+            if link == Link::Own { 0 } else { now.saturating_sub(member.heard_at) }
+        };
+        let mut silences: Vec<Time> = self.iter().map(|(link, member)| silence(link, member)).collect();
+        let quartile = silences.len() / 4;
+        let common = 4 * *silences.select_nth_unstable(quartile).1;
+        let is_silent = |&(link, member): &(Link, &Member)| {
+            silence(link, member)
+                >= member.heartbeat_gap.timeout().max(common).clamp(SILENCE, LONGEST_SILENCE)
+        };
+        self.iter().filter(is_silent).map(|(link, _)| link).collect()
+    }
+
+    /// Sends them if they are due, or there is a new standby. That worker and the leader's own try the store
+    /// if `heartbeat` asks for that.
+    pub fn send_heartbeats(
+        &mut self,
+        io: &mut Io,
+        heartbeat: Heartbeat,
+        is_unfit: impl Fn(WorkerId) -> bool,
+    ) {
+        // A spare has a core to lead with. Every worker dials a new standby, so it changes only for a better.
+        let others = self.iter().filter(|(link, _)| *link != Link::Own);
+        let best = others.min_by_key(|&(link, Member { profile, status, runs, .. })| {
+            let is_unfit = status.is_leaving || is_unfit(profile.contact.id);
+            (
+                is_unfit,
+                !runs.is_empty(),
+                profile.memory.leading_zeros(),
+                self.standby != Some(link),
+                profile.contact.id,
+            )
+        });
+        let best = best.map(|(link, _)| link);
+        if std::mem::replace(&mut self.standby, best) == best
+            && io.now / HEARTBEAT == self.heartbeat_at / HEARTBEAT
+        {
+            return;
+        }
+        self.heartbeat_at = io.now;
+        let standby = self.standby();
+        for &link in self.by_link.keys() {
+            let tries_store = heartbeat.tries_store && (link == Link::Own || Some(link) == best);
+            io.send(link, Control::Heartbeat(Heartbeat { standby, tries_store, ..heartbeat }));
+        }
     }
 }

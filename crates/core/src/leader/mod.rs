@@ -1,218 +1,262 @@
 //! The leader: it places jobs, commits their output and checkpoints, and recovers them.
 //!
-//! Tokens and probes never pass through it. All that it must not forget is in the log, so any worker can
-//! replace it, at the price of one recovery.
+//! Tokens and probes never pass through it. All that it knows is in the log or in the workers' reports, so any
+//! worker can replace it and adopt its runs.
 
 mod answers;
-mod balance;
-mod collect;
-mod costs;
-mod describe;
-mod exhaustion;
-mod findings;
-mod gauge;
-mod hindrances;
+mod health;
 mod job;
-mod launch;
-mod loading;
-mod manifests;
+mod log;
 mod members;
-mod moves;
-mod news;
-mod predictions;
-mod pruning;
-mod run;
-mod seating;
-mod speeds;
-mod stalls;
-mod stopping;
-mod waves;
-mod writer;
+mod scope;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kahn_process::Registry;
-use kahn_protocol::control::Control;
-use kahn_protocol::ledger::{Ledger, RunId};
+use kahn_protocol::budget::Budget;
+use kahn_protocol::control::{Control, Heartbeat, Profile, RunReport};
+use kahn_protocol::ledger::{EventKind, JobState, RunId};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
-use self::job::{Context, Driver, Fetching};
+use self::health::Health;
+use self::job::{Job, PROBATION_DEATHS};
+use self::log::Log;
 use self::members::Members;
-use self::writer::Writer;
-use crate::io::{Action, Io, Link, Reply, Requests, Ticket};
+use self::scope::{OwnWorker, Scope};
+use crate::election::{Loss, Victory};
+use crate::io::{Action, Io, Link, Reply, Ticket};
 
 /// Jobs' timers are looked at this often.
 const TICK: Time = 25 * MILLISECOND;
 /// A leader that has had no job for a while looks for one less often.
-const REST_AFTER: Time = 2000 * MILLISECOND;
+const REST_AFTER: Time = 2 * SECOND;
 const RESTING_TICK: Time = 200 * MILLISECOND;
-/// A leader that has waited this long for the log, or for a network or a manifest, invites others to lead.
-const LOG_PATIENCE: Time = SECOND;
-/// A log that is slow for all would be no quicker for another, and a large cluster loses much by finding out.
-const LOG_PATIENCE_PER_WORKER: Time = 20 * MILLISECOND;
-const STORE_PATIENCE: Time = 5 * SECOND;
 
 pub(crate) struct Leader {
-    registry: Arc<Registry>,
+    contact: Contact,
+    own: OwnWorker,
     members: Members,
-    writer: Writer,
+    health: Health,
+    log: Log,
     /// One for each job that has not stopped, by name.
-    drivers: BTreeMap<String, Driver>,
-    requests: Requests<(String, Fetching)>,
+    jobs: BTreeMap<String, Job>,
 }
 
 impl Leader {
-    pub fn new(contact: Contact, ledger: Ledger, registry: Arc<Registry>, io: &mut Io) -> Self {
-        let (members, writer) = (Members::new(io.now), Writer::new(contact, ledger, io));
-        Self { registry, members, writer, drivers: BTreeMap::new(), requests: Requests::default() }
-    }
-
-    /// Whether another worker has taken the lead, or should: its build has kinds that a job needs and this
-    /// one's lacks.
-    pub fn is_deposed(&self) -> bool {
-        let is_fit = |is_own: bool| {
-            let mut members = self.members.iter().filter(|(link, _)| (**link == Link::Own) == is_own);
-            members.any(|(_, member)| member.profile.can_lead(self.writer.ledger()))
+    pub fn new(
+        contact: Contact,
+        Victory { ledger, predecessor }: Victory,
+        registry: Arc<Registry>,
+        budget: Arc<Budget>,
+        io: &mut Io,
+    ) -> Self {
+        let mut leader = Self {
+            contact,
+            own: OwnWorker { registry, budget, needs_memory: false },
+            members: Members::new(io.now, predecessor.lost),
+            health: Health::default(),
+            log: Log::new(contact, ledger, io),
+            jobs: BTreeMap::new(),
         };
-        self.writer.is_deposed()
-            || (self.drivers.values().any(Driver::is_held) && !is_fit(true) && is_fit(false))
+        let silence = predecessor.heard_at.map(|heard_at| io.now.saturating_sub(heard_at));
+        leader.take_up_jobs(io, silence);
+        leader
     }
 
-    /// Whether every job has had its last checkpoint under this leader.
-    pub fn has_handed_over(&self) -> bool {
-        self.drivers.values().all(Driver::is_handed_over)
+    pub fn is_deposed(&self) -> bool {
+        self.log.is_deposed()
     }
 
-    pub fn step_down(mut self, io: &mut Io) {
-        self.members.iter().for_each(|(&link, _)| io.act(Action::HangUp(link)));
-        self.requests.cancel(io, |_| true);
+    /// Whether another leader could carry on from here with nothing rolled back.
+    pub fn is_at_rest(&self) -> bool {
+        self.jobs.iter().all(|(name, job)| job.is_at_rest(&self.log.ledger().jobs[name]))
+    }
+
+    /// Whether its own worker's queues should give back memory, for a job's graph.
+    pub fn take_need_for_memory(&mut self) -> bool {
+        std::mem::take(&mut self.own.needs_memory)
+    }
+
+    pub fn step_down(&mut self, io: &mut Io) {
+        self.members.iter().for_each(|(link, _)| io.act(Action::HangUp(link)));
+        self.jobs.values_mut().for_each(|job| job.cancel_requests(io));
     }
 
     pub fn forgive(&mut self, pause: Time) {
         self.members.forgive(pause);
     }
 
-    fn split<'a>(&'a mut self, io: &'a mut Io) -> (&'a mut BTreeMap<String, Driver>, Context<'a>) {
-        let Self { registry, members, writer, drivers, requests } = self;
-        (drivers, Context { io, registry, members, writer, requests })
-    }
-
-    fn drive_all(&mut self, io: &mut Io, mut act: impl FnMut(&mut Driver, &mut Context)) {
-        let (drivers, mut context) = self.split(io);
-        drivers.values_mut().for_each(|driver| act(driver, &mut context));
-    }
-
-    fn drive_job(&mut self, io: &mut Io, name: &str, act: impl FnOnce(&mut Driver, &mut Context)) {
-        let (drivers, mut context) = self.split(io);
-        if let Some(driver) = drivers.get_mut(name) {
-            act(driver, &mut context);
+    /// Acts on the jobs that `is_meant` picks.
+    fn with_jobs(
+        &mut self,
+        io: &mut Io,
+        is_meant: impl Fn(&str, &Job) -> bool,
+        mut act: impl FnMut(&mut Job, &mut Scope),
+    ) {
+        let Self { own, members, health, log, jobs, .. } = self;
+        let (ledger, commits) = log.split();
+        for (name, job) in jobs.iter_mut().filter(|(name, job)| is_meant(name, job)) {
+            let (run, record) = (job.run(), &ledger.jobs[name]);
+            act(job, &mut Scope { io, name, run, job: record, own, members, health, commits });
         }
     }
 
     /// Does nothing if the run is over.
-    fn drive_run(&mut self, io: &mut Io, run: RunId, act: impl FnOnce(&mut Driver, &mut Context)) {
-        let (drivers, mut context) = self.split(io);
-        if let Some(driver) = drivers.values_mut().find(|driver| driver.run == run) {
-            act(driver, &mut context);
-        }
+    fn with_run(&mut self, io: &mut Io, run: RunId, act: impl FnOnce(&mut Job, &mut Scope)) {
+        let mut act = Some(act);
+        self.with_jobs(
+            io,
+            |_, job| job.run() == run,
+            |job, scope| act.take().expect("a run has one job")(job, scope),
+        );
     }
 
     pub fn receive(&mut self, io: &mut Io, link: Link, message: Control) {
         let is_member = self.members.hear(link, io.now);
         match message {
             // A worker that has a dead leader's address dials itself, and may have won by the time it hears that.
-            Control::Hello(profile) if self.members.link_of(profile.contact.id) != Some(Link::Own) => {
-                if let Some(earlier) = self.members.link_of(profile.contact.id) {
-                    self.lose(io, earlier, "lost touch with the leader");
-                }
-                self.members.join(io, link, *profile);
+            Control::Hello(profile, runs) if link == Link::Own || profile.contact != self.contact => {
+                self.admit(io, link, *profile, runs)
             }
-            Control::Leaving if is_member => self.members.note_leaving(link),
+            Control::Standby => io.send(link, Control::Elected(self.contact, self.log.ledger().index)),
             Control::Ask(question) => self.answer(io, link, question),
-            Control::Status { room, resident, usages } if is_member => {
-                self.members.note_memory(link, room, resident);
+            Control::Status(mut status) if is_member => {
+                let usages = std::mem::take(&mut status.usages);
+                self.members.note_status(io.now, link, status, &usages);
                 for (run, usage) in usages {
-                    self.drive_run(io, run, |driver, context| driver.note_usage(context, link, usage));
+                    self.with_run(io, run, |job, _| job.note_usage(link, usage));
                 }
             }
-            Control::News(run, news) if is_member => {
-                self.drive_run(io, run, |driver, context| driver.take_news(context, link, news));
+            Control::News(run, number, news) if is_member => {
+                self.with_run(io, run, |job, scope| job.take_news(scope, link, number, news));
             }
             _ => io.act(Action::HangUp(link)),
         }
     }
 
-    pub fn closed(&mut self, io: &mut Io, link: Link) {
-        self.lose(io, link, "died or closed its connection");
+    fn admit(&mut self, io: &mut Io, link: Link, profile: Profile, runs: Vec<RunReport>) {
+        if let Some(earlier) = self.members.link_of(profile.contact.id) {
+            self.lose(io, earlier, Loss::Reconnected);
+        }
+        self.members.join(io.now, link, profile, &runs);
+        io.send(link, Control::Heartbeat(self.heartbeat(io.now)));
+        for report in runs {
+            self.with_run(io, report.run, |job, _| job.take_report(link, report));
+        }
+        self.stop_ended_runs(io);
     }
 
-    fn lose(&mut self, io: &mut Io, link: Link, how: &str) {
-        if let Some(contact) = self.members.remove(link) {
-            tracing::info!("worker {} {how}", contact.address);
+    pub fn closed(&mut self, io: &mut Io, link: Link) {
+        self.lose(io, link, Loss::Died);
+    }
+
+    fn lose(&mut self, io: &mut Io, link: Link, loss: Loss) {
+        if let Some(contact) = self.members.remove(io.now, link, loss) {
+            tracing::info!("worker {} {loss}", contact.address);
             io.act(Action::HangUp(link));
-            self.drive_all(io, |driver, context| driver.lose_worker(context, link, contact, how));
+            self.with_jobs(io, |_, _| true, |job, scope| job.lose_worker(scope, link, contact, loss));
         }
     }
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) {
-        if !self.requests.owns(ticket) {
-            let committed = self.writer.take_answer(io, ticket, result);
-            self.match_drivers_to_jobs(io);
-            for (run, sequel) in committed {
-                self.drive_run(io, run, |driver, context| driver.take_sequel(context, sequel));
-            }
-        } else if let Some(((name, fetching), reply)) = self.requests.answer(io, ticket, result) {
-            self.drive_job(io, &name, |driver, context| driver.take_reply(context, fetching, reply));
+        if !self.log.owns(ticket) {
+            let mut result = Some(result);
+            let take = |job: &mut Job, scope: &mut Scope| {
+                job.take_answer(scope, ticket, result.take().expect("a request has one owner"))
+            };
+            return self.with_jobs(io, |_, job| job.owns(ticket), take);
+        }
+        let committed = self.log.take_answer(io, ticket, result);
+        self.take_up_jobs(io, None);
+        self.stop_ended_runs(io);
+        for (run, sequel) in committed {
+            self.with_run(io, run, |job, scope| job.take_commit(scope, sequel));
+        }
+        if let Some((length, cause)) = self.log.take_outage() {
+            self.with_jobs(
+                io,
+                |_, _| true,
+                |_, scope| {
+                    if scope.job.state == JobState::Running {
+                        scope.record(EventKind::Resume {
+                            paused_ms: milliseconds(length),
+                            cause: cause.clone(),
+                        });
+                    }
+                },
+            );
         }
     }
 
-    fn match_drivers_to_jobs(&mut self, io: &mut Io) {
-        let (drivers, mut context) = self.split(io);
-        drivers.retain(|_, driver| {
-            let is_current = driver.is_current(&context);
+    /// Keeps one [`Job`] for each that the log has live. A leader that has just won may know for how long the
+    /// last was silent.
+    fn take_up_jobs(&mut self, io: &mut Io, silence: Option<Time>) {
+        let Self { own, members, health, log, jobs, .. } = self;
+        let (ledger, commits) = log.split();
+        jobs.retain(|name, job| {
+            let is_current =
+                ledger.jobs.get(name).is_some_and(|record| job.is_current(record, ledger.last_run));
             if !is_current {
-                driver.retire(&mut context);
-                context.writer.withdraw(&driver.name);
+                job.cancel_requests(io);
+                commits.withdraw(name);
+                members.leading.remove(name);
             }
             is_current
         });
-        let is_new = |name: &&String| !drivers.contains_key(*name);
-        let live = context.writer.ledger().jobs.iter().filter(|(_, job)| !job.state.has_stopped());
-        for name in live.map(|(name, _)| name).filter(is_new).cloned().collect::<Vec<_>>() {
-            drivers.insert(name.clone(), Driver::new(name, &mut context));
+        for (name, job) in ledger.jobs.iter().filter(|(_, job)| !job.state.has_stopped()) {
+            if !jobs.contains_key(name) {
+                let scope = &mut Scope { io, name, run: job.run, job, own, members, health, commits };
+                jobs.insert(name.clone(), Job::new(scope, silence));
+            }
         }
+        let is_tried = |run: &RunId| {
+            ledger
+                .jobs
+                .values()
+                .any(|job| job.run == *run && job.deaths >= PROBATION_DEATHS && !job.state.has_stopped())
+        };
+        health.probation = health.probation.filter(is_tried);
+    }
+
+    /// Only the log ends a run. A leader that has been replaced may not know yet, and must not stop what the next
+    /// one adopts.
+    fn stop_ended_runs(&mut self, io: &mut Io) {
+        let ledger = self.log.ledger();
+        let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
+        let current: BTreeSet<RunId> = live.map(|job| job.run).collect();
+        self.members.stop_runs(io, |run| run <= ledger.last_run && !current.contains(&run));
+    }
+
+    /// Whether it should stay the leader: the log and the store answer it, and no job needs a better one.
+    fn is_able(&self, now: Time) -> bool {
+        self.log.is_answering(now)
+            && !self.health.is_cut_off(self.contact.id)
+            && !self.jobs.values().any(Job::needs_other_leader)
+    }
+
+    fn heartbeat(&self, now: Time) -> Heartbeat {
+        let (index, standby) = (self.log.ledger().index, self.members.standby());
+        Heartbeat { index, is_able: self.is_able(now), standby, tries_store: false }
     }
 
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
-        let is_needed =
-            |fetching: &Fetching| matches!(fetching, Fetching::Network(_) | Fetching::Manifest(_));
-        let late = self
-            .requests
-            .pending()
-            .filter(|((_, fetching), since, _)| is_needed(fetching) && io.now >= since + STORE_PATIENCE);
-        let unread: BTreeSet<String> = late.map(|((job, _), ..)| job.clone()).collect();
-        for name in &unread {
-            let cause = "the store doesn't answer for its network or checkpoint".into();
-            self.drive_job(io, name, |driver, context| driver.hold(context, cause));
+        if self.members.is_review_due(io.now) {
+            for link in self.members.silent(io.now) {
+                self.lose(io, link, Loss::Silent);
+            }
+            self.health.review(io.now, &self.members);
+            let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);
+            let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
+            self.members.send_heartbeats(io, heartbeat, |id| self.health.is_cut_off(id));
         }
-        // A new leader rolls every job back, and may fare no better with the store.
-        let log_patience = LOG_PATIENCE.max(self.members.count() as Time * LOG_PATIENCE_PER_WORKER);
-        let is_able = self.writer.waiting_since().is_none_or(|since| io.now < since + log_patience)
-            && (unread.is_empty() || self.drivers.values().any(Driver::is_placed));
-        for link in self.members.beat(io, is_able) {
-            self.lose(io, link, "was silent for 3 s");
-        }
-        self.drive_all(io, Driver::advance);
-        // A leader that can run nothing lets its beat lapse, so that workers cut off from it can try.
-        let is_idle =
-            self.drivers.values().any(Driver::is_held) && !self.drivers.values().any(Driver::is_placed);
-        let due =
-            self.writer.advance(io, is_able && !is_idle, self.members.count()).min(self.requests.retry(io));
-        let is_resting = self.drivers.is_empty()
-            && io.now >= self.members.released_at.max(self.members.changed_at) + REST_AFTER;
+        self.with_jobs(io, |_, _| true, Job::advance);
+        // A leader that can run nothing lets its heartbeat in the log lapse, so that workers cut off from it can try.
+        let is_idle = self.jobs.values().any(Job::is_held) && !self.jobs.values().any(Job::is_placed);
+        let due = self.log.advance(io, self.is_able(io.now) && !is_idle);
+        let is_resting = self.jobs.is_empty() && io.now >= self.members.changed_at() + REST_AFTER;
         if is_resting { io.now + RESTING_TICK } else { due.min(io.now + TICK) }
     }
 }

@@ -36,6 +36,7 @@ fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
     let submission = Submission {
         folder: String::new(),
         network: Extent::whole(String::new(), b""),
+        graph: None,
         kinds: Default::default(),
         code: Default::default(),
         sinks: graph.sinks().map(|id| (id, graph.process(id).name.clone())).collect(),

@@ -1,6 +1,8 @@
 //! A worker's runs: starting and restoring their shards, and carrying their reports to the store and the
-//! leader.
+//! leader. A run goes on while there is no leader, and keeps what the next one must be told.
 
+mod access;
+mod outbox;
 mod pack;
 mod restore;
 mod upload;
@@ -10,15 +12,20 @@ use std::sync::Arc;
 
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
+use kahn_protocol::assignment::Assignment;
 use kahn_protocol::budget::{Account, Budget};
-use kahn_protocol::control::{Control, News, StoreWait};
+use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::directive::{Directive, Notice};
-use kahn_protocol::ledger::RunId;
-use kahn_protocol::plan::WorkerPlan;
+use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::limits::{ORPHAN_TIMEOUT, STORE_OVERDUE};
+use kahn_protocol::plan::{ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
 use kahn_shard::{Hunger, Order, Report, ShardSeed};
 
+use self::access::Access;
+use self::outbox::Outbox;
+pub(crate) use self::outbox::awaits_commit;
 use self::restore::{Fetch, Restore};
 use self::upload::{Sent, Uploads};
 use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
@@ -26,10 +33,7 @@ use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
 /// Memory comes back from other threads without a word, so a run that waits for it looks this often.
 const POLL: Time = 5 * MILLISECOND;
 /// How long a run waits for its memory.
-const RESERVING_PATIENCE: Time = 3 * SECOND;
-/// A request to the store that takes this long is reported, again each time as long, and when it is over.
-/// That is sooner than a stall is, which would otherwise be put down to a quiet source.
-const STORE_PATIENCE: Time = 3 * SECOND;
+const RESERVING_TIMEOUT: Time = 3 * SECOND;
 
 enum Purpose {
     Fetch(Fetch),
@@ -65,30 +69,38 @@ struct Run {
     uploads: Uploads,
     /// Set while the leader believes that it waits for the store.
     complained_at: Option<Time>,
+    /// What a new leader is told, but for the job's age.
+    report: RunReport,
+    /// The job's age at the start, and when that was.
+    started: Option<(Time, Time)>,
+    outbox: Outbox,
+    /// By thread. The answers to a former leader's surveys are too old for the next one.
+    surveys: BTreeMap<u32, OpenSurveys>,
+}
+
+#[derive(Default)]
+struct OpenSurveys {
+    stale: u32,
+    current: u32,
 }
 
 pub(crate) struct Worker {
     budget: Arc<Budget>,
     runs: BTreeMap<RunId, Run>,
     requests: RunRequests,
-    news: Vec<Control>,
+    access: Access,
+    /// When a leader was last heard.
+    led_at: Time,
 }
 
 impl Worker {
-    pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, runs: BTreeMap::new(), requests: Requests::default(), news: vec![] }
+    pub fn new(id: WorkerId, budget: Arc<Budget>) -> Self {
+        let (runs, requests) = Default::default();
+        Self { budget, runs, requests, access: Access::new(id), led_at: 0 }
     }
 
     pub fn owns(&self, ticket: Ticket) -> bool {
-        self.requests.owns(ticket)
-    }
-
-    pub fn take_news(&mut self) -> Vec<Control> {
-        std::mem::take(&mut self.news)
-    }
-
-    pub fn announce_leaving(&mut self) {
-        self.news.push(Control::Leaving);
+        self.requests.owns(ticket) || self.access.owns(ticket)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -96,49 +108,66 @@ impl Worker {
     }
 
     pub fn pass_on(&mut self, run: RunId, news: News) {
-        if self.runs.contains_key(&run) {
-            self.news.push(Control::News(run, news));
+        if let Some(run) = self.runs.get_mut(&run) {
+            run.outbox.push(news);
         }
     }
 
-    pub fn status(&self) -> Control {
-        let usages = self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect();
-        Control::Status { room: self.budget.room(), resident: self.budget.resident(), usages }
+    /// There is a new link to a leader. Returns the runs, and has their news start again.
+    pub fn rejoin(&mut self, now: Time) -> Vec<RunReport> {
+        let report = |run: &mut Run| {
+            run.outbox.rewind();
+            run.complained_at = None;
+            run.surveys.values_mut().for_each(|open| open.stale += std::mem::take(&mut open.current));
+            RunReport { age: run.started.map(|(age, at)| age + (now - at)), ..run.report.clone() }
+        };
+        self.runs.values_mut().map(report).collect()
+    }
+
+    pub fn take_news(&mut self) -> Vec<Control> {
+        let mut messages = vec![];
+        for (&id, run) in &mut self.runs {
+            let unsent = run.outbox.take_unsent().into_iter();
+            messages.extend(unsent.map(|(number, news)| Control::News(id, number, news)));
+        }
+        messages
+    }
+
+    pub fn status(&self, now: Time) -> Status {
+        Status {
+            room: self.budget.room(),
+            resident: self.budget.resident(),
+            store: self.access.status(now),
+            usages: self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect(),
+            ..Status::default()
+        }
+    }
+
+    pub fn forgive(&mut self, pause: Time) {
+        self.led_at += pause;
     }
 
     pub fn obey(&mut self, io: &mut Io, message: Control) {
+        self.led_at = io.now;
         match message {
+            Control::Heartbeat(heartbeat) if heartbeat.tries_store => self.access.doubt(io.now),
             Control::Prepare(plan) => {
-                let id = plan.run;
-                let run = Run {
-                    folder: plan.folder.clone(),
-                    usage: BTreeMap::new(),
-                    overhead: None,
-                    uploads: Uploads::new(&plan, self.budget.staging_limit()),
-                    complained_at: None,
-                    phase: Phase::Reserving { since: io.now, reclaim_at: io.now, plan },
-                };
-                self.runs.insert(id, run);
+                let earlier = self.runs.insert(plan.run, Run::new(io.now, plan, &self.budget));
+                assert!(earlier.is_none(), "a run is placed only once");
             }
             Control::Direct(id, directive) => {
-                let Some(run) = self.runs.get_mut(&id) else { return };
-                match directive {
-                    Directive::Checkpoint { wave, committed, .. } => run.uploads.begin_wave(wave, committed),
-                    Directive::Abandon(wave) => run.uploads.abandon_wave(wave),
-                    _ => {}
+                if let Some(run) = self.runs.get_mut(&id) {
+                    run.direct(io, id, directive);
                 }
-                run.order(io, id, || Order::Directive(directive.clone()));
+            }
+            Control::Committed(id, number) => {
+                if let Some(run) = self.runs.get_mut(&id) {
+                    run.outbox.note_committed(number);
+                }
             }
             Control::Stop(run) => self.stop(io, run),
             _ => {}
         }
-    }
-
-    pub fn stop_all(&mut self, io: &mut Io) {
-        while let Some((&run, _)) = self.runs.first_key_value() {
-            self.stop(io, run);
-        }
-        self.news.clear();
     }
 
     fn stop(&mut self, io: &mut Io, id: RunId) {
@@ -154,7 +183,9 @@ impl Worker {
             Report::Ready => {
                 if let Phase::Armed(unready) = &mut run.phase {
                     *unready -= 1;
-                    self.news.extend((*unready == 0).then_some(Control::News(id, News::Ready)));
+                    if *unready == 0 {
+                        run.outbox.push(News::Ready);
+                    }
                 }
             }
             Report::Output(output) => run.uploads.add_output(output),
@@ -173,12 +204,19 @@ impl Worker {
                         *run == id && purpose.source().is_some_and(|source| over.contains(&source))
                     });
                 }
-                self.news.push(Control::News(id, News::Notice(notice)));
+                if let Notice::Surveyed(_) = notice {
+                    let open = run.surveys.entry(thread).or_default();
+                    if open.stale > 0 {
+                        return open.stale -= 1;
+                    }
+                    open.current -= 1;
+                }
+                run.outbox.push(News::Notice(notice));
             }
         }
     }
 
-    fn reclaim(&self, io: &mut Io, squeeze: bool, except: Option<(RunId, u32)>) {
+    pub fn reclaim(&self, io: &mut Io, squeeze: bool, except: Option<(RunId, u32)>) {
         for (&id, run) in self.runs.iter().filter(|(_, run)| matches!(run.phase, Phase::Armed(0))) {
             for &thread in run.usage.keys().filter(|&&thread| except != Some((id, thread))) {
                 io.act(Action::Order(id, thread, Order::Reclaim { squeeze }));
@@ -187,13 +225,20 @@ impl Worker {
     }
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) {
+        if self.access.owns(ticket) {
+            return self.access.take_answer(io, ticket, result.is_ok());
+        }
+        let asked_at = self.requests.asked_at(ticket);
         let Some(((id, purpose), reply)) = self.requests.answer(io, ticket, result) else { return };
+        if purpose.source().is_none() {
+            self.access.note_answer(io.now, asked_at);
+        }
         let Some(run) = self.runs.get_mut(&id) else { return };
         match (purpose, reply, &mut run.phase) {
             (Purpose::Upload(sent), ..) => run.uploads.confirm(&sent),
             (Purpose::Fetch(fetch), reply, Phase::Restoring(restore)) => {
                 if let Err(error) = restore.deliver(io, id, &self.budget, fetch, reply) {
-                    self.news.push(Control::News(id, News::Unreadable(format!("{error:#}"))));
+                    run.outbox.push(News::Unreadable(format!("{error:#}")));
                 }
             }
             (Purpose::Journal(thread, hunger), Reply::Fed(bytes, is_last), _) => {
@@ -212,15 +257,20 @@ impl Worker {
 
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
+        while io.now >= self.led_at + ORPHAN_TIMEOUT
+            && let Some((&run, _)) = self.runs.first_key_value()
+        {
+            self.stop(io, run);
+        }
         let mut next = self.requests.retry(io);
         let mut is_short = false;
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;
                 *reclaim_at = if is_short { io.now + 20 * POLL } else { *reclaim_at };
-                if io.now >= since.saturating_add(RESERVING_PATIENCE) {
+                if io.now >= since.saturating_add(RESERVING_TIMEOUT) {
                     *since = NEVER;
-                    self.news.push(Control::News(id, News::NoRoom));
+                    run.outbox.push(News::NoRoom);
                 }
                 run.try_to_start(io, id, &self.budget);
             }
@@ -234,9 +284,15 @@ impl Worker {
                 next = next.min(io.now + POLL);
             }
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
-            self.news.extend(run.uploads.take_news().map(|news| Control::News(id, news)));
-            self.news.extend(run.complaint(io, id, &self.requests).map(|news| Control::News(id, news)));
+            run.uploads.take_news().for_each(|news| run.outbox.push(news));
+            if let Some(complaint) = run.complaint(io, id, &self.requests) {
+                run.outbox.push(complaint);
+            }
         }
+        if self.requests.overdue(io.now, STORE_OVERDUE).next().is_some() {
+            self.access.doubt(io.now);
+        }
+        self.access.advance(io);
         if is_short {
             self.reclaim(io, true, None);
         }
@@ -248,6 +304,53 @@ impl Worker {
 }
 
 impl Run {
+    fn new(now: Time, plan: Box<WorkerPlan>, budget: &Budget) -> Self {
+        let ids = |shard: &ShardPlan| {
+            (shard.seat.thread, shard.processes.iter().map(|process| process.id).collect())
+        };
+        let report = RunReport {
+            run: plan.run,
+            index: plan.index,
+            processes: plan.shards.iter().map(ids).collect(),
+            reserved: plan.overhead
+                + plan.shards.iter().map(|shard| shard.reserved - shard.restored).sum::<u64>(),
+            is_audit: plan.shards.iter().any(|shard| shard.audit),
+            age: None,
+            assignment: Assignment::default(),
+        };
+        Self {
+            folder: plan.folder.clone(),
+            usage: BTreeMap::new(),
+            overhead: None,
+            uploads: Uploads::new(&plan, budget.staging_limit()),
+            complained_at: None,
+            report,
+            started: None,
+            outbox: Outbox::default(),
+            surveys: BTreeMap::new(),
+            phase: Phase::Reserving { since: now, reclaim_at: now, plan },
+        }
+    }
+
+    fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive) {
+        if !self.report.assignment.apply(&directive) {
+            return;
+        }
+        match directive {
+            Directive::Go(age) => self.started = Some((age, io.now)),
+            Directive::Checkpoint { wave, committed, .. } => {
+                self.outbox.note_checkpoint(wave);
+                self.uploads.begin_wave(wave, committed);
+            }
+            Directive::Abandon(wave) => self.uploads.abandon_wave(wave),
+            Directive::Survey { .. } => {
+                self.usage.keys().for_each(|&thread| self.surveys.entry(thread).or_default().current += 1)
+            }
+            _ => {}
+        }
+        self.order(io, id, || Order::Directive(directive.clone()));
+    }
+
     fn order(&self, io: &mut Io, id: RunId, order: impl Fn() -> Order) {
         self.usage.keys().for_each(|&thread| io.act(Action::Order(id, thread, order())));
     }
@@ -280,20 +383,17 @@ impl Run {
     }
 
     fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests) -> Option<News> {
-        let overdue = || requests.overdue(io.now, STORE_PATIENCE).filter(|((run, _), ..)| *run == id);
+        let overdue = || requests.overdue(io.now, STORE_OVERDUE).filter(|((run, _), ..)| *run == id);
         let Some((_, request, error)) = overdue().next() else {
             return self.complained_at.take().map(|_| News::StoreWait(None));
         };
-        if self.complained_at.is_some_and(|at| io.now < at + STORE_PATIENCE) {
+        if self.complained_at.is_some_and(|at| io.now < at + STORE_OVERDUE) {
             return None;
         }
         self.complained_at = Some(io.now);
         let mut processes = self.uploads.waiting_sinks();
         processes.extend(overdue().filter_map(|((_, purpose), ..)| purpose.source()));
-        // Only one worker reads a source's journal, so it is alone with any object there that hangs.
-        let may_be_local =
-            overdue().any(|((_, purpose), _, error)| error.is_some() || purpose.source().is_none());
         let (task, error) = (request.task(), error.map(str::to_owned));
-        Some(News::StoreWait(Some(StoreWait { processes, task, error, may_be_local })))
+        Some(News::StoreWait(Some(StoreWait { processes, task, error })))
     }
 }

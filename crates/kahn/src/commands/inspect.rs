@@ -45,6 +45,13 @@ impl Status {
         let facts = [
             ("state", Some(state_name(status.state))),
             ("cause", status.cause.map(String::from)),
+            (
+                "stall",
+                status.stall.map(|stall| match status.cause {
+                    Some(_) => format!("for {:.0} s", stall.seconds),
+                    None => format!("for {:.0} s: {}", stall.seconds, stall.cause),
+                }),
+            ),
             ("workers", status.origin.map(|_| status.workers.len().to_string())),
             ("started", status.origin.map(local_time)),
             ("stopping", status.stop.map(|stop| local_time(stop.asked_at))),

@@ -15,7 +15,7 @@ const PIPELINES: &str = r#"name = "job"
     "numbers{n}" = { kind = "count", rate = 500 }
     "out{n}" = { kind = "sink" }"#;
 
-/// Workers by their addresses.
+/// Workers by tother addresses.
 #[derive(Default)]
 struct Workers(BTreeMap<String, Running>);
 
@@ -91,12 +91,12 @@ fn a_terminated_worker_hands_over_to_a_spare_and_a_spare_just_goes() {
     let [_, busy] = [(); 2].map(|()| workers.add(&scene));
     scene.expect(0, "submit network.toml --workers 1");
     await_work_on(&scene, &busy);
-    let [spare, heir] = [(); 2].map(|()| workers.add(&scene));
+    let [spare, other] = [(); 2].map(|()| workers.add(&scene));
     workers.drain(&scene, &spare);
     let busy = workers.0.remove(&busy).unwrap();
     signal(busy.id(), Signal::TERM);
     busy.expect(0);
-    await_work_on(&scene, &heir);
+    await_work_on(&scene, &other);
     assert_eq!((causes(&scene, "move").len(), causes(&scene, "recovery").len()), (1, 0));
     stop_and_check_pipelines(&scene);
 }
@@ -121,7 +121,7 @@ fn a_large_run_stays_in_place_for_one_newcomer_and_a_new_leader_reads_one_manife
     scene.expect(0, "submit network.toml");
     await_work_on(&scene, &leader);
     let newcomer = workers.add(&scene);
-    // Six seconds of output, which is long enough for a move, and for the newcomer to be made heir.
+    // Six seconds of output, which is long enough for a move, and for the newcomer to be made the standby.
     scene.await_saved("job", "out0", scene.await_saved("job", "out0", 0) + 6 * 500 * 8);
     assert_eq!(causes(&scene, "move"), [""; 0]);
     eventually("a merged manifest", || {
@@ -130,7 +130,7 @@ fn a_large_run_stays_in_place_for_one_newcomer_and_a_new_leader_reads_one_manife
     });
     workers.0.remove(&leader);
     await_work_on(&scene, &newcomer);
-    assert_eq!(causes(&scene, "recovery"), ["a new leader took over"]);
+    assert_eq!(causes(&scene, "recovery"), [format!("worker {leader} died or closed its connection")]);
     stop_and_check_pipelines(&scene);
 }
 
@@ -173,4 +173,24 @@ fn a_paced_job_that_keeps_up_is_left_alone() {
     let scene = lopsided(", rate = 2000, tokens = 6000");
     scene.expect(0, "run network.toml --workers 1 --threads 2");
     assert_eq!(causes(&scene, "move"), [""; 0]);
+}
+
+#[test]
+fn a_run_outlives_leaders_that_run_none_of_it() {
+    let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
+    let [_, busy] = [(); 2].map(|()| workers.add(&scene));
+    scene.expect(0, "submit network.toml --workers 1");
+    await_work_on(&scene, &busy);
+    for _ in 0..2 {
+        let standby = workers.add(&scene);
+        // A second of output, by which every worker has heard of the standby.
+        scene.await_saved("job", "out0", scene.await_saved("job", "out0", 0) + 500 * 8);
+        let leader = listed(&scene).into_iter().find(|worker| worker["is_leader"] == true).unwrap();
+        workers.0.remove(&address(&leader));
+        let leads = |worker: &Value| worker["is_leader"] == true && address(worker) == standby;
+        eventually("the standby to lead", || listed(&scene).iter().any(leads).then_some(()));
+        await_work_on(&scene, &busy);
+    }
+    assert_eq!([causes(&scene, "failure"), causes(&scene, "recovery")], [[""; 0]; 2]);
+    stop_and_check_pipelines(&scene);
 }

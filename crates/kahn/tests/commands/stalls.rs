@@ -115,7 +115,7 @@ fn a_queue_behind_a_parked_cycle_grows_and_the_report_says_what_is_short() {
     let cycle = [("big", "twice"), ("twice.0", "first.0"), ("twice.1", "late"), ("late", "first.1")];
     let scene = forked(r#"kind = "zip""#, rest, &[&DISTRACTED[..], &cycle].concat());
     let said = scene.expect(4, RUN);
-    said.complains_of(&["twice on 127.0.0.1", "twice.0->first.0, which holds", "free", "larger --memory"]);
+    said.complains_of(&["twice on 127.0.0.1", "twice.0->first.0, which holds", "free", "--memory 256MiB"]);
     assert_eq!(scene.status("job")["sinks"]["all"]["saved_bytes"], ALL_BYTES);
     assert_eq!(reasons_for_growth(&scene), ["starvation"]);
 }

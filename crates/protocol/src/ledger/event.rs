@@ -40,6 +40,10 @@ pub enum EventKind {
     OutOfMemory { cycle: Vec<String>, waits: Vec<WaitReport>, advice: String },
     /// A sink has waited 5 s on something that is not moving.
     Stall { chain: Vec<String>, cause: String, waits: Vec<WaitReport> },
+    /// A run was lost, or with `fatal`, the job failed.
+    Failure { cause: String, fatal: bool },
+    /// The job went on with nothing lost, after a stop or a stall.
+    Resume { paused_ms: f64, cause: String },
     /// The job carried on after a failure.
     Recovery { lost: Vec<String>, paused_ms: f64, cause: String },
     /// The job's processes were moved on purpose.
@@ -153,6 +157,9 @@ impl fmt::Display for EventKind {
                 write!(f, ", and {dropped_packets} packets dropped: {cause}")
             }
             Self::Move { paused_ms, cause } => write!(f, "moved processes in {paused_ms:.0} ms: {cause}"),
+            Self::Failure { cause, fatal: true } => write!(f, "failed: {cause}"),
+            Self::Failure { cause, fatal: false } => write!(f, "interrupted: {cause}"),
+            Self::Resume { paused_ms, cause } => write!(f, "resumed after {paused_ms:.0} ms: {cause}"),
             Self::Recovery { paused_ms, cause, .. } => {
                 write!(f, "recovered after {paused_ms:.0} ms: {cause}")
             }

@@ -24,6 +24,18 @@ pub struct Job {
     pub cause: Option<String>,
     /// Its latest run, or 0. Nothing from an earlier one is committed.
     pub run: RunId,
+    /// Its latest run that was started on its workers, or 0.
+    #[serde(default)]
+    pub started_run: RunId,
+    /// Since when it has not been running, or has had no leader, in Unix seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paused_at: Option<f64>,
+    /// Its longest stall that lasts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stall: Option<Stall>,
+    /// How many of its runs in a row have lost a worker's process before they committed anything.
+    #[serde(default)]
+    pub deaths: u32,
     /// The workers on which it last ran.
     pub workers: Vec<Contact>,
     /// The most workers that it has had since it was last submitted.
@@ -107,6 +119,10 @@ impl Job {
             state: JobState::Waiting,
             cause: None,
             run: 0,
+            started_run: 0,
+            paused_at: None,
+            stall: None,
+            deaths: 0,
             workers: vec![],
             most_workers: 0,
             origin: None,
@@ -131,8 +147,9 @@ impl Job {
         let is_live = !self.state.has_stopped();
         match change {
             JobChange::Resubmit(options) if !self.state.is_final() => {
-                (self.options, self.most_workers) = (*options, 0);
+                (self.options, self.most_workers, self.deaths) = (*options, 0, 0);
                 if !is_live {
+                    (self.paused_at, self.stall) = (self.origin.and(self.stopped_at), None);
                     (self.state, self.cause, self.stopped_at, self.run) = (JobState::Waiting, None, None, 0);
                 }
             }
@@ -147,8 +164,8 @@ impl Job {
                 self.stopping.get_or_insert(Stopping { asked_at: time, fed: fed.clone(), positions: None });
             }
             JobChange::Begin(run) if is_live => {
-                self.run = *run;
-                self.pause();
+                (self.run, self.stall) = (*run, None);
+                self.pause(time);
             }
             JobChange::InRun(run, change) if is_live && *run == self.run => self.apply_in_run(change, time),
             // The chapter may be that of a job which has since been removed, and whose name this one has taken.
@@ -167,9 +184,17 @@ impl Job {
         }
     }
 
-    fn pause(&mut self) {
+    /// The last leader, which is now replaced, last wrote at this time.
+    pub(super) fn lose_leader(&mut self, time: f64) {
+        if self.state == JobState::Running {
+            self.paused_at.get_or_insert(time);
+        }
+    }
+
+    fn pause(&mut self, time: f64) {
         if self.state == JobState::Running {
             self.state = JobState::Paused;
+            self.paused_at.get_or_insert(time);
         }
     }
 
@@ -178,14 +203,17 @@ impl Job {
             RunChange::Running { workers, origin } => {
                 (self.state, self.cause, self.origin) = (JobState::Running, None, Some(*origin));
                 self.most_workers = self.most_workers.max(workers.len() as u32);
-                self.workers = workers.clone();
+                (self.workers, self.started_run, self.paused_at) = (workers.clone(), self.run, None);
                 self.strays.entry(self.run).or_default();
             }
+            RunChange::Stalled(stall) => self.stall = stall.clone(),
+            RunChange::WorkerDied => self.deaths += 1,
+            RunChange::DropCheckpoint => self.checkpoint = None,
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
             RunChange::Swept(run) => drop(self.strays.remove(run)),
             RunChange::Hold(cause) => {
                 self.cause = Some(cause.clone());
-                self.pause();
+                self.pause(time);
             }
             RunChange::Save(output) => {
                 let follows = |segment: &Segment| {
@@ -197,6 +225,7 @@ impl Job {
                     }
                     self.strays.entry(self.run).or_default().note_saved(&output.object);
                     self.recent.outputs.push(output.clone());
+                    self.deaths = 0;
                 }
             }
             RunChange::EndSink { sink, at, ending } => {
@@ -206,7 +235,7 @@ impl Job {
             }
             RunChange::Checkpoint(checkpoint) => {
                 self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.wave);
-                self.checkpoint = Some(checkpoint.clone());
+                (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
             }
             RunChange::Reached(reached) => {
                 for &(source, position) in reached {

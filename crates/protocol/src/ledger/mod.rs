@@ -98,7 +98,10 @@ impl Ledger {
         self.index += 1;
         for change in &record.changes {
             match change {
-                Change::Lead(leader) => self.leader = Some(*leader),
+                Change::Lead(leader) => {
+                    self.leader = Some(*leader);
+                    self.jobs.values_mut().for_each(|job| job.lose_leader(self.beat));
+                }
                 Change::Submit(name, submission, options) => {
                     self.jobs.entry(name.clone()).or_insert_with(|| Job::new(submission, *options));
                 }

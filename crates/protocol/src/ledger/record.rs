@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, RunId, WorkerId};
+use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;
 use crate::usage::Usage;
 
@@ -88,6 +90,12 @@ pub enum RunChange {
     },
     /// It cannot start yet, or cannot go on, for this reason.
     Hold(String),
+    /// This is its longest stall that lasts, or with `None`, it has none.
+    Stalled(Option<Stall>),
+    /// The run before it ended because a worker's process died.
+    WorkerDied,
+    /// The checkpoint cannot be read, so the job starts again from its beginning.
+    DropCheckpoint,
     /// The job is at least this many seconds old.
     Aged(f64),
     /// The output that this earlier run never committed is deleted.
@@ -129,6 +137,9 @@ pub struct Submission {
     pub folder: String,
     /// Its network, as canonical JSON.
     pub network: Extent,
+    /// Its resolved graph, unless an earlier version submitted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub graph: Option<StoredGraph>,
     /// The kinds that it uses, with their versions.
     pub kinds: BTreeMap<String, u32>,
     /// The fingerprints of those that are not trusted.
@@ -157,6 +168,7 @@ impl Submission {
         let kinds: BTreeMap<_, _> = kinds.map(|kind| (kind.name, kind)).collect();
         Self {
             network: Extent::whole(format!("{folder}/network"), json),
+            graph: None,
             folder,
             kinds: kinds.values().map(|kind| (kind.name.to_owned(), kind.version)).collect(),
             code: kinds.values().filter_map(|kind| Some((kind.name.to_owned(), kind.code()?))).collect(),
@@ -167,10 +179,29 @@ impl Submission {
         }
     }
 
+    /// Names the resolved graph, and returns the object that must be stored for that.
+    pub fn attach_graph(&mut self, graph: &Graph) -> (String, Bytes) {
+        let (name, bytes) = (format!("{}/graph", self.folder), graph::encode(graph));
+        let (processes, channels) = (graph.processes.len() as u64, graph.channels.len() as u64);
+        self.graph = Some(StoredGraph { extent: Extent::whole(name.clone(), &bytes), processes, channels });
+        (name, bytes)
+    }
+
     /// One of its kinds that has other code in a build with these fingerprints.
     pub fn kind_with_other_code(&self, code: &BTreeMap<String, u64>) -> Option<&str> {
         self.code.iter().find(|&(kind, own)| code.get(kind) != Some(own)).map(|(kind, _)| kind.as_str())
     }
+}
+
+/// A sink's wait on something that doesn't move.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stall {
+    /// The sink.
+    pub sink: ProcessId,
+    /// When it began to wait, in Unix seconds.
+    pub since: f64,
+    /// What it waits on.
+    pub cause: String,
 }
 
 /// Why a live source's input is not being journalled. Its writer repeats this while it lasts.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{Piece, PieceEntry};
 use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record, RunChange, SavedObject,
@@ -90,11 +91,18 @@ impl Checker<'_> {
             RunChange::Stop { state: JobState::Failed, cause: Some(cause), .. } if cause.contains(MISHAP) => {
                 self.tally.add("jobs failed by a panic", 1)
             }
+            RunChange::Stop { state: JobState::Failed, .. } if self.job().deaths >= 5 => {
+                self.tally.add("jobs failed as their workers kept dying", 1)
+            }
             RunChange::Stop { state, cause, .. } => {
                 assert!(state.is_final(), "the job is {state:?}: {cause:?}")
             }
             RunChange::Running { .. } => {
-                self.tally.add("restores", self.job().checkpoint.is_some().into());
+                let (job, is_new) = (self.job(), self.job().started_run != self.job().run);
+                let (is_restored, is_adopted) =
+                    (is_new && job.checkpoint.is_some(), !is_new && job.state == JobState::Running);
+                self.tally.add("restores", is_restored.into());
+                self.tally.add("runs adopted", is_adopted.into());
             }
             RunChange::EndSourcesAt(positions) => {
                 assert!(self.job().stop_positions().is_none(), "the stop's positions are chosen twice");
@@ -119,7 +127,12 @@ impl Checker<'_> {
                 self.right = right;
             }
             RunChange::Swept(_) => self.tally.add("runs swept", 1),
-            RunChange::Hold(_) | RunChange::Reached(_) | RunChange::Aged(_) => {}
+            RunChange::DropCheckpoint => panic!("a checkpoint that can be read is dropped"),
+            RunChange::Hold(_)
+            | RunChange::Reached(_)
+            | RunChange::Aged(_)
+            | RunChange::Stalled(_)
+            | RunChange::WorkerDied => {}
         }
     }
 
@@ -158,6 +171,8 @@ impl Checker<'_> {
             }
             self.needed.insert(entry.extent.object);
         }
+        let has_ended = |(source, _): &&(u32, u64)| cuts[source].ending == Some(Ending::Ended);
+        self.read_to.extend(checkpoint.fed.iter().filter(has_ended).copied());
         let keeps_tokens = self.needed.intersection(&needed_before).next().is_some();
         assert_eq!(cuts.len(), self.workload.graph.processes.len(), "a checkpoint lacks cuts");
         spans.sort_by_key(|span| span.indexes.start);

@@ -53,7 +53,7 @@ pub struct Checker<'a> {
     ledger: Ledger,
     /// The objects of the committed checkpoint.
     needed: BTreeSet<String>,
-    /// How far each live source had read at the last checkpoint that found it running.
+    /// How far each live source had read at the last checkpoint that found it running, or at its end.
     read_to: BTreeMap<u32, u64>,
     /// The true deadlocks in the log, each from its least name.
     reported: BTreeSet<Vec<String>>,

@@ -14,7 +14,8 @@ impl World<'_> {
     pub(super) fn submit(&mut self, workload: &Workload) {
         let Workload { network, graph, .. } = workload;
         let json = Bytes::from(network.to_json());
-        let submission = Submission::new(workload.folder(), network, &json, graph, &REGISTRY);
+        let mut submission = Submission::new(workload.folder(), network, &json, graph, &REGISTRY);
+        self.storage.objects.extend([submission.attach_graph(graph)]);
         self.storage.objects.insert(submission.network.object.clone(), json);
         self.append_as_client(Change::Submit(workload.network.name.clone(), submission, workload.options));
     }

@@ -44,7 +44,9 @@ impl World<'_> {
         let reachable_at = self.mishaps.storage_reachable_at(machine, is_for_log).max(self.now);
         if let Request::Put { name, .. } | Request::ReadJournal { folder: name, .. } = &request
             && self.mishaps.is_store_alone
+            && name.starts_with("jobs/")
             && !name.contains("/chapters/")
+            && !name.ends_with("-all")
         {
             self.checkers[job_in(name)].note_ignored(&request, self.now, reachable_at);
         }
@@ -131,7 +133,9 @@ impl World<'_> {
             }
             Request::Delete { names } => {
                 for name in names {
-                    self.checkers[job_in(&name)].allow_deletion(&name);
+                    if name.starts_with("jobs/") {
+                        self.checkers[job_in(&name)].allow_deletion(&name);
+                    }
                     objects.remove(&name);
                 }
             }

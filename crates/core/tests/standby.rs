@@ -1,4 +1,4 @@
-//! In a large cluster, a change of leader opens no connection between the heir and the others.
+//! A change of leader opens no connection between the standby and the others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kahn_core::io::{Action, Input, Link};
 use kahn_core::{Node, NodeConfig};
 use kahn_protocol::budget::Budget;
-use kahn_protocol::control::{Control, Timings};
+use kahn_protocol::control::{Control, Heartbeat, Timings};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Moment;
 
@@ -28,8 +28,8 @@ fn dialled(actions: &[Action]) -> Option<(Link, Contact)> {
 }
 
 #[test]
-fn a_worker_joins_the_heir_on_the_link_that_it_kept() {
-    let (leader, heir, budget) = (contact(1), contact(2), Arc::new(Budget::new(1 << 30, 1 << 20)));
+fn a_worker_joins_the_standby_on_the_link_that_it_kept() {
+    let (leader, standby, budget) = (contact(1), contact(2), Arc::new(Budget::new(1 << 30, 1 << 20)));
     let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
     let config = NodeConfig {
         contact: contact(3),
@@ -40,15 +40,19 @@ fn a_worker_joins_the_heir_on_the_link_that_it_kept() {
         only_job: None,
     };
     let node = &mut Node::new(config, Moment { now: 0, unix: 0.0 });
-    let (link, _) = dialled(&tell(node, Link::Accepted(1), Control::Summons(leader, 1))).unwrap();
+    let (link, _) = dialled(&tell(node, Link::Dialed(0), Control::Elected(leader, 1))).unwrap();
 
-    let beat = || Control::Beat { rank: 9, is_able: true, heir: Some(heir) };
+    let beat = || {
+        Control::Heartbeat(Heartbeat { index: 1, is_able: true, standby: Some(standby), tries_store: false })
+    };
     let (kept, to) = dialled(&tell(node, link, beat())).unwrap();
-    assert_eq!((to, dialled(&tell(node, link, beat()))), (heir, None));
+    assert_eq!((to, dialled(&tell(node, link, beat()))), (standby, None));
 
-    let actions = tell(node, kept, Control::Summons(heir, 2));
+    let actions = tell(node, kept, Control::Elected(standby, 2));
     assert_eq!(dialled(&actions), None);
     assert!(
-        actions.iter().any(|action| matches!(action, Action::Send(link, Control::Hello(_)) if *link == kept))
+        actions
+            .iter()
+            .any(|action| matches!(action, Action::Send(link, Control::Hello(..)) if *link == kept))
     );
 }

@@ -2,10 +2,7 @@
 
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
-use kahn_protocol::directive::Directive;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
-
-use super::job::{Context, Driver, Phase};
 
 const DELAY: Time = 50 * MILLISECOND;
 
@@ -38,17 +35,13 @@ impl Pruning {
         }
         (0..).zip(is_settled).filter(|(_, is_settled)| !is_settled).map(|(id, _)| id).collect()
     }
-}
 
-impl Driver {
-    pub fn prune(&mut self, context: &mut Context) {
-        let (Phase::Placed(placed), Some(loaded)) = (&mut self.phase, &self.loaded) else { return };
-        if context.io.now >= placed.pruning.due && placed.unready.is_empty() {
-            placed.pruning.due = NEVER;
-            let useless = placed.pruning.useless(&loaded.graph);
-            if !useless.is_empty() {
-                placed.direct(context.io, self.run, &Directive::Stick(useless));
-            }
+    /// The processes to stop now.
+    pub fn due(&mut self, now: Time, graph: &Graph) -> Vec<ProcessId> {
+        if now < self.due {
+            return vec![];
         }
+        self.due = NEVER;
+        self.useless(graph)
     }
 }

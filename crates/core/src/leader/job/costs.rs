@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use kahn_network::placement::{Host, Seat};
 use kahn_network::{ChannelId, Graph, GraphProcess};
 use kahn_protocol::ledger::WorkerId;
-use kahn_protocol::plan::{Contact, Place};
+use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, SECOND, Time};
 
 use super::gauge::Window;
@@ -29,6 +30,8 @@ pub(super) struct Costs {
     likeness: Vec<u32>,
     /// Workers' speeds, over what their timings promise.
     corrections: BTreeMap<WorkerId, f64>,
+    /// How many times recent moves have doubled what the next must gain.
+    pub doublings: f64,
 }
 
 fn ports(process: &GraphProcess) -> impl Iterator<Item = ChannelId> {
@@ -48,28 +51,32 @@ impl Costs {
             declared_traffic: graph.channels.iter().map(|channel| channel.traffic).collect(),
             likeness: likeness.collect(),
             corrections: BTreeMap::new(),
+            doublings: 0.0,
         }
     }
 
-    pub fn correction(&self, worker: WorkerId) -> f64 {
+    /// Corrects what a worker was expected to offer.
+    pub fn host(&self, worker: WorkerId, expected: Host) -> Host {
+        Host { speed: expected.speed * self.correction(worker), ..expected }
+    }
+
+    pub fn is_slow(&self, worker: WorkerId) -> bool {
+        self.correction(worker) < 1.0
+    }
+
+    fn correction(&self, worker: WorkerId) -> f64 {
         self.corrections.get(&worker).copied().unwrap_or(1.0)
     }
 
     /// Gives the graph the costs and the traffic of a window. The run's workers come with their expected speeds.
-    pub fn learn(
-        &mut self,
-        graph: &mut Graph,
-        window: &Window,
-        places: &[Place],
-        workers: &[(Contact, f64)],
-    ) {
-        let corrections = self.corrections_in(window, places, workers);
-        let cost = |(index, place): (usize, &Place)| {
-            let worker = place.seat.worker as usize;
+    pub fn learn(&mut self, graph: &mut Graph, window: &Window, seats: &[Seat], workers: &[(Contact, f64)]) {
+        let corrections = self.corrections_in(window, seats, workers);
+        let cost = |(index, seat): (usize, &Seat)| {
+            let worker = seat.worker as usize;
             let busy = window.process(index).nanoseconds as f64 / SECOND as f64 / window.seconds();
             busy * workers[worker].1 * corrections[worker]
         };
-        let mut costs: Vec<f64> = places.iter().enumerate().map(cost).collect();
+        let mut costs: Vec<f64> = seats.iter().enumerate().map(cost).collect();
         self.leave_out_caches(&mut costs, graph, window);
         let (measured, declared) = (costs.iter().sum::<f64>(), self.declared_costs.iter().sum::<f64>());
         if measured == 0.0 {
@@ -107,11 +114,11 @@ impl Costs {
     }
 
     /// Compares the time that each worker took over long firings with what like ones took elsewhere.
-    fn corrections_in(&self, window: &Window, places: &[Place], workers: &[(Contact, f64)]) -> Vec<f64> {
+    fn corrections_in(&self, window: &Window, seats: &[Seat], workers: &[(Contact, f64)]) -> Vec<f64> {
         let mut sums = BTreeMap::<u32, BTreeMap<usize, (f64, f64)>>::new();
         let mut all = vec![0.0; workers.len()];
-        for (index, place) in places.iter().enumerate() {
-            let (load, worker) = (window.process(index), place.seat.worker as usize);
+        for (index, seat) in seats.iter().enumerate() {
+            let (load, worker) = (window.process(index), seat.worker as usize);
             let work = load.nanoseconds as f64 * workers[worker].1;
             all[worker] += work;
             if load.firings > 0 && load.nanoseconds >= load.firings * STEADY_FIRING {
@@ -138,7 +145,6 @@ impl Costs {
 #[cfg(test)]
 mod tests {
     use kahn_network::GraphChannel;
-    use kahn_network::placement::Seat;
     use kahn_process::engine::TokenSizes;
     use kahn_protocol::load::{Load, ProcessLoad};
 
@@ -179,10 +185,9 @@ mod tests {
         let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
         let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };
         let (mut costs, mut gauge) = (Costs::new(&graph), Gauge::new(0, &graph, 4));
-        let places = [0, 1, 2, 3].map(|worker| Place { seat: Seat { worker, thread: 0 }, index: 0 });
+        let places = [0, 1, 2, 3].map(|worker| Seat { worker, thread: 0 });
         gauge.begin(SECOND, &graph);
-        for (Place { seat, .. }, (firings, milliseconds)) in places.into_iter().zip(firings_and_milliseconds)
-        {
+        for (seat, (firings, milliseconds)) in places.into_iter().zip(firings_and_milliseconds) {
             let busy = milliseconds * SECOND / 1000;
             let processes = vec![(seat.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
             gauge.take(

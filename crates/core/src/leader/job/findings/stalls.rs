@@ -1,13 +1,58 @@
-//! Folding reports of stalls, when one cause holds up a thousand sinks.
+//! The stalls that last, and folding their reports when one cause holds up a thousand sinks.
 
-use kahn_protocol::ledger::EventKind;
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
+use kahn_protocol::ledger::{EventKind, RunChange, Stall};
 use kahn_protocol::time::{SECOND, Time};
+
+use crate::leader::scope::Scope;
 
 /// So many are recorded one by one, until there has been none for a while.
 const SEPARATE: u32 = 24;
 const CALM: Time = 10 * SECOND;
 /// The rest are recorded as one event, this often.
 const FOLD: Time = SECOND;
+
+/// The stalls that have not ended. The job's status has the longest.
+pub(super) struct OpenStalls {
+    by_sink: BTreeMap<ProcessId, Stall>,
+    logged: Option<Stall>,
+}
+
+impl OpenStalls {
+    /// An adopted run goes on with the stall that the log has.
+    pub fn new(logged: Option<Stall>) -> Self {
+        Self { by_sink: logged.iter().map(|stall| (stall.sink, stall.clone())).collect(), logged }
+    }
+
+    pub fn begin(&mut self, stall: Stall) {
+        self.by_sink.insert(stall.sink, stall);
+    }
+
+    pub fn end(&mut self, sink: ProcessId) {
+        self.by_sink.remove(&sink);
+    }
+
+    pub fn log(&mut self, scope: &mut Scope) {
+        if self
+            .logged
+            .as_ref()
+            .map_or(self.by_sink.is_empty(), |logged| self.by_sink.get(&logged.sink) == Some(logged))
+        {
+            return;
+        }
+        let longest = self.by_sink.values().min_by(|one, other| one.since.total_cmp(&other.since)).cloned();
+        scope.commit(RunChange::Stalled(longest.clone()));
+        if let (Some(ended), None) = (std::mem::replace(&mut self.logged, longest), &self.logged) {
+            let paused_ms = ((scope.io.unix - ended.since).max(0.0) * 1e3).round();
+            scope.record(EventKind::Resume {
+                paused_ms,
+                cause: format!("a stall has ended: {}", ended.cause),
+            });
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Stalls {

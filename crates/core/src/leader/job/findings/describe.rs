@@ -3,14 +3,14 @@
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
 use kahn_protocol::ledger::{FullReport, WaitReport};
-use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, milliseconds};
 
-use super::hindrances::StoreWaits;
+use crate::leader::job::roster::Roster;
+use crate::leader::job::store_waits::StoreWaits;
 
-pub(super) struct Describer<'a> {
+pub(in crate::leader::job) struct Describer<'a> {
     pub graph: &'a Graph,
-    pub workers: &'a [Contact],
+    pub roster: &'a Roster,
     pub store_waits: &'a StoreWaits,
 }
 
@@ -26,7 +26,7 @@ impl Describer<'_> {
     pub fn waits(&self, hops: &[Hop]) -> Vec<WaitReport> {
         let report = |hop: &Hop| WaitReport {
             process: self.name(hop.process),
-            worker: self.workers[hop.seat.worker as usize].address.to_string(),
+            worker: self.roster.host_of(hop.process).address.to_string(),
             channel: self.graph.channel_name(hop.channel),
             position: hop.position,
             waited_ms: milliseconds(hop.age),

@@ -6,30 +6,20 @@ use std::net::IpAddr;
 use kahn_network::Graph;
 use kahn_protocol::control::Timings;
 
-use super::members::Member;
 use crate::io::Link;
+use crate::leader::members::Member;
 
-/// The part of a thread that leading takes for each worker, and the most that it is taken to need.
-const LEADING_PER_WORKER: f64 = 0.001;
-const MOST_LEADING: f64 = 0.8;
-/// Less is not worth an uneven placement.
-const LEAST_LEADING: f64 = 0.05;
 /// A machine that keeps up this part of its model's best pace is taken to be like the others.
 const USUAL_PACE: f64 = 0.75;
 
-/// The speed of each worker's threads at this graph's mix of kinds, less what leading takes.
+/// The speed of each worker's threads at this graph's mix of kinds.
 pub(super) fn expected(graph: &Graph, workers: &[(Link, &Member)]) -> Vec<f64> {
     let mut costs = BTreeMap::<&str, f64>::new();
     graph.processes.iter().for_each(|process| *costs.entry(&process.kind).or_default() += process.cost);
     let timings: Vec<_> = workers.iter().map(|(_, member)| &member.profile.timings).collect();
-    let leading = (LEADING_PER_WORKER * workers.len() as f64).min(MOST_LEADING);
-    let net = |(speed, &(link, member)): (f64, &(Link, &Member))| {
-        let part = leading / f64::from(member.profile.threads);
-        if link == Link::Own && part >= LEAST_LEADING { speed * (1.0 - part) } else { speed }
-    };
     let machines: Vec<_> = workers.iter().map(|(_, member)| member.profile.contact.address.ip()).collect();
     let speeds = at_mix(&costs, &timings).into_iter().zip(paces(&machines, &timings));
-    speeds.map(|(speed, pace)| speed * pace).zip(workers).map(net).collect()
+    speeds.map(|(speed, pace)| speed * pace).collect()
 }
 
 /// The part of its model's speed that each worker's machine keeps up, with its clock and whatever else it runs.

@@ -1,0 +1,91 @@
+//! Finding a run that an earlier leader started, from its workers' reports.
+
+use std::collections::BTreeMap;
+
+use kahn_network::placement::Seat;
+use kahn_protocol::assignment::Assignment;
+use kahn_protocol::control::{News, RunReport};
+use kahn_protocol::limits::SILENCE;
+use kahn_protocol::time::Time;
+
+use super::lifecycle::Interruption;
+use super::roster::{Layout, Roster};
+use crate::io::Link;
+use crate::leader::scope::Scope;
+
+#[derive(Default)]
+pub(super) struct Adoption {
+    reports: BTreeMap<Link, RunReport>,
+    /// How many processes they have.
+    processes: usize,
+    /// The news that needs the whole run.
+    deferred: Vec<(Link, u64, News)>,
+    is_broken: bool,
+}
+
+/// A run as its workers have it.
+pub(super) struct Adopted {
+    pub roster: Roster,
+    pub assignment: Assignment,
+    pub age: Option<Time>,
+    pub news: Vec<(Link, u64, News)>,
+}
+
+impl Adoption {
+    pub fn take_report(&mut self, link: Link, report: RunReport) {
+        self.is_broken |= report.is_audit;
+        self.processes += report.processes.values().map(Vec::len).sum::<usize>();
+        self.reports.insert(link, report);
+    }
+
+    pub fn has(&self, link: Link) -> bool {
+        self.reports.contains_key(&link)
+    }
+
+    /// Returns the news if it is output, which is committed at once.
+    pub fn defer(&mut self, link: Link, number: u64, news: News) -> Option<News> {
+        match news {
+            News::Output(Some(_), _) if !self.is_broken => return Some(news),
+            News::PeerLost(_) => self.is_broken = true,
+            news => self.deferred.push((link, number, news)),
+        }
+        None
+    }
+
+    /// Whether the reports have all of so many processes, or why they never will.
+    pub fn is_whole(&self, scope: &Scope, processes: Option<usize>) -> Result<bool, Interruption> {
+        let (members, workers) = (&scope.members, &scope.job.workers);
+        if !self.is_broken {
+            let is_late = scope.io.now >= members.settled_at().max(members.joined_at() + SILENCE);
+            let Some(processes) = processes else { return Ok(false) };
+            assert!(self.processes <= processes, "no process is on two workers");
+            if self.processes == processes {
+                return Ok(true);
+            } else if !is_late && workers.iter().any(|worker| members.is_awaited(worker.id)) {
+                return Ok(false);
+            }
+        }
+        let lost = workers.iter().filter_map(|&worker| Some((worker, members.loss(worker.id)?)));
+        let lost: Vec<_> = lost.collect();
+        Err(if lost.is_empty() { Interruption::NewLeader } else { Interruption::Lost(lost) })
+    }
+
+    pub fn finish(self, scope: &Scope) -> Adopted {
+        let (mut seats, mut assignment) = (vec![Seat::default(); self.processes], Assignment::default());
+        for report in self.reports.values() {
+            assignment.merge(&report.assignment);
+            for (&thread, processes) in &report.processes {
+                processes
+                    .iter()
+                    .for_each(|&process| seats[process as usize] = Seat { worker: report.index, thread });
+            }
+        }
+        let links = self.reports.iter().map(|(&link, report)| (link, report.index as usize)).collect();
+        Adopted {
+            roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), seats }, links),
+            assignment,
+            age: self.reports.values().filter_map(|report| report.age).max(),
+            news: self.deferred,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Stopping a job early: choosing where its sources end, so that all that is saved stays right.
+//!
+//! Nothing in the log may depend on a source's tokens beyond its end. Output is safe once this run has
+//! replayed it. An ended sink or a checkpoint is never replayed, so each is committed only after a survey,
+//! together with how far the sources had then come.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::{Graph, ProcessId};
+use kahn_process::Role;
+use kahn_protocol::directive::{Directive, Survey};
+use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
+
+use super::roster::Roster;
+use crate::leader::log::OnCommit;
+use crate::leader::scope::Scope;
+
+type Pending = Vec<(RunChange, Option<OnCommit>)>;
+
+/// How far a run has come with a request to stop.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Progress {
+    #[default]
+    Replaying,
+    Replayed,
+    Holding,
+    Told,
+}
+
+/// A run's changes to where its sources end, and its surveys of them, one at a time.
+#[derive(Default)]
+pub(super) struct Changes {
+    progress: Progress,
+    /// Shards that have yet to answer.
+    unanswered: usize,
+    holds: bool,
+    found: Survey,
+    /// What waits for the survey under way, and for the next.
+    covered: Pending,
+    uncovered: Pending,
+    /// The sinks that have ended in this run.
+    ended: BTreeSet<ProcessId>,
+}
+
+impl Changes {
+    /// Tells each worker where its sources end, once that is in the log.
+    pub fn tell_source_ends(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
+        let Some(positions) = scope.job.stop_positions().filter(|_| self.progress != Progress::Told) else {
+            return;
+        };
+        self.progress = Progress::Told;
+        let mut by_worker = vec![BTreeMap::new(); roster.layout.workers.len()];
+        for (name, position) in positions {
+            let source = graph.find(name).expect("the positions were chosen for this network");
+            by_worker[roster.index_of(source)].insert(source, position.tokens);
+        }
+        roster.direct_each(scope.io, |index| {
+            Some(Directive::EndSourcesAt(std::mem::take(&mut by_worker[index])))
+        });
+    }
+
+    /// Commits a change once the log knows how far the sources had come when it was made.
+    pub fn commit_after_survey(&mut self, change: RunChange, action: Option<OnCommit>) {
+        if let RunChange::EndSink { sink, .. } = change {
+            self.ended.insert(sink);
+        }
+        self.uncovered.push((change, action));
+    }
+
+    pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
+        let job = scope.job;
+        self.tell_source_ends(scope, roster, graph);
+        if !self.uncovered.is_empty()
+            && job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || self.ended.contains(id))
+        {
+            // Nothing is left to stop, and a process that doesn't return must not keep the job from its end.
+            let pending = self.covered.drain(..).chain(self.uncovered.drain(..));
+            let endings = pending.filter(|(change, _)| matches!(change, RunChange::EndSink { .. })).collect();
+            return commit(scope, endings);
+        }
+        let is_choosing =
+            job.stopping.is_some() && matches!(self.progress, Progress::Replaying | Progress::Replayed);
+        if self.unanswered > 0 || !is_choosing && self.uncovered.is_empty() {
+            return;
+        }
+        self.holds = is_choosing && self.progress == Progress::Replayed;
+        if self.holds {
+            self.progress = Progress::Holding;
+        }
+        (self.covered, self.unanswered) = (std::mem::take(&mut self.uncovered), roster.shards);
+        roster.direct(scope.io, &Directive::Survey { holds: self.holds });
+    }
+
+    pub fn take_survey(&mut self, scope: &mut Scope, graph: &Graph, part: Survey) {
+        let job = scope.job;
+        self.found.reached.extend(part.reached);
+        self.found.is_replaying |= part.is_replaying;
+        self.unanswered = self.unanswered.checked_sub(1).expect("each shard answers a survey once");
+        if self.unanswered > 0 {
+            return;
+        }
+        let Survey { mut reached, is_replaying } = std::mem::take(&mut self.found);
+        if self.progress == Progress::Replaying && !is_replaying {
+            self.progress = Progress::Replayed;
+        }
+        let stopping = job.stopping.as_ref().filter(|_| self.holds);
+        let positions = stopping.map(|stopping| choose_positions(job, stopping, graph, &reached));
+        let mut pending = std::mem::take(&mut self.covered);
+        reached.retain(|(source, position)| job.reached.get(source).unwrap_or(&0) < position);
+        if !pending.is_empty() && !reached.is_empty() {
+            pending.insert(0, (RunChange::Reached(reached), None));
+        }
+        pending.extend(positions.map(|positions| (RunChange::EndSourcesAt(positions), None)));
+        commit(scope, pending);
+    }
+}
+
+fn commit(scope: &mut Scope, pending: Pending) {
+    for (change, action) in pending {
+        scope.commit(change);
+        if let Some(action) = action {
+            scope.then(action);
+        }
+    }
+}
+
+/// A live source that is not in lockstep gets no position: it ends with its stream, which the client ends.
+fn choose_positions(
+    job: &Job,
+    stopping: &Stopping,
+    graph: &Graph,
+    held: &[(ProcessId, u64)],
+) -> BTreeMap<String, StopPosition> {
+    let fed_bytes = |source: ProcessId| match graph.process(source).role {
+        Role::Live { token_bytes } => Some(token_bytes as u64),
+        _ => None,
+    };
+    let least = |&(source, position): &(ProcessId, u64)| {
+        let fed = stopping.fed.get(&source).zip(fed_bytes(source)).map(|(bytes, each)| bytes.div_ceil(each));
+        position.max(job.reached.get(&source).copied().unwrap_or(0)).max(fed.unwrap_or(0))
+    };
+    // At least one token, so that a source that only writes a header still does.
+    let common = job.submission.lockstep.then(|| held.iter().map(least).fold(1, u64::max));
+    let position = |held @ &(source, _): &(ProcessId, u64)| {
+        let tokens = common.or_else(|| fed_bytes(source).is_none().then(|| least(held)))?;
+        let bytes = fed_bytes(source).map(|each| tokens.saturating_mul(each));
+        Some((graph.process(source).name.clone(), StopPosition { tokens, bytes }))
+    };
+    held.iter().filter_map(position).collect()
+}

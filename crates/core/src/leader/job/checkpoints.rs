@@ -1,0 +1,158 @@
+//! When a run takes checkpoints, and when one is complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_protocol::assignment::Assignment;
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::control::Part;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{Checkpoint, RunId};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+
+use crate::io::Link;
+
+/// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
+const LEAST_REST: Time = 250 * MILLISECOND;
+const REST_PER_PROCESS: Time = 200 * MICROSECOND;
+/// Each worker writes checkpoints at no more than this, on average.
+const BYTES_PER_SECOND: u64 = 20 << 20;
+/// While a job saves no output it is probably idle, and the rest doubles up to this.
+const IDLE_REST: Time = 4 * SECOND;
+/// A slow store lengthens the rest, up to this.
+const LONGEST_REST_FOR_STORE: Time = 8 * SECOND;
+
+enum State {
+    /// The next is ordered at this time.
+    Resting(Time),
+    Gathering(BTreeMap<Link, Part>),
+    /// It is on its way into the log. No worker wrote more than this for it.
+    Committing(u64),
+}
+
+/// A checkpoint of which every part is durable.
+pub(super) struct Complete {
+    pub checkpoint: Checkpoint,
+    /// The objects that it needs.
+    pub objects: BTreeSet<String>,
+    pub pieces: Vec<PieceEntry>,
+}
+
+pub(super) struct Checkpoints {
+    state: State,
+    workers: usize,
+    least_rest: Time,
+    rest: Time,
+    /// The last that was ordered, the last that was told to hurry, and the last that was committed.
+    number: u64,
+    urged: u64,
+    committed: u64,
+    /// When the last one was ordered.
+    pub began: Time,
+    /// Since when a move has waited for a checkpoint.
+    pub urged_at: Option<Time>,
+    has_output: bool,
+}
+
+impl Checkpoints {
+    pub fn new(workers: usize, processes: usize) -> Self {
+        let least_rest = LEAST_REST.max(processes as Time * REST_PER_PROCESS);
+        Self {
+            state: State::Resting(NEVER),
+            workers,
+            least_rest,
+            rest: least_rest,
+            number: 0,
+            urged: 0,
+            committed: 0,
+            began: 0,
+            urged_at: None,
+            has_output: false,
+        }
+    }
+
+    pub fn start(&mut self, now: Time) {
+        (self.began, self.state) = (now, State::Resting(now + self.rest));
+    }
+
+    /// Carries on from what an earlier leader had ordered and committed.
+    pub fn adopt(&mut self, assignment: &Assignment, committed: u64) {
+        (self.number, self.committed) = (assignment.last_checkpoint(), committed);
+        assert!(self.committed <= self.number, "a checkpoint is ordered before it is committed");
+        if self.committed < self.number && !assignment.is_abandoned() {
+            self.state = State::Gathering(BTreeMap::new());
+        }
+    }
+
+    /// Cuts the rest short, and has the checkpoint save small backlogs instead of waiting for them.
+    pub fn urge(&mut self, now: Time) {
+        self.urged_at.get_or_insert(now);
+        if let State::Resting(due) = &mut self.state {
+            *due = now;
+        }
+    }
+
+    pub fn note_output(&mut self) {
+        self.has_output = true;
+    }
+
+    pub fn due(&mut self, now: Time) -> Option<Directive> {
+        match self.state {
+            State::Gathering(_) if self.urged_at.is_some() && self.urged < self.number => {
+                self.urged = self.number;
+                Some(Directive::Urge(self.number))
+            }
+            State::Resting(due) if now >= due => {
+                (self.number, self.began, self.state) =
+                    (self.number + 1, now, State::Gathering(BTreeMap::new()));
+                Some(Directive::Checkpoint {
+                    wave: self.number,
+                    committed: self.committed,
+                    workers: self.workers as u32,
+                })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn take_part(&mut self, run: RunId, link: Link, part: Part) -> Option<Complete> {
+        let State::Gathering(parts) = &mut self.state else { return None };
+        if part.wave == self.number {
+            parts.insert(link, part);
+        }
+        if parts.len() < self.workers {
+            return None;
+        }
+        let parts = std::mem::take(parts);
+        self.state = State::Committing(parts.values().map(|part| part.bytes).max().unwrap_or(0));
+        let checkpoint = Checkpoint { run, wave: self.number, manifests: vec![], fed: vec![] };
+        let mut complete = Complete { checkpoint, objects: BTreeSet::new(), pieces: vec![] };
+        for part in parts.into_values() {
+            complete.checkpoint.manifests.push(part.manifest);
+            complete.checkpoint.fed.extend(part.fed);
+            complete.objects.extend(part.objects);
+            complete.pieces.extend(part.pieces);
+        }
+        Some(complete)
+    }
+
+    /// `store_time` is how long the store has lately been busy with a checkpoint, to take it or to delete it.
+    pub fn note_committed(&mut self, now: Time, store_time: Time) {
+        let State::Committing(most_bytes) = self.state else {
+            panic!("only a complete checkpoint is committed")
+        };
+        let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
+        let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
+        self.rest =
+            self.least_rest.max(idle_rest).max(for_bytes).max((2 * store_time).min(LONGEST_REST_FOR_STORE));
+        (self.committed, self.state) = (self.number, State::Resting(now + self.rest));
+    }
+
+    /// Returns whether that checkpoint was the one under way.
+    pub fn abandon(&mut self, now: Time, number: u64) -> bool {
+        let was_under_way = number == self.number && matches!(self.state, State::Gathering(_));
+        if was_under_way {
+            self.state = State::Resting(now + self.least_rest);
+        }
+        was_under_way
+    }
+}

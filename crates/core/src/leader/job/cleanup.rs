@@ -1,0 +1,163 @@
+//! Deleting checkpoints that nothing can be restored from any more, the live input behind them, and output that was
+//! never committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::{Graph, ProcessId};
+use kahn_process::Role;
+use kahn_process::engine::Ending;
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::ledger::{RunChange, RunId, output_folder};
+use kahn_protocol::time::Time;
+
+use crate::io::{Io, Reply, Request, Requests, Ticket};
+use crate::leader::scope::Scope;
+
+/// Which of a job's checkpoint objects go.
+enum Obsolete {
+    /// Those of earlier checkpoints than this committed one, but for the ones that it keeps. Later
+    /// checkpoints keep no others, so this is safe however late it happens.
+    Before(RunId, u64, BTreeSet<String>),
+    /// All: every sink has ended.
+    All,
+}
+
+impl Obsolete {
+    fn includes(&self, name: &str) -> bool {
+        let Self::Before(run, checkpoint, kept) = self else { return true };
+        let file = name.rsplit_once("/checkpoints/").map_or(name, |(_, file)| file);
+        let mut numbers = file.split('-').map(|number| number.parse::<u64>().ok());
+        numbers.next().flatten().zip(numbers.next().flatten()).is_some_and(|of| of < (*run, *checkpoint))
+            && !kept.contains(name)
+    }
+}
+
+enum Step {
+    Trim,
+    Checkpoints(Obsolete),
+    /// A dead run's uncommitted output, and the checkpoints whose folders have yet to be looked in.
+    Output(RunId, Vec<u64>),
+}
+
+#[derive(Default)]
+pub(super) struct Cleanup {
+    requests: Requests<Step>,
+    /// The live sources that have come to their end in this run.
+    pub ended_sources: BTreeSet<ProcessId>,
+    /// A true deadlock may have dropped what they wrote.
+    pub has_deadlock: bool,
+    /// When it last began on old checkpoints, and how long that last took.
+    began: Time,
+    pub duration: Time,
+}
+
+impl Cleanup {
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.requests.owns(ticket)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.requests.pending().next().is_none()
+    }
+
+    pub fn cancel(&mut self, io: &mut Io) {
+        self.requests.cancel(io, |_| true);
+    }
+
+    pub fn advance(&mut self, io: &mut Io) {
+        self.requests.retry(io);
+    }
+
+    /// A checkpoint with these pieces, in these objects, has been committed.
+    pub fn follow_checkpoint(
+        &mut self,
+        scope: &mut Scope,
+        graph: &Graph,
+        pieces: &[PieceEntry],
+        objects: BTreeSet<String>,
+    ) {
+        let Some(last) = &scope.job.checkpoint else { return };
+        // A source that is over has no position, and may have left any amount unread.
+        let mut used: BTreeMap<_, _> =
+            last.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX).collect();
+        if !self.has_deadlock && scope.job.sinks.values().all(|sink| sink.ending != Some(Ending::Stuck)) {
+            let over = last
+                .fed
+                .iter()
+                .filter(|(source, offset)| *offset == u64::MAX && self.ended_sources.contains(source));
+            used.extend(over.copied());
+        }
+        // What waits in a source's own output is not used yet, and a deadlock would drop it.
+        for tokens in pieces.iter().filter_map(|piece| piece.tokens.as_ref()) {
+            let writer = graph.channel(tokens.channel).writer;
+            if let (Some(offset), Role::Live { token_bytes }) =
+                (used.get_mut(&writer), graph.process(writer).role)
+            {
+                *offset = tokens.indexes.start.saturating_mul(token_bytes as u64).min(*offset);
+            }
+        }
+        self.begin(scope, &used, Obsolete::Before(last.run, last.wave, objects));
+    }
+
+    /// Every sink has ended.
+    pub fn finish(&mut self, scope: &mut Scope) {
+        self.cancel(scope.io);
+        let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
+        let used =
+            self.ended_sources.iter().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
+        self.begin(scope, &used, Obsolete::All);
+    }
+
+    fn begin(&mut self, scope: &mut Scope, used: &BTreeMap<ProcessId, u64>, obsolete: Obsolete) {
+        let (job, folder) = (scope.job, &scope.job.submission.folder);
+        let is_under_way =
+            |is_meant: fn(&Step) -> bool| self.requests.pending().any(|(step, ..)| is_meant(step));
+        let is_trimming = is_under_way(|step| matches!(step, Step::Trim));
+        let is_deleting = is_under_way(|step| matches!(step, Step::Checkpoints(_)));
+        let is_sweeping = is_under_way(|step| matches!(step, Step::Output(..)));
+        if !is_trimming && !used.is_empty() {
+            let needed =
+                |(id, name): &(ProcessId, String)| (name.clone(), used.get(id).copied().unwrap_or(0));
+            let needed = job.submission.live_sources.iter().map(needed).collect();
+            self.requests.ask(scope.io, Request::TrimJournal { folder: folder.clone(), needed }, Step::Trim);
+        }
+        if !is_deleting {
+            self.began = scope.io.now;
+            let request = Request::List { prefix: format!("{folder}/checkpoints") };
+            self.requests.ask(scope.io, request, Step::Checkpoints(obsolete));
+        }
+        for (&run, strays) in job.strays.range(..scope.run).filter(|_| !is_sweeping) {
+            self.sweep(scope, run, strays.waves.clone(), vec![]);
+        }
+    }
+
+    pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
+        let Some((step, reply)) = self.requests.answer(scope.io, ticket, result) else { return };
+        let mut names = if let Reply::Names(names) = reply { names } else { vec![] };
+        match step {
+            Step::Trim => {}
+            Step::Checkpoints(obsolete) => {
+                names.retain(|name| obsolete.includes(name));
+                if names.is_empty() {
+                    self.duration = scope.io.now - self.began;
+                } else {
+                    self.requests.ask(scope.io, Request::Delete { names }, Step::Checkpoints(obsolete));
+                }
+            }
+            Step::Output(run, checkpoints) => self.sweep(scope, run, checkpoints, names),
+        }
+    }
+
+    fn sweep(&mut self, scope: &mut Scope, run: RunId, mut checkpoints: Vec<u64>, mut names: Vec<String>) {
+        let Some(strays) = scope.job.strays.get(&run) else { return };
+        names.retain(|name| strays.includes(name));
+        let request = if !names.is_empty() {
+            Request::Delete { names }
+        } else if let Some(checkpoint) = checkpoints.pop() {
+            Request::List { prefix: output_folder(&scope.job.submission.folder, run, checkpoint) }
+        } else {
+            return scope.commit(RunChange::Swept(run));
+        };
+        self.requests.ask(scope.io, request, Step::Output(run, checkpoints));
+    }
+}

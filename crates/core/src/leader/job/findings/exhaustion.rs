@@ -1,0 +1,106 @@
+//! Judging when a job is out of memory: every running sink stays behind a cycle that has no room to grow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use kahn_network::ProcessId;
+use kahn_protocol::budget::memory_for;
+use kahn_protocol::finding::Cycle;
+use kahn_protocol::ledger::EventKind;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+
+use super::describe::Describer;
+use crate::leader::scope::Scope;
+
+/// Every sink must stay held this long after the last change, for the job to be out of memory.
+const CONFIRMATION: Time = SECOND;
+/// Beside other jobs it takes longer, for word of the memory that they hold.
+const SHARED_CONFIRMATION: Time = 2500 * MILLISECOND;
+/// A cycle that stays parked this long is reported, even while other sinks go on.
+const PARKED_REPORT: Time = 3 * SECOND;
+
+/// A sink that waits on a cycle which cannot grow.
+struct Held {
+    /// The number of its wait, and the cycle's signature.
+    waits: (u32, u64),
+    since: Time,
+    seen_at: Time,
+    cycle: Arc<Cycle>,
+}
+
+#[derive(Default)]
+pub(super) struct Exhaustion {
+    held: BTreeMap<ProcessId, Held>,
+    /// Cycles that cannot grow, by signature, with when each was last reported.
+    parked: BTreeMap<u64, (Arc<Cycle>, Time)>,
+    /// When a process last ended, and so gave memory back.
+    over_at: Time,
+    /// Cycles by their least process.
+    reported: BTreeSet<ProcessId>,
+}
+
+impl Exhaustion {
+    pub fn note_parked(&mut self, now: Time, signature: u64, cycle: Cycle) {
+        if self.parked.insert(signature, (Arc::new(cycle), now)).is_none() {
+            self.parked.retain(|_, (_, seen_at)| now < *seen_at + PARKED_REPORT);
+        }
+    }
+
+    pub fn note_held(&mut self, now: Time, sink: ProcessId, wait_number: u32, signature: u64) {
+        // Both findings are repeated, so one that comes before its cycle can be dropped.
+        let Some((cycle, _)) = self.parked.get(&signature) else { return };
+        let (waits, cycle) = ((wait_number, signature), cycle.clone());
+        let known = self.held.get(&sink).filter(|held| held.waits == waits);
+        let since = known.map_or(now, |held| held.since);
+        self.held.insert(sink, Held { waits, since, seen_at: now, cycle });
+    }
+
+    pub fn note_over(&mut self, now: Time, processes: &[ProcessId]) {
+        processes.iter().for_each(|process| drop(self.held.remove(process)));
+        self.over_at = now;
+    }
+
+    /// Once the job is out of memory, returns the workers on which other jobs are the reason.
+    pub fn judge(&mut self, scope: &mut Scope, describe: &Describer) -> Option<Vec<Contact>> {
+        let changed_at = self.held.values().map(|held| held.since.max(self.over_at)).max()?;
+        let hops = self.held.values().flat_map(|held| &held.cycle.hops);
+        let involved = BTreeSet::from_iter(hops.map(|hop| describe.roster.host_of(hop.process)));
+        let members = involved.iter().filter_map(|worker| scope.members.find(worker.id));
+        let shared: Vec<_> =
+            members.map(|(_, member)| member).filter(|member| member.runs.len() > 1).collect();
+        let confirmed_at = changed_at.max(scope.members.released_at)
+            + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
+        let is_confirmed = |sink| self.held.get(sink).is_some_and(|held| held.seen_at >= confirmed_at);
+        let is_out = scope.job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || is_confirmed(id));
+        let crowded = shared.iter().filter(|member| member.is_crowded(scope.run));
+        let crowded: Vec<_> = crowded.map(|member| member.contact()).collect();
+        let is_lasting = |held: &&Held| is_out || held.seen_at >= held.since + PARKED_REPORT;
+        for held in self.held.values().filter(is_lasting).filter(|_| crowded.is_empty()) {
+            if self.reported.insert(held.cycle.processes[0]) {
+                let backlog = ByteSize(held.cycle.backlog);
+                let memory = memory_to_try(
+                    scope,
+                    held.cycle.hops.iter().map(|hop| describe.roster.host_of(hop.process)),
+                );
+                let advice = format!(
+                    "The full queues hold {backlog}. Give their workers more memory, such as {memory}, and run or \
+                     submit the job again: it resumes from its checkpoint."
+                );
+                let (cycle, waits) =
+                    (describe.names(&held.cycle.processes), describe.waits(&held.cycle.hops));
+                scope.record(EventKind::OutOfMemory { cycle, waits, advice });
+            }
+        }
+        is_out.then_some(crowded)
+    }
+}
+
+/// The option that doubles the budget of the largest of these workers.
+pub(in crate::leader::job) fn memory_to_try(scope: &Scope, workers: impl Iterator<Item = Contact>) -> String {
+    let profiles =
+        workers.filter_map(|worker| scope.members.find(worker.id)).map(|(_, member)| &member.profile);
+    let memory = profiles.map(|profile| memory_for(profile.memory.saturating_mul(2), profile.threads)).max();
+    format!("--memory {}MiB", memory.unwrap_or(0) >> 20)
+}

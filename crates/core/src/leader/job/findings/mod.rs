@@ -1,0 +1,164 @@
+//! What the leader does with the detectors' findings, and how it asks for one.
+
+mod describe;
+mod exhaustion;
+mod predictions;
+mod pruning;
+mod stalls;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::ProcessId;
+use kahn_protocol::control::{Answer, Control, Why};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::ledger::{EventKind, GrowthReason, Stall};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{Time, milliseconds};
+
+pub(super) use self::describe::Describer;
+use self::exhaustion::Exhaustion;
+pub(super) use self::exhaustion::memory_to_try;
+use self::predictions::Predictor;
+use self::pruning::Pruning;
+use self::stalls::{OpenStalls, Stalls};
+use super::roster::Roster;
+use crate::io::{Io, Link};
+use crate::leader::log::OnCommit;
+use crate::leader::scope::Scope;
+
+pub(super) struct Findings {
+    predictor: Predictor,
+    /// This run's true deadlocks, by their least process.
+    stuck: BTreeSet<ProcessId>,
+    /// Those that earlier runs have logged, by all their processes.
+    pub known_deadlocks: BTreeSet<BTreeSet<ProcessId>>,
+    questions: BTreeMap<u64, Link>,
+    stalls: Stalls,
+    open_stalls: OpenStalls,
+    exhaustion: Exhaustion,
+    pruning: Pruning,
+}
+
+impl Findings {
+    pub fn new(processes: usize, logged: Option<Stall>) -> Self {
+        Self {
+            predictor: Predictor::default(),
+            stuck: BTreeSet::new(),
+            known_deadlocks: BTreeSet::new(),
+            questions: BTreeMap::new(),
+            stalls: Stalls::default(),
+            open_stalls: OpenStalls::new(logged),
+            exhaustion: Exhaustion::default(),
+            pruning: Pruning::new(processes),
+        }
+    }
+
+    pub fn note_over(&mut self, now: Time, processes: &[ProcessId]) {
+        self.pruning.note_over(now, processes);
+        self.exhaustion.note_over(now, processes);
+        processes.iter().for_each(|&process| self.open_stalls.end(process));
+    }
+
+    pub fn take(&mut self, scope: &mut Scope, describe: &Describer, classes: &[u32], finding: Finding) {
+        let now = scope.io.now;
+        match finding {
+            Finding::Grew(growths) => {
+                for grew in growths {
+                    let class = classes[grew.channel as usize];
+                    if grew.reason == GrowthReason::Deadlock
+                        && let Some(prediction) = self.predictor.predict(now, class, &grew)
+                    {
+                        describe.roster.direct(scope.io, &Directive::Predict(prediction));
+                    }
+                    record_growth(scope, describe, grew);
+                }
+            }
+            Finding::Deadlock(cycle) if self.stuck.insert(cycle.processes[0]) => {
+                if !self.known_deadlocks.contains(&cycle.processes.iter().copied().collect()) {
+                    scope.record(EventKind::Deadlock {
+                        cycle: describe.names(&cycle.processes),
+                        waits: describe.waits(&cycle.hops),
+                    });
+                }
+                // Its members stop only once the report is durable, so no sink is ever stuck without one.
+                scope.then(OnCommit::Stick(cycle.processes));
+            }
+            Finding::Deadlock(_) => {}
+            Finding::Parked { signature, cycle } => self.exhaustion.note_parked(now, signature, cycle),
+            Finding::Held { sink, wait_number, cycle } => {
+                self.exhaustion.note_held(now, sink, wait_number, cycle)
+            }
+            Finding::Resumed(sink) => self.open_stalls.end(sink),
+            Finding::Stall { sink, waited, chain, lacks_memory } => {
+                let memory =
+                    if lacks_memory { ", and there is no memory to grow the full queues" } else { "" };
+                let cause = format!("sink `{}` waits: {}{memory}", describe.name(sink), describe.end(&chain));
+                let since = scope.io.unix - waited as f64 / 1e9;
+                self.open_stalls.begin(Stall { sink, since, cause: cause.clone() });
+                let mut names = describe.chain(&chain);
+                if names.first() != Some(&describe.name(sink)) {
+                    names.insert(0, describe.name(sink));
+                }
+                self.admit(
+                    scope,
+                    EventKind::Stall { chain: names, cause, waits: describe.waits(&chain.hops) },
+                );
+            }
+            Finding::Why(number, chain) => {
+                let why = Why { waits: describe.waits(&chain.hops), end: describe.end(&chain) };
+                if let Some(link) = self.questions.remove(&number) {
+                    scope.io.send(link, Control::Answer(Ok(Answer::Why(why))));
+                }
+            }
+        }
+    }
+
+    pub fn record_stall(&mut self, scope: &mut Scope, chain: Vec<String>, cause: String) {
+        self.admit(scope, EventKind::Stall { chain, cause, waits: vec![] });
+    }
+
+    fn admit(&mut self, scope: &mut Scope, stall: EventKind) {
+        if let Some(stall) = self.stalls.admit(scope.io.now, stall) {
+            scope.record(stall);
+        }
+    }
+
+    pub fn ask_why(&mut self, io: &mut Io, roster: &Roster, client: Link, process: ProcessId) {
+        let (number, worker) = (io.number(), roster.index_of(process));
+        self.questions.insert(number, client);
+        roster.direct_each(io, |index| (index == worker).then_some(Directive::Why(process, number)));
+    }
+
+    /// Once the job is out of memory, returns the workers on which other jobs are the reason.
+    pub fn advance(&mut self, scope: &mut Scope, describe: &Describer) -> Option<Vec<Contact>> {
+        if let Some(stall) = self.stalls.take_folded(scope.io.now) {
+            scope.record(stall);
+        }
+        self.open_stalls.log(scope);
+        let useless = self.pruning.due(scope.io.now, describe.graph);
+        if !useless.is_empty() {
+            describe.roster.direct(scope.io, &Directive::Stick(useless));
+        }
+        self.exhaustion.judge(scope, describe)
+    }
+}
+
+fn record_growth(
+    scope: &mut Scope,
+    describe: &Describer,
+    Grew { channel, from, to, reason, stalled, cycle }: Grew,
+) {
+    // A large stated capacity gets its memory only as it is needed, which is no growth.
+    let stated = describe.graph.channel(channel).capacity.unwrap_or(0);
+    if to > stated {
+        scope.record(EventKind::Grow {
+            channel: describe.graph.channel_name(channel),
+            from: from.max(stated),
+            to,
+            reason,
+            stalled_ms: milliseconds(stalled),
+            cycle: cycle.into_iter().map(|id| describe.name(id)).collect(),
+        });
+    }
+}

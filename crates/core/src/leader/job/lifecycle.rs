@@ -1,0 +1,223 @@
+//! Why a job is not running, and for how long it has not been: its state and events in the log.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytesize::ByteSize;
+use kahn_protocol::ledger::{EventKind, JobState, RunChange};
+use kahn_protocol::limits::STALL;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{Time, milliseconds};
+
+use crate::election::Loss;
+use crate::leader::scope::Scope;
+
+const NEW_LEADER: &str = "a new leader took over";
+
+/// Why a job that has not stopped is not running.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Wait {
+    /// The store doesn't give the leader its graph or its checkpoint. With `is_hopeless`, another leader should try.
+    Store {
+        is_hopeless: bool,
+    },
+    /// It has no stored graph, and the leader cannot resolve its network.
+    LeaderLacksKinds {
+        has_fitter: bool,
+    },
+    /// The leader's worker is too small for a graph of this size.
+    LeaderTooSmall(u64),
+    /// Other jobs hold the leader's memory.
+    LeaderFull,
+    NoWorker,
+    /// It needs more workers than this, for this reason.
+    TooFewWorkers(usize, String),
+    /// Other jobs hold the memory that it needs, as this says.
+    Memory(String),
+    /// Another job is being tried for the deaths of workers.
+    Probation,
+    /// It is on its workers, and this keeps it from saving.
+    HeldUp(String),
+    /// It is on its workers, and no longer held up.
+    Starting,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Store { .. } => write!(f, "the store doesn't answer for its network or checkpoint"),
+            Self::LeaderLacksKinds { .. } => {
+                write!(f, "the leading worker's build lacks some of the job's kinds, or has other versions")
+            }
+            Self::LeaderTooSmall(bytes) => {
+                write!(f, "the leading worker needs {} for a network this large", ByteSize(*bytes))
+            }
+            Self::LeaderFull => {
+                write!(f, "other jobs hold the memory that the leading worker needs for its network")
+            }
+            Self::NoWorker => write!(f, "no worker that has the job's kinds can be reached"),
+            Self::TooFewWorkers(workers, why) => {
+                write!(f, "it does not fit on the {workers} workers that are left: {why}")
+            }
+            Self::Memory(why) => write!(f, "it does not fit beside the other jobs: {why}"),
+            Self::Probation => {
+                write!(f, "its workers keep dying, and another job that they ran is being tried alone")
+            }
+            Self::HeldUp(cause) => write!(f, "it is held up: {cause}"),
+            Self::Starting => write!(f, "its workers are starting it"),
+        }
+    }
+}
+
+/// Why a run ends before its job does.
+pub(super) enum Interruption {
+    /// These workers of the run are lost.
+    Lost(Vec<(Contact, Loss)>),
+    /// The new leader could not find all of the run.
+    NewLeader,
+    Failure(String),
+    /// The leader ends it on purpose, just after a checkpoint.
+    Move(String),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    Takeover,
+    Resubmission,
+    Failure,
+    Move,
+}
+
+/// The time until the job runs again.
+struct Outage {
+    reason: Reason,
+    cause: String,
+    lost: BTreeSet<String>,
+    /// How long it had lasted at some time, and that time.
+    length: (Time, Time),
+}
+
+#[derive(Default)]
+pub(super) struct Lifecycle {
+    /// What the log says, and since when it has had some wait.
+    wait: Option<(Wait, Time)>,
+    outage: Option<Outage>,
+}
+
+impl Lifecycle {
+    /// `silence` is for how long the last leader had gone unheard, which unlike its date can be trusted.
+    pub fn new(scope: &Scope, silence: Option<Time>) -> Self {
+        let by_date = scope.job.paused_at.map(|at| ((scope.io.unix - at) * 1e9) as Time);
+        let (reason, cause, length) = match scope.job.state {
+            JobState::Running => (Reason::Takeover, NEW_LEADER.into(), silence.or(by_date)),
+            JobState::Paused => {
+                (Reason::Takeover, scope.job.cause.clone().unwrap_or(NEW_LEADER.into()), silence.max(by_date))
+            }
+            _ if by_date.is_some() => (Reason::Resubmission, "it was submitted again".into(), by_date),
+            _ => return Self::default(),
+        };
+        let outage =
+            Outage { reason, cause, lost: BTreeSet::new(), length: (length.unwrap_or(0), scope.io.now) };
+        Self { wait: None, outage: Some(outage) }
+    }
+
+    pub fn waits_for(&self) -> Option<&Wait> {
+        self.wait.as_ref().map(|(wait, _)| wait)
+    }
+
+    /// Logs a wait, unless the log has it.
+    pub fn wait(&mut self, scope: &mut Scope, wait: Wait) {
+        let cause = wait.to_string();
+        if self.waits_for().is_none_or(|known| known.to_string() != cause) {
+            scope.commit(RunChange::Hold(cause.clone()));
+            // What holds a run up has had an event of its own, which names a process.
+            if !matches!(wait, Wait::HeldUp(_) | Wait::Starting) {
+                scope.record_stall(vec![], cause);
+            }
+        }
+        self.wait = Some((wait, self.wait.as_ref().map_or(scope.io.now, |(_, since)| *since)));
+    }
+
+    /// The job is on its workers, which is an end to any wait for them.
+    pub fn note_placed(&mut self) {
+        self.wait = None;
+    }
+
+    /// The next run has been begun.
+    pub fn interrupt(&mut self, scope: &mut Scope, interruption: Interruption) {
+        let (reason, cause, lost) = match interruption {
+            Interruption::Lost(lost) => {
+                let (first, loss) = lost.first().expect("some worker is lost");
+                (Reason::Failure, format!("worker {} {loss}", first.address), lost)
+            }
+            Interruption::NewLeader => (Reason::Failure, NEW_LEADER.into(), vec![]),
+            Interruption::Failure(cause) => (Reason::Failure, cause, vec![]),
+            Interruption::Move(cause) => (Reason::Move, cause, vec![]),
+        };
+        tracing::info!("restarting {}: {cause}", scope.name);
+        // What held the job up may be why the lead has passed on, and is likely to last.
+        if cause != NEW_LEADER || scope.job.cause.is_none() {
+            scope.commit(RunChange::Hold(cause.clone()));
+            if reason == Reason::Failure {
+                scope.record(EventKind::Failure { cause: cause.clone(), fatal: false });
+            }
+        }
+        if lost.iter().any(|(_, loss)| *loss == Loss::Died) {
+            scope.commit(RunChange::WorkerDied);
+        }
+        let since = self.wait.take().map_or(scope.io.now, |(_, since)| since);
+        if scope.job.state == JobState::Waiting
+            && scope.job.started_run != scope.job.run
+            && self.outage.is_none()
+        {
+            return;
+        }
+        let fresh = || Outage { reason, cause: cause.clone(), lost: BTreeSet::new(), length: (0, since) };
+        let outage = self.outage.get_or_insert_with(fresh);
+        if reason == Reason::Failure && matches!(outage.reason, Reason::Move | Reason::Takeover) {
+            if outage.reason == Reason::Move || cause != NEW_LEADER {
+                outage.cause = cause;
+            }
+            outage.reason = reason;
+        }
+        outage.lost.extend(lost.iter().map(|(worker, _)| worker.address.to_string()));
+    }
+
+    /// Logs that the job runs on these workers, and the end of whatever kept it from that.
+    pub fn note_running(&mut self, scope: &mut Scope, workers: &[Contact]) {
+        let now = scope.io.now;
+        let origin = scope.job.origin.unwrap_or(scope.io.unix);
+        scope.commit(RunChange::Running { workers: workers.to_vec(), origin });
+        if let Some((Wait::HeldUp(cause), since)) = self.wait.take() {
+            let cause = format!("it is no longer held up: {cause}");
+            scope.record(EventKind::Resume { paused_ms: milliseconds(now - since), cause });
+        }
+        let Some(Outage { reason, cause, mut lost, length: (before, since) }) = self.outage.take() else {
+            return;
+        };
+        let (length, paused_ms) = (before + (now - since), milliseconds(before + (now - since)));
+        match reason {
+            Reason::Takeover if length < STALL => {}
+            Reason::Takeover | Reason::Resubmission => scope.record(EventKind::Resume { paused_ms, cause }),
+            Reason::Move => scope.record(EventKind::Move { paused_ms, cause }),
+            Reason::Failure => {
+                let gone =
+                    scope.job.workers.iter().filter(|worker| scope.members.link_of(worker.id).is_none());
+                lost.extend(gone.map(|worker| worker.address.to_string()));
+                scope.record(EventKind::Recovery { lost: lost.into_iter().collect(), paused_ms, cause });
+            }
+        }
+    }
+
+    /// Keeps a job that is on its workers paused in the log, for just as long as something keeps it from saving.
+    pub fn review(&mut self, scope: &mut Scope, hindrance: Option<String>, running_on: Option<&[Contact]>) {
+        match (hindrance, running_on) {
+            (Some(cause), _) => self.wait(scope, Wait::HeldUp(cause)),
+            (None, Some(workers)) if self.wait.is_some() || self.outage.is_some() => {
+                self.note_running(scope, workers)
+            }
+            (None, None) if self.wait.is_some() => self.wait(scope, Wait::Starting),
+            (None, _) => {}
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The list of a checkpoint's pieces, which a run is planned from.
+//!
+//! The leader that gathers a checkpoint has the list already. For the next leader it stores all the workers'
+//! manifests as one, followed by the run's layout, and commits the checkpoint again with that. Nothing waits for it.
+
+use anyhow::Result;
+use kahn_protocol::checkpoint::{self, PieceEntry};
+use kahn_protocol::ledger::{Checkpoint, Extent, RunChange, RunId};
+
+use super::lifecycle::Wait;
+use super::reads::Reads;
+use super::roster::Layout;
+use crate::io::{Io, Reply, Request, Requests, Ticket};
+use crate::leader::scope::Scope;
+
+/// A checkpoint's run and number.
+type Id = (RunId, u64);
+
+#[derive(Default)]
+pub(super) struct Manifests {
+    /// The pieces of the committed checkpoint, once `reads` is done. No checkpoint has none.
+    known: (Id, Vec<PieceEntry>),
+    /// Those of a later one that is on its way into the log.
+    next: Option<(Id, Vec<PieceEntry>)>,
+    /// Where the processes were when a checkpoint that was read had been taken.
+    pub layout: Option<Layout>,
+    reads: Reads,
+    merges: Requests<Checkpoint>,
+}
+
+impl Manifests {
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.reads.owns(ticket) || self.merges.owns(ticket)
+    }
+
+    pub fn cancel(&mut self, io: &mut Io) {
+        if !self.reads.is_done() {
+            self.forget(io);
+        }
+        self.merges.cancel(io, |_| true);
+    }
+
+    pub fn forget(&mut self, io: &mut Io) {
+        self.known = Default::default();
+        self.reads.cancel(io);
+    }
+
+    pub fn pieces(&self) -> Option<&[PieceEntry]> {
+        self.reads.is_done().then_some(&self.known.1)
+    }
+
+    pub fn advance(&mut self, io: &mut Io) -> Option<Wait> {
+        self.merges.retry(io);
+        self.reads.advance(io)
+    }
+
+    /// A new run is in the log, so the checkpoint that it starts from is settled.
+    pub fn gather(&mut self, scope: &mut Scope) {
+        self.cancel(scope.io);
+        // A job whose sinks have all ended needs no checkpoint, and may have lost it already.
+        let is_needed = scope.job.sinks.values().any(|sink| sink.ending.is_none());
+        let last = scope.job.checkpoint.as_ref().filter(|_| is_needed);
+        let id = last.map_or((0, 0), |last| (last.run, last.wave));
+        if let Some(next) = self.next.take().filter(|(next, _)| *next == id) {
+            self.known = next;
+        } else if self.known.0 != id {
+            self.known = (id, vec![]);
+            last.iter()
+                .flat_map(|last| &last.manifests)
+                .for_each(|manifest| self.reads.ask(scope.io, manifest.clone()));
+        }
+    }
+
+    pub fn note_complete(&mut self, id: Id, pieces: Vec<PieceEntry>) {
+        self.next = Some((id, pieces));
+    }
+
+    /// The checkpoint that was last complete is now in the log.
+    pub fn note_committed(&mut self, scope: &mut Scope, layout: &Layout) {
+        self.known = self.next.take().expect("a checkpoint is complete before it is committed");
+        let Some(last) = &scope.job.checkpoint else { return };
+        assert_eq!(self.known.0, (last.run, last.wave), "one checkpoint is taken at a time");
+        if last.manifests.len() > 1 && self.merges.pending().next().is_none() {
+            let name = format!("{}/checkpoints/{}-{}-all", scope.job.submission.folder, last.run, last.wave);
+            let bytes = checkpoint::encode(&(&self.known.1, layout));
+            let merged = Checkpoint { manifests: vec![Extent::whole(name.clone(), &bytes)], ..last.clone() };
+            self.merges.ask(scope.io, Request::Put { name, chunks: vec![bytes] }, merged);
+        }
+    }
+
+    /// An error means that the checkpoint cannot be read.
+    pub fn take_answer(
+        &mut self,
+        scope: &mut Scope,
+        ticket: Ticket,
+        result: Result<Reply, String>,
+    ) -> Result<()> {
+        if self.merges.owns(ticket) {
+            if let Some((merged, Reply::Done)) = self.merges.answer(scope.io, ticket, result)
+                && self.next.is_none()
+                && (merged.run, merged.wave) == self.known.0
+            {
+                scope.commit(RunChange::Checkpoint(merged));
+            }
+        } else if let Some(bytes) = self.reads.take_answer(scope.io, ticket, result) {
+            let bytes = bytes?;
+            let (entries, layout) = checkpoint::decode::<Vec<PieceEntry>>(&bytes)?;
+            self.known.1.extend(entries);
+            if !layout.is_empty() {
+                self.layout = Some(postcard::from_bytes(layout)?);
+            }
+        }
+        Ok(())
+    }
+}

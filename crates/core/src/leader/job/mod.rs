@@ -1,0 +1,559 @@
+//! One job's life under this leader: a series of runs, each begun in the log, placed, and ended by a failure, a
+//! move or the job's end. [`Job`] changes the state and routes between the parts, which do the rest.
+
+mod adoption;
+mod balance;
+mod changes;
+mod checkpoints;
+mod cleanup;
+mod costs;
+mod findings;
+mod gauge;
+mod lifecycle;
+mod loading;
+mod manifests;
+mod moves;
+mod placement;
+mod reads;
+mod roster;
+mod run;
+mod speeds;
+mod store_waits;
+
+use std::collections::BTreeSet;
+
+use kahn_network::ProcessId;
+use kahn_process::engine::Ending;
+use kahn_protocol::budget::memory_for;
+use kahn_protocol::control::{Control, News, RunReport};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{self, EventKind, JobChange, JobState, RunChange, RunId};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{SECOND, Time};
+use kahn_protocol::usage::Usage;
+
+use self::adoption::{Adopted, Adoption};
+use self::checkpoints::Complete;
+use self::cleanup::Cleanup;
+use self::lifecycle::{Interruption, Lifecycle, Wait};
+use self::loading::Loader;
+use self::manifests::Manifests;
+use self::moves::Move;
+use self::placement::{Placement, Refusal, Shortage};
+use self::run::{Outcome, Run};
+use super::log::OnCommit;
+use super::scope::Scope;
+use crate::election::Loss;
+use crate::io::{Io, Link, Reply, Ticket};
+use crate::worker::awaits_commit;
+
+/// After so many runs in a row have lost a worker's process and committed nothing, a job is tried apart from
+/// others like it. After so many, it fails.
+pub(super) const PROBATION_DEATHS: u32 = 2;
+const FATAL_DEATHS: u32 = 5;
+/// A store may hang on an old object for minutes. What is left then stays until the job is removed.
+const TIDYING_TIMEOUT: Time = 3 * SECOND;
+const AUDIT_TIME: Time = 20 * SECOND;
+
+enum State {
+    /// An earlier leader started the run, and its workers are reporting.
+    Adopting(Adoption),
+    /// A new run is on its way into the log.
+    Beginning,
+    /// Since this time it has needed its graph, its checkpoint's manifests, and workers.
+    Preparing(Time),
+    Placed(Box<Run>),
+    /// Every sink has ended. The job stops once what it no longer needs is deleted, or at this time.
+    Tidying(Time),
+    /// Its end is on its way into the log.
+    Stopping,
+}
+
+/// A last run, after a replay went wrong. It saves nothing, and tries to catch the process at fault.
+struct Audit {
+    divergence: String,
+    until: Time,
+}
+
+pub(super) struct Job {
+    folder: String,
+    run: RunId,
+    state: State,
+    lifecycle: Lifecycle,
+    loader: Loader,
+    /// `None` until the graph is loaded.
+    placement: Option<Placement>,
+    manifests: Manifests,
+    cleanup: Cleanup,
+    audit: Option<Audit>,
+    /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
+    deadlocks: BTreeSet<BTreeSet<ProcessId>>,
+    last_usage: Usage,
+}
+
+impl Job {
+    /// `silence` is for how long the last leader had gone unheard, if that is known.
+    pub fn new(scope: &mut Scope, silence: Option<Time>) -> Self {
+        let mut job = Self {
+            folder: scope.job.submission.folder.clone(),
+            run: scope.run,
+            state: State::Adopting(Adoption::default()),
+            lifecycle: Lifecycle::new(scope, silence),
+            loader: Loader::default(),
+            placement: None,
+            manifests: Manifests::default(),
+            cleanup: Cleanup::default(),
+            audit: None,
+            deadlocks: BTreeSet::new(),
+            last_usage: Usage::default(),
+        };
+        if scope.job.state == JobState::Waiting {
+            job.begin(scope);
+        } else if scope.job.started_run != scope.run {
+            job.restart(scope, Interruption::NewLeader);
+        }
+        job
+    }
+
+    pub fn run(&self) -> RunId {
+        self.run
+    }
+
+    /// Whether the job in the log is still this one.
+    pub fn is_current(&self, job: &ledger::Job, last_run: RunId) -> bool {
+        // Runs reach the log in order, so a higher number is still on its way.
+        let is_same_run = job.run == self.run || self.run > last_run;
+        !job.state.has_stopped() && job.submission.folder == self.folder && is_same_run
+    }
+
+    fn placed(&self) -> Option<&Run> {
+        if let State::Placed(run) = &self.state { Some(run) } else { None }
+    }
+
+    pub fn is_placed(&self) -> bool {
+        matches!(self.state, State::Placed(_) | State::Adopting(_))
+    }
+
+    pub fn is_held(&self) -> bool {
+        !self.is_placed() && self.lifecycle.waits_for().is_some()
+    }
+
+    pub fn needs_other_leader(&self) -> bool {
+        matches!(
+            self.lifecycle.waits_for(),
+            Some(
+                Wait::Store { is_hopeless: true }
+                    | Wait::LeaderLacksKinds { has_fitter: true }
+                    | Wait::LeaderTooSmall(_)
+            )
+        )
+    }
+
+    /// Whether another leader would carry on with it just as well.
+    pub fn is_at_rest(&self, job: &ledger::Job) -> bool {
+        match self.state {
+            State::Placed(_) => job.started_run == self.run,
+            State::Preparing(_) => job.state == JobState::Waiting || self.is_held(),
+            State::Adopting(_) => true,
+            State::Beginning | State::Tidying(_) | State::Stopping => false,
+        }
+    }
+
+    /// Its run's counters, if it has one.
+    pub fn usage(&self) -> Option<Usage> {
+        self.placed().map(|run| run.usage.values().sum())
+    }
+
+    pub fn usage_on(&self, link: Link) -> Option<&Usage> {
+        self.placed()?.usage.get(&link)
+    }
+
+    pub fn note_usage(&mut self, link: Link, usage: Usage) {
+        if let State::Placed(run) = &mut self.state {
+            run.usage.insert(link, usage);
+        }
+    }
+
+    pub fn ask_why(&mut self, io: &mut Io, client: Link, name: &str, process: &str) -> Result<(), String> {
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else {
+            return Err(format!("the job `{name}` is not running"));
+        };
+        let id = placement
+            .graph()
+            .find(process)
+            .ok_or_else(|| format!("the job `{name}` has no process `{process}`"))?;
+        run.findings.ask_why(io, &run.roster, client, id);
+        Ok(())
+    }
+
+    /// Says why, if the job could not go on without this worker.
+    pub fn check_without(&self, scope: &Scope, link: Link) -> Result<(), String> {
+        let Some((run, placement)) = self
+            .placed()
+            .zip(self.placement.as_ref())
+            .filter(|(run, _)| run.roster.links.contains_key(&link))
+        else {
+            return Ok(());
+        };
+        let mut others = Placement::candidates(scope, true);
+        others.retain(|(other, _)| *other != link);
+        let fits = placement.check(scope, others, run.queued());
+        fits.map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
+    }
+
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.loader.owns(ticket) || self.manifests.owns(ticket) || self.cleanup.owns(ticket)
+    }
+
+    pub fn cancel_requests(&mut self, io: &mut Io) {
+        self.loader.cancel(io);
+        self.manifests.cancel(io);
+        self.cleanup.cancel(io);
+    }
+
+    pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
+        if self.cleanup.owns(ticket) {
+            self.cleanup.take_answer(scope, ticket, result);
+        } else if self.manifests.owns(ticket) {
+            if let Err(error) = self.manifests.take_answer(scope, ticket, result) {
+                self.lose_checkpoint(scope, &format!("{error:#}"));
+            }
+        } else {
+            match self.loader.take_answer(scope, ticket, result) {
+                Ok(loaded) => self.placement = loaded.map(Placement::new),
+                Err(error) => self.fail(scope, format!("its network cannot be loaded: {error:#}")),
+            }
+        }
+    }
+
+    pub fn take_report(&mut self, link: Link, report: RunReport) {
+        if let State::Adopting(adoption) = &mut self.state {
+            adoption.take_report(link, report);
+        }
+    }
+
+    pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
+        let is_hit = match &self.state {
+            State::Placed(run) => run.roster.links.contains_key(&link),
+            State::Adopting(adoption) => adoption.has(link),
+            _ => false,
+        };
+        if is_hit {
+            self.restart(scope, Interruption::Lost(vec![(worker, loss)]));
+        }
+    }
+
+    pub fn take_news(&mut self, scope: &mut Scope, link: Link, number: u64, news: News) {
+        let is_awaited = awaits_commit(&news);
+        match (&mut self.state, &self.placement) {
+            (State::Adopting(adoption), _) => {
+                if let Some(News::Output(Some(output), _)) = adoption.defer(link, number, news) {
+                    run::save(scope, output);
+                }
+            }
+            (State::Placed(_), _) if self.audit.is_some() && matches!(news, News::Output(..)) => {}
+            (State::Placed(run), Some(placement)) => {
+                let outcome = run.take_news(scope, placement, link, news);
+                if is_awaited {
+                    scope.then(OnCommit::Acknowledge(link, number));
+                }
+                self.take_outcome(scope, outcome);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn take_commit(&mut self, scope: &mut Scope, action: OnCommit) {
+        match (action, &mut self.state, &mut self.placement) {
+            (OnCommit::Prepare, State::Beginning, _) => {
+                self.manifests.gather(scope);
+                self.state = State::Preparing(scope.io.now);
+            }
+            (OnCommit::Acknowledge(link, number), ..) => {
+                scope.io.send(link, Control::Committed(self.run, number))
+            }
+            (OnCommit::Stick(processes), State::Placed(run), _) => {
+                // Only now is the report known to count: the log ignores one from a run that was cancelled.
+                self.deadlocks.insert(processes.iter().copied().collect());
+                self.cleanup.has_deadlock = true;
+                run.roster.direct(scope.io, &Directive::Stick(processes));
+            }
+            (OnCommit::FollowCheckpoint(objects), State::Placed(run), Some(placement)) => {
+                run.checkpoints
+                    .note_committed(scope.io.now, scope.health.store_latency.max(self.cleanup.duration));
+                self.manifests.note_committed(scope, &run.roster.layout);
+                let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
+                self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, objects);
+                // A restart loses least now.
+                let (now, urged_at) = (scope.io.now, run.checkpoints.urged_at.take());
+                let (roster, replay) = (&run.roster, now - run.checkpoints.began);
+                let balance = run.balance.as_mut().expect("the run has started");
+                balance.note_checkpoint(urged_at.map(|at| now - at));
+                let planned = moves::for_leaver(scope, roster)
+                    .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
+                    .or_else(|| balance.consider_moving(scope, roster, placement, pieces, replay));
+                self.make_move(scope, planned);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, scope: &mut Scope) {
+        self.cleanup.advance(scope.io);
+        let has_ended = || scope.job.sinks.values().all(|sink| sink.ending.is_some());
+        match &self.state {
+            State::Beginning | State::Stopping => {}
+            &State::Tidying(deadline) if scope.io.now >= deadline || self.cleanup.is_done() => {
+                self.conclude(scope)
+            }
+            State::Tidying(_) => {}
+            _ if has_ended() => self.tidy_up(scope),
+            _ if let Some(audit) = self.audit.as_ref().filter(|audit| scope.io.now >= audit.until) => {
+                let found = &audit.divergence;
+                self.fail(scope, format!("{found}, so a process that feeds it is not deterministic, or differs between machines"));
+            }
+            State::Adopting(_) => self.adopt(scope),
+            &State::Preparing(since) => self.prepare(scope, since),
+            State::Placed(_) => self.advance_run(scope),
+        }
+    }
+
+    fn adopt(&mut self, scope: &mut Scope) {
+        let State::Adopting(adoption) = &mut self.state else { return };
+        let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
+        let stored = scope.job.submission.graph.as_ref().map(|graph| graph.processes as usize);
+        let processes = self.placement.as_ref().map(|placement| placement.graph().processes.len()).or(stored);
+        match (adoption.is_whole(scope, processes), wait, &mut self.placement) {
+            (Err(interruption), ..) => self.restart(scope, interruption),
+            // Ending the run may be what frees the leader's memory.
+            (_, Some(Wait::LeaderFull), _) => self.restart(scope, Interruption::NewLeader),
+            (_, Some(wait), _) => self.wait(scope, wait, 0),
+            (Ok(true), None, Some(placement)) => {
+                let Adopted { roster, assignment, age, news } = std::mem::take(adoption).finish(scope);
+                tracing::info!("the run of {} is adopted", scope.name);
+                placement.last = Some(roster.layout.clone());
+                let mut run = Run::new(scope, roster);
+                run.start(scope, placement, age);
+                run.adopt(scope, &assignment);
+                self.state = State::Placed(run.into());
+                self.lifecycle.note_placed();
+                news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
+            }
+            (Ok(_), None, _) => {}
+        }
+    }
+
+    fn prepare(&mut self, scope: &mut Scope, since: Time) {
+        if scope.job.deaths >= FATAL_DEATHS {
+            let cause = format!(
+                "{FATAL_DEATHS} runs in a row lost a worker before they saved anything, so one of its processes may be \
+                 killing them; submit it again if not"
+            );
+            return self.fail(scope, cause);
+        }
+        let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
+        if let Some(wait) = wait.or(self.manifests.advance(scope.io)) {
+            return self.wait(scope, wait, since);
+        }
+        let Some(placement) = &mut self.placement else { return };
+        placement.last = placement.last.take().or(self.manifests.layout.take());
+        let Some(pieces) = self.manifests.pieces().filter(|_| Placement::has_its_workers(scope, since))
+        else {
+            return;
+        };
+        let is_on_probation = scope.job.deaths >= PROBATION_DEATHS;
+        if is_on_probation && scope.health.probation.is_some() {
+            return self.lifecycle.wait(scope, Wait::Probation);
+        }
+        match placement.launch(scope, pieces, self.audit.is_some()) {
+            Ok(roster) => {
+                scope.health.probation = scope.health.probation.or(is_on_probation.then_some(self.run));
+                self.state = State::Placed(Run::new(scope, roster).into());
+                self.lifecycle.note_placed();
+            }
+            Err(Refusal::NotYet) => {}
+            Err(Refusal::Wait(wait)) => self.lifecycle.wait(scope, wait),
+            Err(Refusal::Unfit(why)) => {
+                self.stop(scope, JobState::OutOfMemory, Some(format!("it does not fit: {why}")))
+            }
+        }
+    }
+
+    /// Waits for its graph or its manifests, unless no worker could ever lead it.
+    fn wait(&mut self, scope: &mut Scope, wait: Wait, since: Time) {
+        let largest =
+            scope.members.iter().map(|(_, member)| (member.profile.memory, member.profile.threads)).max();
+        match (&wait, largest) {
+            (&Wait::LeaderTooSmall(needed), Some((memory, threads))) if memory < needed => {
+                if Placement::has_its_workers(scope, since) {
+                    let cause = format!("{wait}; try --memory {}MiB", memory_for(2 * needed, threads) >> 20);
+                    self.stop(scope, JobState::OutOfMemory, Some(cause));
+                }
+            }
+            _ => self.lifecycle.wait(scope, wait),
+        }
+    }
+
+    fn advance_run(&mut self, scope: &mut Scope) {
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return };
+        self.manifests.advance(scope.io);
+        let is_audit = self.audit.is_some();
+        if let Some(planned) = moves::for_leaver(scope, &run.roster) {
+            if !run.is_started() || is_audit {
+                return self.make_move(scope, Some(planned));
+            }
+            run.checkpoints.urge(scope.io.now);
+        }
+        if !is_audit {
+            let hindrance = run.store_waits.hindrance(scope);
+            self.lifecycle.review(scope, hindrance, run.is_started().then_some(&run.roster.layout.workers));
+        }
+        let outcome = run.advance(scope, placement, is_audit);
+        self.take_outcome(scope, outcome);
+    }
+
+    fn take_outcome(&mut self, scope: &mut Scope, outcome: Option<Outcome>) {
+        let (Some(outcome), State::Placed(run), Some(placement)) =
+            (outcome, &mut self.state, &mut self.placement)
+        else {
+            return;
+        };
+        let now = scope.io.now;
+        match outcome {
+            Outcome::Ready => {
+                run.findings.known_deadlocks = self.deadlocks.clone();
+                run.start(scope, placement, None);
+                if self.audit.is_none() {
+                    self.lifecycle.note_running(scope, &run.roster.layout.workers);
+                }
+            }
+            Outcome::Checkpoint(Complete { checkpoint, objects, pieces }) => {
+                self.manifests.note_complete((checkpoint.run, checkpoint.wave), pieces);
+                let then = OnCommit::FollowCheckpoint(objects);
+                run.changes.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(then));
+            }
+            Outcome::SourceEnded(source) => _ = self.cleanup.ended_sources.insert(source),
+            Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
+            Outcome::NoRoom(worker) => {
+                placement.note_full(worker);
+                let cause = format!("other jobs hold the memory of worker {}", worker.address);
+                self.restart(scope, Interruption::Failure(cause));
+            }
+            // It might fit alone, so it makes way and waits its turn.
+            Outcome::OutOfMemory(crowded) if !crowded.is_empty() => {
+                placement.shortage = Shortage::Turn(crowded);
+                self.restart(
+                    scope,
+                    Interruption::Failure("other jobs hold the memory that its queues need".into()),
+                );
+            }
+            // It ran on more workers before a failure, so it waits for them instead of giving up.
+            Outcome::OutOfMemory(_) if run.roster.layout.workers.len() < scope.job.most_workers as usize => {
+                let workers = run.roster.layout.workers.len();
+                placement.shortage = Shortage::Workers(workers);
+                let cause = format!("its queues do not fit on the {workers} workers that are left");
+                self.restart(scope, Interruption::Failure(cause));
+            }
+            Outcome::OutOfMemory(_) => {
+                let advice = findings::memory_to_try(scope, run.roster.layout.workers.iter().copied());
+                let cause = format!("a queue must grow, and there is no memory left; try {advice}");
+                self.stop(scope, JobState::OutOfMemory, Some(cause));
+            }
+            Outcome::Unreadable(error) => self.lose_checkpoint(scope, &error),
+            Outcome::Failed(cause) => {
+                let found =
+                    self.audit.as_ref().map_or(String::new(), |audit| format!("{}; ", audit.divergence));
+                self.fail(scope, format!("{found}{cause}"));
+            }
+            Outcome::Diverged(_) if let Some(audit) = &mut self.audit => {
+                audit.until = audit.until.min(now + SECOND)
+            }
+            Outcome::Diverged(divergence) => {
+                self.audit = Some(Audit { divergence: divergence.clone(), until: now + AUDIT_TIME });
+                self.restart(scope, Interruption::Failure(divergence));
+            }
+        }
+    }
+
+    fn make_move(&mut self, scope: &mut Scope, planned: Option<Move>) {
+        if let (Some(Move { cause, layout }), Some(placement)) = (planned, &mut self.placement) {
+            placement.wish = layout;
+            self.restart(scope, Interruption::Move(cause));
+        }
+    }
+
+    /// Starts again from the beginning, unless live input has been freed behind the checkpoint.
+    fn lose_checkpoint(&mut self, scope: &mut Scope, error: &str) {
+        let cause = format!("its checkpoint cannot be read: {error}");
+        let mut fed = scope.job.checkpoint.iter().flat_map(|last| &last.fed);
+        let freed = fed.find(|(_, offset)| *offset > 0);
+        let live = &scope.job.submission.live_sources;
+        if let Some((_, name)) = freed.and_then(|(freed, _)| live.iter().find(|(source, _)| source == freed))
+        {
+            return self
+                .fail(scope, format!("{cause}, and the source `{name}` no longer holds all of its input"));
+        }
+        self.manifests.forget(scope.io);
+        scope.commit(RunChange::DropCheckpoint);
+        self.restart(scope, Interruption::Failure(format!("{cause}; it replays from its beginning")));
+    }
+
+    fn leave_state(&mut self, next: State) -> Option<Box<Run>> {
+        let State::Placed(run) = std::mem::replace(&mut self.state, next) else { return None };
+        self.last_usage = run.usage.values().sum();
+        Some(run)
+    }
+
+    /// Once the new run is in the log the old one can commit nothing, so what it starts from is settled.
+    fn begin(&mut self, scope: &mut Scope) {
+        let ended = self.leave_state(State::Beginning);
+        if let (Some(run), Some(placement)) = (ended, &mut self.placement)
+            && let Some(balance) = run.balance
+        {
+            balance.hand_on(scope, &run.roster, placement);
+        }
+        self.cleanup.ended_sources.clear();
+        self.run = scope.commits.new_run();
+        scope.run = self.run;
+        scope.commits.push(scope.name, JobChange::Begin(self.run));
+        scope.then(OnCommit::Prepare);
+    }
+
+    /// Rolls the job back to its last checkpoint.
+    fn restart(&mut self, scope: &mut Scope, interruption: Interruption) {
+        self.begin(scope);
+        self.lifecycle.interrupt(scope, interruption);
+    }
+
+    fn tidy_up(&mut self, scope: &mut Scope) {
+        self.leave_state(State::Tidying(scope.io.now + TIDYING_TIMEOUT));
+        self.cancel_requests(scope.io);
+        scope.members.stop_runs(scope.io, |run| run == self.run);
+        self.cleanup.finish(scope);
+    }
+
+    /// Stops a job whose sinks have all ended or are stuck.
+    fn conclude(&mut self, scope: &mut Scope) {
+        let stuck = scope.job.sinks.values().filter(|sink| sink.ending == Some(Ending::Stuck));
+        match &stuck.map(|sink| sink.name.as_str()).collect::<Vec<_>>()[..] {
+            [] => self.stop(scope, JobState::Finished, None),
+            [first, others @ ..] => {
+                let others =
+                    if others.is_empty() { String::new() } else { format!(" (like {} more)", others.len()) };
+                let cause = format!("sink `{first}`{others} waits on a cycle of empty reads");
+                self.stop(scope, JobState::Deadlocked, Some(cause));
+            }
+        }
+    }
+
+    fn fail(&mut self, scope: &mut Scope, cause: String) {
+        scope.record(EventKind::Failure { cause: cause.clone(), fatal: true });
+        self.stop(scope, JobState::Failed, Some(cause));
+    }
+
+    fn stop(&mut self, scope: &mut Scope, state: JobState, cause: Option<String>) {
+        self.leave_state(State::Stopping);
+        self.cancel_requests(scope.io);
+        scope.commit(RunChange::Stop { state, cause, usage: self.last_usage.clone() });
+    }
+}

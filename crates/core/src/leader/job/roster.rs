@@ -1,0 +1,61 @@
+//! Who runs what in a run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::ProcessId;
+use kahn_network::placement::Seat;
+use kahn_protocol::control::Control;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use serde::{Deserialize, Serialize};
+
+use crate::io::{Io, Link};
+
+/// Workers, and each process's seat among them. It is stored after a merged manifest.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Layout {
+    pub workers: Vec<Contact>,
+    pub seats: Vec<Seat>,
+}
+
+pub(super) struct Roster {
+    run: RunId,
+    pub layout: Layout,
+    /// The workers that have processes, with their indexes in the layout.
+    pub links: BTreeMap<Link, usize>,
+    pub shards: usize,
+}
+
+impl Roster {
+    pub fn new(run: RunId, layout: Layout, links: BTreeMap<Link, usize>) -> Self {
+        let busy = BTreeSet::from_iter(layout.seats.iter().map(|seat| seat.worker as usize));
+        assert!(busy == links.values().copied().collect(), "each worker that has processes has a link");
+        Self { run, shards: BTreeSet::from_iter(&layout.seats).len(), layout, links }
+    }
+
+    pub fn worker(&self, link: Link) -> Option<Contact> {
+        self.links.get(&link).map(|&index| self.layout.workers[index])
+    }
+
+    pub fn index_of(&self, process: ProcessId) -> usize {
+        self.layout.seats[process as usize].worker as usize
+    }
+
+    pub fn host_of(&self, process: ProcessId) -> Contact {
+        self.layout.workers[self.index_of(process)]
+    }
+
+    pub fn direct(&self, io: &mut Io, directive: &Directive) {
+        self.direct_each(io, |_| Some(directive.clone()));
+    }
+
+    /// Sends each worker, by its index, a directive of its own.
+    pub fn direct_each(&self, io: &mut Io, mut directive: impl FnMut(usize) -> Option<Directive>) {
+        for (&link, &index) in &self.links {
+            if let Some(directive) = directive(index) {
+                io.send(link, Control::Direct(self.run, directive));
+            }
+        }
+    }
+}

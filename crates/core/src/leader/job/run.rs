@@ -1,0 +1,294 @@
+//! A run that is on its workers. It routes their news to its parts, and says when the run should end.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytesize::ByteSize;
+use kahn_network::ProcessId;
+use kahn_protocol::assignment::Assignment;
+use kahn_protocol::control::News;
+use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::ledger::{RunChange, SavedObject, Segment};
+use kahn_protocol::limits::START_OVERDUE;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
+use kahn_protocol::usage::Usage;
+
+use super::balance::Balance;
+use super::changes::Changes;
+use super::checkpoints::{Checkpoints, Complete};
+use super::findings::{Describer, Findings};
+use super::placement::Placement;
+use super::roster::Roster;
+use super::store_waits::StoreWaits;
+use crate::io::Link;
+use crate::leader::scope::Scope;
+
+/// A broken path usually means a dead worker, which the leader learns of a moment later.
+const PATH_GRACE: Time = 150 * MILLISECOND;
+const REPLAY_REPORT_GAP: Time = 10 * SECOND;
+const AGE_GAP: Time = SECOND;
+const CUT_OFF_CHECK_GAP: Time = SECOND;
+
+/// What a run asks of its job.
+pub(super) enum Outcome {
+    /// Every worker has restored its part.
+    Ready,
+    Checkpoint(Complete),
+    SourceEnded(ProcessId),
+    /// It cannot go on, for this reason, though another run could.
+    Broken(String),
+    /// Other jobs hold the memory that this worker should have had for it.
+    NoRoom(Contact),
+    /// No sink can get further without more memory. Other jobs hold much of that of these workers.
+    OutOfMemory(Vec<Contact>),
+    Unreadable(String),
+    Failed(String),
+    Diverged(String),
+}
+
+enum Phase {
+    /// These workers have yet to restore their parts. At that time, the job says so.
+    Starting { unready: BTreeSet<Link>, overdue_at: Time },
+    /// The job's age at some time, that time, and when the log was last told.
+    Started { age: Time, at: Time, logged_at: Time },
+}
+
+pub(super) struct Run {
+    pub roster: Roster,
+    phase: Phase,
+    placed_at: Time,
+    pub checkpoints: Checkpoints,
+    pub changes: Changes,
+    pub findings: Findings,
+    pub store_waits: StoreWaits,
+    /// `None` until it has started.
+    pub balance: Option<Balance>,
+    pub usage: BTreeMap<Link, Usage>,
+    /// Two workers that have lost each other, and when to act on it.
+    broken_path: Option<([Contact; 2], Time)>,
+    replay_report_at: Time,
+    cut_off_check_at: Time,
+}
+
+/// Commits a worker's output, unless an earlier leader has.
+pub(super) fn save(scope: &mut Scope, output: SavedObject) {
+    let is_new = |segment: &Segment| scope.job.sinks[&segment.sink].position.bytes < segment.to.bytes;
+    if output.segments.iter().any(is_new) {
+        scope.commit(RunChange::Save(output));
+    }
+}
+
+impl Run {
+    pub fn new(scope: &Scope, roster: Roster) -> Self {
+        let (now, processes) = (scope.io.now, roster.layout.seats.len());
+        Self {
+            phase: Phase::Starting {
+                unready: roster.links.keys().copied().collect(),
+                overdue_at: now + START_OVERDUE,
+            },
+            placed_at: now,
+            checkpoints: Checkpoints::new(roster.links.len(), processes),
+            changes: Changes::default(),
+            findings: Findings::new(processes, scope.job.stall.clone()),
+            store_waits: StoreWaits::default(),
+            balance: None,
+            usage: BTreeMap::new(),
+            broken_path: None,
+            replay_report_at: now,
+            cut_off_check_at: now,
+            roster,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        matches!(self.phase, Phase::Started { .. })
+    }
+
+    /// Has the workers go. Those that have been told so by an earlier leader know the job's age.
+    pub fn start(&mut self, scope: &mut Scope, placement: &Placement, age: Option<Time>) {
+        let (now, job) = (scope.io.now, scope.job);
+        self.changes.tell_source_ends(scope, &self.roster, placement.graph());
+        // A date that is behind would have paced sources wait until it reached them again.
+        let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
+        let age = age.unwrap_or((by_date * 1e9) as Time);
+        self.phase = Phase::Started { age, at: now, logged_at: now };
+        self.roster.direct(scope.io, &Directive::Go(age));
+        self.checkpoints.start(now);
+        self.balance = Some(Balance::new(now, placement, &self.roster, now - self.placed_at));
+        tracing::debug!("all workers of {} have restored their part", scope.name);
+    }
+
+    /// Brings every worker up to what any of them was told by an earlier leader.
+    pub fn adopt(&mut self, scope: &mut Scope, assignment: &Assignment) {
+        let committed = scope.job.checkpoint.as_ref().filter(|last| last.run == scope.run);
+        self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.wave));
+        assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
+    }
+
+    pub fn take_news(
+        &mut self,
+        scope: &mut Scope,
+        placement: &Placement,
+        link: Link,
+        news: News,
+    ) -> Option<Outcome> {
+        let (now, worker, graph) = (scope.io.now, self.roster.worker(link)?, placement.graph());
+        let name = |process: ProcessId| graph.process(process).name.clone();
+        match news {
+            News::Ready => {
+                let Phase::Starting { unready, .. } = &mut self.phase else { return None };
+                return (unready.remove(&link) && unready.is_empty()).then_some(Outcome::Ready);
+            }
+            News::NoRoom if !self.is_started() => return Some(Outcome::NoRoom(worker)),
+            News::NoRoom => {}
+            News::Unreadable(error) => return Some(Outcome::Unreadable(error)),
+            News::Output(output, ended) => {
+                self.checkpoints.note_output();
+                self.log_age(scope);
+                if let Some(output) = output {
+                    self.store_waits.note_output(now);
+                    save(scope, output);
+                }
+                for (sink, at, ending) in
+                    ended.into_iter().filter(|(sink, ..)| scope.job.sinks[sink].ending.is_none())
+                {
+                    self.changes.commit_after_survey(RunChange::EndSink { sink, at, ending }, None);
+                }
+            }
+            News::Part(part) => {
+                return self.checkpoints.take_part(scope.run, link, part).map(Outcome::Checkpoint);
+            }
+            News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
+            News::PeerLost(peer) => {
+                self.broken_path
+                    .get_or_insert(([worker, self.roster.layout.workers[peer as usize]], now + PATH_GRACE));
+            }
+            News::Hung(process) => {
+                let cause = format!("process `{}` on {} doesn't return", name(process), worker.address);
+                scope.record_stall(vec![name(process)], cause);
+            }
+            News::StoreWait(wait) => {
+                let (process, cause) = self.store_waits.note(now, link, worker, wait)?;
+                self.findings.record_stall(scope, process.map(name).into_iter().collect(), cause);
+            }
+        }
+        None
+    }
+
+    fn take_notice(
+        &mut self,
+        scope: &mut Scope,
+        placement: &Placement,
+        link: Link,
+        notice: Notice,
+    ) -> Option<Outcome> {
+        let (now, graph) = (scope.io.now, placement.graph());
+        let name = |process: ProcessId| graph.process(process).name.clone();
+        match notice {
+            Notice::Failed(process, error) => {
+                return Some(Outcome::Failed(format!("process `{}` failed: {error}", name(process))));
+            }
+            Notice::Diverged(sink) => {
+                let cause =
+                    format!("on replay, sink `{}` did not get the bytes that it has saved", name(sink));
+                return Some(Outcome::Diverged(cause));
+            }
+            Notice::OutOfMemory => {
+                let crowded = scope.members.get(link).filter(|member| member.is_crowded(scope.run));
+                return Some(Outcome::OutOfMemory(
+                    crowded.map(|member| member.contact()).into_iter().collect(),
+                ));
+            }
+            Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
+            Notice::Spoiled(checkpoint) => {
+                if self.checkpoints.abandon(now, checkpoint) {
+                    self.roster.direct(scope.io, &Directive::Abandon(checkpoint));
+                }
+            }
+            Notice::Replaying(sink, bytes) if now >= self.replay_report_at => {
+                self.replay_report_at = now + REPLAY_REPORT_GAP;
+                let (sink, bytes) = (name(sink), ByteSize(bytes));
+                let cause = format!(
+                    "the job is replaying from its checkpoint: sink `{sink}` is {bytes} short of what it has saved"
+                );
+                scope.record_stall(vec![sink], cause);
+            }
+            Notice::Replaying(..) => {}
+            Notice::Over(processes) => self.findings.note_over(now, &processes),
+            Notice::Finding(finding) => {
+                let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
+                self.findings.take(scope, &describe, placement.classes(), finding);
+            }
+            Notice::Surveyed(survey) => self.changes.take_survey(scope, graph, survey),
+            Notice::Load(load) => self.balance.as_mut()?.take_load(scope, &mut self.checkpoints, load),
+        }
+        None
+    }
+
+    fn log_age(&mut self, scope: &mut Scope) {
+        if let Phase::Started { age, at, logged_at } = &mut self.phase
+            && scope.io.now >= *logged_at + AGE_GAP
+        {
+            *logged_at = scope.io.now;
+            scope.commit(RunChange::Aged((*age + (scope.io.now - *at)) as f64 / 1e9));
+        }
+    }
+
+    /// The weight in each process's queues, as last measured.
+    pub fn queued(&self) -> impl Iterator<Item = u64> {
+        self.balance.iter().flat_map(Balance::queued)
+    }
+
+    /// An audit takes no checkpoints, and is neither stopped nor balanced.
+    pub fn advance(&mut self, scope: &mut Scope, placement: &Placement, is_audit: bool) -> Option<Outcome> {
+        let (now, graph) = (scope.io.now, placement.graph());
+        if let Some(([from, to], _)) = self.broken_path.filter(|(_, due)| now >= *due) {
+            scope.health.blame_path(now, self.placed_at, [from.id, to.id]);
+            return Some(Outcome::Broken(format!(
+                "worker {} cannot reach worker {}",
+                from.address, to.address
+            )));
+        }
+        if let Some(cause) = self.cut_off_worker(scope, placement) {
+            return Some(Outcome::Broken(cause));
+        }
+        if let Phase::Starting { unready, overdue_at } = &mut self.phase {
+            if let Some(late) =
+                unready.first().filter(|_| now >= *overdue_at).and_then(|&link| self.roster.worker(link))
+            {
+                *overdue_at = NEVER;
+                scope.record_stall(
+                    vec![],
+                    format!("worker {} is still opening or restoring its processes", late.address),
+                );
+            }
+            return None;
+        }
+        if !is_audit {
+            while let Some(directive) = self.checkpoints.due(now) {
+                self.roster.direct(scope.io, &directive);
+            }
+            self.changes.advance(scope, &self.roster, graph);
+            if let Some(balance) = self.balance.as_mut().filter(|_| scope.job.options.balance) {
+                balance.advance(scope, &self.roster, graph);
+            }
+        }
+        let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
+        self.findings.advance(scope, &describe).map(Outcome::OutOfMemory)
+    }
+
+    /// Says so, if the store doesn't answer one of the run's workers, and the job could go on without it.
+    fn cut_off_worker(&mut self, scope: &Scope, placement: &Placement) -> Option<String> {
+        if scope.io.now < self.cut_off_check_at {
+            return None;
+        }
+        self.cut_off_check_at = scope.io.now + CUT_OFF_CHECK_GAP;
+        let is_cut_off = |link: &&Link| {
+            self.roster.worker(**link).is_some_and(|worker| scope.health.is_cut_off(worker.id))
+        };
+        let cause =
+            self.roster.links.keys().filter(is_cut_off).find_map(|&link| self.store_waits.cause_on(link))?;
+        placement.check(scope, Placement::candidates(scope, false), self.queued()).ok()?;
+        Some(cause.to_owned())
+    }
+}

@@ -1,0 +1,83 @@
+//! What a run waits for the store to do, and whether that keeps it from saving.
+
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
+use kahn_protocol::control::StoreWait;
+use kahn_protocol::ledger::{JobChange, JournalTrouble};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{SECOND, Time};
+
+use crate::io::Link;
+use crate::leader::scope::Scope;
+
+/// A job that has saved output this lately is not paused, whatever else of it waits.
+const STILLNESS: Time = 3 * SECOND;
+/// A worker whose last wait was longer ago has a new stall.
+const CALM: Time = 7 * SECOND;
+/// A journal's writer that has not repeated its trouble for this long has died.
+const JOURNAL_TROUBLE_LIFE: Time = 8 * SECOND;
+
+#[derive(Default)]
+pub(super) struct StoreWaits {
+    /// Those that last: the processes that wait, and the cause in words.
+    open: BTreeMap<Link, (Vec<ProcessId>, String)>,
+    reported_at: BTreeMap<Link, Time>,
+    moving_until: Time,
+    /// The date of the journal's trouble that was last seen in the log, and when it lapses.
+    journal: Option<(f64, Time)>,
+}
+
+impl StoreWaits {
+    pub fn cause_for(&self, process: ProcessId) -> Option<&str> {
+        self.open.values().find(|(processes, _)| processes.contains(&process)).map(|(_, cause)| &**cause)
+    }
+
+    pub fn cause_on(&self, link: Link) -> Option<&str> {
+        self.open.get(&link).map(|(_, cause)| &**cause)
+    }
+
+    pub fn note_output(&mut self, now: Time) {
+        self.moving_until = now + STILLNESS;
+    }
+
+    /// If this begins a stall, returns a process that waits, and the cause.
+    pub fn note(
+        &mut self,
+        now: Time,
+        link: Link,
+        worker: Contact,
+        wait: Option<StoreWait>,
+    ) -> Option<(Option<ProcessId>, String)> {
+        self.open.remove(&link);
+        let StoreWait { processes, task, error } = wait?;
+        let error = error.map(|error| format!(": {error}")).unwrap_or_default();
+        let stall = (
+            processes.first().copied(),
+            format!("worker {} waits for the store to {task}{error}", worker.address),
+        );
+        self.open.insert(link, (processes, stall.1.clone()));
+        self.reported_at.insert(link, now).is_none_or(|last| now >= last + CALM).then_some(stall)
+    }
+
+    /// Why the job saves nothing, if the store is the reason.
+    pub fn hindrance(&mut self, scope: &mut Scope) -> Option<String> {
+        let unwritten = self.journal_trouble(scope);
+        let cause = self.open.values().next().map(|(_, cause)| cause.clone()).or(unwritten);
+        cause.filter(|_| scope.io.now >= self.moving_until)
+    }
+
+    fn journal_trouble(&mut self, scope: &mut Scope) -> Option<String> {
+        let JournalTrouble { source, cause, time } = scope.job.journal_trouble.as_ref()?;
+        self.journal.take_if(|(date, _)| date != time);
+        let (_, lapses_at) = self.journal.get_or_insert((*time, scope.io.now + JOURNAL_TROUBLE_LIFE));
+        if scope.io.now < *lapses_at {
+            return Some(format!("for the source `{source}`, {cause}"));
+        }
+        // So that no later leader believes it anew.
+        if std::mem::take(lapses_at) > 0 {
+            scope.commits.push(scope.name, JobChange::JournalTrouble(None));
+        }
+        None
+    }
+}

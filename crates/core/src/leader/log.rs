@@ -1,0 +1,282 @@
+//! The leader's side of the log: it appends changes in batches, reads what others have appended, and keeps
+//! the log short.
+
+use std::collections::BTreeSet;
+
+use kahn_network::ProcessId;
+use kahn_protocol::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
+use kahn_protocol::limits::{HEARTBEAT, IDLE_HEARTBEAT, LEADER_DOUBT, STALL};
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, Time};
+
+use crate::io::{Io, Link, Reply, Request, Requests, Ticket};
+use crate::latency::Latency;
+
+/// The least time between appends, and between looks for what clients have appended.
+const APPEND_GAP: Time = 5 * MILLISECOND;
+const READ_GAP: Time = 25 * MILLISECOND;
+/// Changes that nothing waits for are gathered for four times what the log takes to answer, up to this.
+const LONGEST_GAP: Time = 100 * MILLISECOND;
+/// A longer record would go to the object store, whose stalls would then look like the leader's death.
+const RECORD_BYTES: usize = 192 << 10;
+/// The log is compacted after this many records or bytes.
+const COMPACT_RECORDS: u64 = 256;
+const COMPACT_BYTES: usize = 2 << 20;
+/// A chapter is closed once it has this many segments and names, or fewer if its job has stopped.
+const CHAPTER_ITEMS: usize = 4000;
+const LAST_CHAPTER_ITEMS: usize = 50;
+
+/// What a run does once its changes are in the log.
+pub(super) enum OnCommit {
+    /// The run has begun.
+    Prepare,
+    /// A true deadlock is reported, so its members may stop.
+    Stick(Vec<ProcessId>),
+    /// A checkpoint is committed, which needs these objects.
+    FollowCheckpoint(BTreeSet<String>),
+    /// A worker need not keep its news up to this number.
+    Acknowledge(Link, u64),
+}
+
+/// What has yet to be appended.
+pub(super) struct Commits {
+    changes: Vec<Change>,
+    actions: Vec<(RunId, OnCommit)>,
+    /// Something waits for them.
+    is_urgent: bool,
+    last_run: RunId,
+}
+
+impl Commits {
+    pub fn new_run(&mut self) -> RunId {
+        self.last_run += 1;
+        self.last_run
+    }
+
+    pub fn push(&mut self, job: &str, change: JobChange) {
+        self.changes.push(Change::Job(job.to_owned(), change));
+    }
+
+    /// Drops what a job's runs have yet to append. Changes go by name, so they would otherwise fall on
+    /// whatever has been submitted under that name since.
+    pub fn withdraw(&mut self, job: &str) {
+        self.changes.retain(|change| !matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::InRun(..)) if name == job));
+    }
+
+    /// Has a run told when everything that has been pushed so far is in the log.
+    pub fn then(&mut self, run: RunId, action: OnCommit) {
+        self.is_urgent |= !matches!(action, OnCommit::Acknowledge(..));
+        self.actions.push((run, action));
+    }
+
+    /// As many changes as fit in a record, and at least one. The actions go with the last.
+    fn take(&mut self) -> (Vec<Change>, Vec<(RunId, OnCommit)>) {
+        let mut bytes = 0;
+        let overflow = self.changes.iter().position(|change| {
+            bytes += ledger::encode(change).len();
+            bytes > RECORD_BYTES
+        });
+        let count = overflow.map_or(self.changes.len(), |count| count.max(1));
+        // A job's last endings have had no survey, so a stop must find all of them in the log or none.
+        let is_ending = |change: &&Change| {
+            matches!(change, Change::Job(_, JobChange::InRun(_, RunChange::EndSink { .. })))
+        };
+        let endings = self.changes[count..].iter().take_while(is_ending).count();
+        let taken = self.changes.drain(..count + endings).collect();
+        self.is_urgent = !self.changes.is_empty();
+        (taken, if self.is_urgent { vec![] } else { std::mem::take(&mut self.actions) })
+    }
+}
+
+enum Purpose {
+    Append(Record, Vec<(RunId, OnCommit)>),
+    Read,
+    Compact,
+    Chapter(String, JobChange),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Idle,
+    /// Somebody else may have appended.
+    MustRead,
+    /// An append or a read has been under way since then.
+    Busy(Time),
+    /// The log cannot be understood.
+    Broken,
+}
+
+pub(super) struct Log {
+    contact: Contact,
+    ledger: Ledger,
+    commits: Commits,
+    requests: Requests<Purpose>,
+    state: State,
+    latency: Latency,
+    /// For how long the log has just kept the leader waiting, and why.
+    outage: Option<(Time, String)>,
+    appended_at: Time,
+    read_at: Time,
+    compacted_index: u64,
+    bytes_since_compaction: usize,
+}
+
+impl Log {
+    pub fn new(contact: Contact, ledger: Ledger, io: &Io) -> Self {
+        Self {
+            contact,
+            commits: Commits {
+                changes: vec![],
+                actions: vec![],
+                is_urgent: false,
+                last_run: ledger.last_run,
+            },
+            // What earlier leaders left is unknown, so a leader that soon falls must not leave it to grow.
+            compacted_index: ledger.index - ledger.index % COMPACT_RECORDS,
+            ledger,
+            requests: Requests::default(),
+            state: State::Idle,
+            latency: Latency::default(),
+            outage: None,
+            appended_at: io.now.saturating_sub(APPEND_GAP),
+            read_at: io.now,
+            bytes_since_compaction: 0,
+        }
+    }
+
+    /// The committed state.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn split(&mut self) -> (&Ledger, &mut Commits) {
+        (&self.ledger, &mut self.commits)
+    }
+
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.requests.owns(ticket)
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.state == State::Broken || self.ledger.leader != Some(self.contact)
+    }
+
+    /// A log that is always slow would be no quicker for another leader.
+    pub fn is_answering(&self, now: Time) -> bool {
+        !matches!(self.state, State::Busy(since) if now >= since + LEADER_DOUBT.max(2 * self.latency.timeout()))
+    }
+
+    pub fn take_outage(&mut self) -> Option<(Time, String)> {
+        self.outage.take()
+    }
+
+    /// Returns when it next has something to do.
+    pub fn advance(&mut self, io: &mut Io, has_heartbeat: bool) -> Time {
+        let retry_at = self.requests.retry(io);
+        if matches!(self.state, State::Busy(_)) || self.is_deposed() {
+            return retry_at;
+        }
+        let gap = (4 * self.latency.mean()).clamp(APPEND_GAP, LONGEST_GAP);
+        let read_at = self.read_at + READ_GAP.max(2 * gap);
+        let append_at = self.appended_at
+            + match &self.commits {
+                Commits { is_urgent: true, .. } => APPEND_GAP,
+                Commits { changes, .. } if !changes.is_empty() => gap,
+                _ if has_heartbeat => HEARTBEAT,
+                _ => IDLE_HEARTBEAT,
+            };
+        let index = self.ledger.index + 1;
+        if self.state == State::Idle && io.now >= append_at {
+            let (changes, actions) = self.commits.take();
+            let record = Record { author: self.contact.id, time: io.unix, changes };
+            let bytes = ledger::encode(&record);
+            self.bytes_since_compaction += bytes.len();
+            self.requests.ask(io, Request::Append { index, record: bytes }, Purpose::Append(record, actions));
+            self.appended_at = io.now;
+        } else if self.state == State::MustRead || io.now >= read_at {
+            self.requests.ask(io, Request::ReadLog { from: index }, Purpose::Read);
+        } else {
+            return append_at.min(read_at).min(retry_at);
+        }
+        self.state = State::Busy(io.now);
+        retry_at
+    }
+
+    /// Returns the actions that are now due.
+    pub fn take_answer(
+        &mut self,
+        io: &mut Io,
+        ticket: Ticket,
+        result: Result<Reply, String>,
+    ) -> Vec<(RunId, OnCommit)> {
+        let Some((purpose, reply)) = self.requests.answer(io, ticket, result) else { return vec![] };
+        if let (Purpose::Append(..) | Purpose::Read, State::Busy(since)) = (&purpose, self.state) {
+            (self.state, self.read_at) = (State::Idle, io.now);
+            match io.now - since {
+                length @ STALL.. => self.outage = Some((length, "the log answers again".into())),
+                length => self.latency.note(length),
+            }
+        }
+        match (purpose, reply) {
+            (Purpose::Append(record, actions), Reply::Appended(true)) => {
+                self.ledger.apply(&record);
+                self.tidy(io);
+                return actions;
+            }
+            // A client has taken the index, or a new leader has. Reading tells which.
+            (Purpose::Append(record, actions), _) => {
+                self.commits.changes.splice(..0, record.changes);
+                self.commits.actions.splice(..0, actions);
+                self.commits.is_urgent = true;
+                (self.state, self.appended_at) =
+                    (State::MustRead, self.appended_at.saturating_sub(APPEND_GAP));
+            }
+            (Purpose::Read, Reply::Tail(tail)) => {
+                if let Err(error) = self.ledger.catch_up(&tail) {
+                    tracing::error!("{error:#}");
+                    self.state = State::Broken;
+                }
+            }
+            (Purpose::Chapter(job, change), _) => self.commits.push(&job, change),
+            _ => {}
+        }
+        vec![]
+    }
+
+    fn tidy(&mut self, io: &mut Io) {
+        let is_closing = |change: &Change| matches!(change, Change::Job(_, JobChange::CloseChapter { .. }));
+        if self.requests.pending().next().is_some() || self.commits.changes.iter().any(is_closing) {
+            return;
+        }
+        if self.ledger.index >= self.compacted_index + COMPACT_RECORDS
+            || self.bytes_since_compaction >= COMPACT_BYTES
+        {
+            (self.compacted_index, self.bytes_since_compaction) = (self.ledger.index, 0);
+            let request =
+                Request::Compact { index: self.ledger.index, snapshot: ledger::encode(&self.ledger) };
+            return self.requests.ask(io, request, Purpose::Compact);
+        }
+        for (name, job) in &self.ledger.jobs {
+            let recent = &job.recent;
+            let items = recent.outputs.iter().map(|output| output.segments.len() + 2).sum::<usize>()
+                + 8 * recent.events.len();
+            if items >= if job.state.has_stopped() { LAST_CHAPTER_ITEMS } else { CHAPTER_ITEMS } {
+                let object =
+                    format!("{}/chapters/{:x}-{}", job.submission.folder, self.contact.id, io.number());
+                let bytes = ledger::encode(recent);
+                let change = JobChange::CloseChapter {
+                    extent: Extent::whole(object.clone(), &bytes),
+                    first_output: recent.first_output,
+                    first_event: recent.first_event,
+                    outputs: recent.outputs.len(),
+                    events: recent.events.len(),
+                };
+                self.requests.ask(
+                    io,
+                    Request::Put { name: object, chunks: vec![bytes] },
+                    Purpose::Chapter(name.clone(), change),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A run's news for the leader, and how long each piece is kept to be told again to another.
+
+use kahn_protocol::control::News;
+use kahn_protocol::directive::Notice;
+use kahn_protocol::finding::Finding;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Keep {
+    /// It answers a question, or is repeated while it is true.
+    Not,
+    UntilCommitted,
+    /// Until a checkpoint after this one is ordered.
+    ForCheckpoint(u64),
+    /// It is part of the run's state.
+    Always,
+}
+
+fn keep(news: &News) -> Keep {
+    match news {
+        News::Output(Some(_), _) | News::Hung(_) => Keep::UntilCommitted,
+        News::Part(part) => Keep::ForCheckpoint(part.wave),
+        News::StoreWait(_) => Keep::Not,
+        News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
+        News::Notice(Notice::Load(_) | Notice::Surveyed(_) | Notice::Replaying(..)) => Keep::Not,
+        News::Notice(Notice::Finding(Finding::Deadlock(_) | Finding::Parked { .. })) => Keep::Not,
+        News::Notice(Notice::Finding(Finding::Held { .. } | Finding::Why(..))) => Keep::Not,
+        News::Notice(Notice::Finding(_)) => Keep::UntilCommitted,
+        _ => Keep::Always,
+    }
+}
+
+/// Whether the worker waits to hear that what follows from this news is in the log.
+pub(crate) fn awaits_commit(news: &News) -> bool {
+    keep(news) == Keep::UntilCommitted
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    last_number: u64,
+    unsent: Vec<(u64, News)>,
+    kept: Vec<(u64, News)>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, news: News) {
+        match news {
+            // Endings reach the log later than the output before them.
+            News::Output(output @ Some(_), ended) if !ended.is_empty() => {
+                self.push(News::Output(output, vec![]));
+                self.push(News::Output(None, ended));
+            }
+            news => {
+                self.last_number += 1;
+                self.unsent.push((self.last_number, news));
+            }
+        }
+    }
+
+    pub fn take_unsent(&mut self) -> Vec<(u64, News)> {
+        self.kept.extend(self.unsent.iter().filter(|(_, news)| keep(news) != Keep::Not).cloned());
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// There is a new link, on which all that is kept goes first.
+    pub fn rewind(&mut self) {
+        self.take_unsent();
+        self.unsent = std::mem::take(&mut self.kept);
+    }
+
+    pub fn note_committed(&mut self, last: u64) {
+        self.kept.retain(|(number, news)| *number > last || !awaits_commit(news));
+    }
+
+    pub fn note_checkpoint(&mut self, ordered: u64) {
+        self.kept.retain(|(_, news)| !matches!(keep(news), Keep::ForCheckpoint(of) if of < ordered));
+    }
+}

@@ -1,0 +1,74 @@
+//! All that a worker should be doing in a run.
+
+use std::collections::BTreeSet;
+
+use kahn_network::ProcessId;
+use serde::{Deserialize, Serialize};
+
+use crate::directive::Directive;
+
+/// What the directives of a run add up to. A worker passes on to its shards only those that change it, so any
+/// may be repeated. A new leader merges the workers' assignments, and sends all of them the result.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    is_started: bool,
+    /// The latest [`Directive::Checkpoint`], and its number.
+    checkpoint: Option<(u64, Directive)>,
+    urged: u64,
+    abandoned: u64,
+    stuck: BTreeSet<ProcessId>,
+    has_source_ends: bool,
+}
+
+impl Assignment {
+    /// Returns whether the directive is new. A question always is.
+    pub fn apply(&mut self, directive: &Directive) -> bool {
+        let raise = |known: &mut u64, number: u64| std::mem::replace(known, number.max(*known)) < number;
+        match directive {
+            Directive::Go(_) => !std::mem::replace(&mut self.is_started, true),
+            Directive::EndSourcesAt(_) => !std::mem::replace(&mut self.has_source_ends, true),
+            Directive::Checkpoint { wave, .. } if *wave <= self.last_checkpoint() => false,
+            Directive::Checkpoint { wave, .. } => {
+                self.checkpoint = Some((*wave, directive.clone()));
+                true
+            }
+            Directive::Urge(number) => raise(&mut self.urged, *number),
+            Directive::Abandon(number) => raise(&mut self.abandoned, *number),
+            Directive::Stick(processes) => {
+                let known = self.stuck.len();
+                self.stuck.extend(processes);
+                self.stuck.len() > known
+            }
+            _ => true,
+        }
+    }
+
+    /// The number of the latest checkpoint that was ordered, or 0.
+    pub fn last_checkpoint(&self) -> u64 {
+        self.checkpoint.as_ref().map_or(0, |(number, _)| *number)
+    }
+
+    /// Whether that checkpoint has been given up.
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned >= self.last_checkpoint()
+    }
+
+    /// Adds what another worker of the run has been told.
+    pub fn merge(&mut self, other: &Self) {
+        for directive in other.directives() {
+            self.apply(&directive);
+        }
+    }
+
+    /// The directives that bring any worker up to date, but for the start and the sources' ends, which follow
+    /// from the log.
+    pub fn directives(&self) -> Vec<Directive> {
+        let mut directives = Vec::from_iter(self.checkpoint.iter().map(|(_, order)| order.clone()));
+        directives.extend((self.urged > 0).then_some(Directive::Urge(self.urged)));
+        directives.extend((self.abandoned > 0).then_some(Directive::Abandon(self.abandoned)));
+        if !self.stuck.is_empty() {
+            directives.push(Directive::Stick(self.stuck.iter().copied().collect()));
+        }
+        directives
+    }
+}

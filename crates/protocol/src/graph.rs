@@ -1,0 +1,33 @@
+//! The stored form of a job's resolved graph, with which a leader needs none of the job's kinds.
+
+use bytes::Bytes;
+use kahn_network::Graph;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Extent;
+
+/// The version of the format. Raise it whenever [`Graph`] changes.
+const GRAPH_VERSION: u8 = 1;
+
+/// Where a graph is stored, and how large it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredGraph {
+    /// What [`encode`] made of it.
+    pub extent: Extent,
+    /// How many processes it has.
+    pub processes: u64,
+    /// How many channels it has.
+    pub channels: u64,
+}
+
+/// The version, and then the graph as MessagePack.
+pub fn encode(graph: &Graph) -> Bytes {
+    let mut bytes = vec![GRAPH_VERSION];
+    rmp_serde::encode::write(&mut bytes, graph).expect("a vector has room");
+    bytes.into()
+}
+
+/// `None` if another version wrote it. The graph must then be resolved from the network again.
+pub fn decode(bytes: &[u8]) -> Option<Graph> {
+    rmp_serde::from_slice(bytes.strip_prefix(&[GRAPH_VERSION])?).ok()
+}

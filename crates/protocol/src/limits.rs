@@ -1,0 +1,55 @@
+//! The time limits that must keep an order, with that order asserted.
+//!
+//! None depends on the size of the cluster. Where a limit is a floor, measured latency can raise it.
+
+use crate::time::{MILLISECOND, SECOND, Time};
+
+/// How often the leader and each worker show that they are alive. The leader also does so in the log.
+pub const HEARTBEAT: Time = 500 * MILLISECOND;
+/// After this long without a heartbeat, the standby starts to read the log.
+pub const LEADER_DOUBT: Time = SECOND;
+/// A leader that refuses connections may be replaced once it has written nothing to the log for this long.
+pub const LOG_SILENCE_IF_REFUSED: Time = SECOND;
+/// The same, for a leader that is silent.
+pub const LOG_SILENCE: Time = 1800 * MILLISECOND;
+/// The other workers leave the standby this long to take over.
+pub const STANDBY_HEAD_START: Time = 2500 * MILLISECOND;
+/// A worker or a leader that is silent for this long is given up. It is a floor.
+pub const SILENCE: Time = 3 * SECOND;
+/// The most to which irregular heartbeats can raise [`SILENCE`].
+pub const LONGEST_SILENCE: Time = 9 * SECOND;
+/// A leader that invites others to take over writes to the log only this often.
+pub const IDLE_HEARTBEAT: Time = 7 * SECOND;
+/// Clients take a leader that has written nothing for this long to be gone.
+pub const LEADER_ABSENCE: Time = 10 * SECOND;
+/// A worker that has had no leader for this long drops its runs, as nothing that they save is committed.
+pub const ORPHAN_TIMEOUT: Time = 30 * SECOND;
+
+/// A request to the store that takes this long is reported.
+pub const STORE_OVERDUE: Time = 3 * SECOND;
+/// A worker is cut off from the store once, for this much longer, it has had no answer while others had. It is a floor.
+pub const STORE_CUT_OFF: Time = 5 * SECOND;
+/// A run that has not started after this long says which worker it waits for.
+pub const START_OVERDUE: Time = 4 * SECOND;
+/// By now, a sink that waits on something which doesn't move has said so.
+pub const STALL: Time = 5 * SECOND;
+
+/// A path between two live workers that is dead for this long ends their run.
+pub const PATH_TIMEOUT: Time = 16 * SECOND;
+/// How long a connection between two workers may take to open.
+pub const DIAL_TIMEOUT: Time = 60 * SECOND;
+
+const _: () = {
+    assert!(2 * HEARTBEAT <= LEADER_DOUBT && 2 * HEARTBEAT <= LOG_SILENCE_IF_REFUSED);
+    // The standby has watched the log for long enough by the time that it may claim, and claims first.
+    assert!(LOG_SILENCE_IF_REFUSED <= LOG_SILENCE && LEADER_DOUBT + LOG_SILENCE < SILENCE);
+    assert!(SILENCE < LEADER_DOUBT + STANDBY_HEAD_START);
+    // Any worker can take over between two idle heartbeats, and clients still see a leader.
+    assert!(LEADER_DOUBT + STANDBY_HEAD_START + LOG_SILENCE < IDLE_HEARTBEAT);
+    assert!(IDLE_HEARTBEAT < LEADER_ABSENCE);
+    // A dead worker is found by its heartbeats, before its peers blame their paths or drop their runs.
+    assert!(SILENCE < LONGEST_SILENCE && LONGEST_SILENCE < PATH_TIMEOUT);
+    assert!(PATH_TIMEOUT < ORPHAN_TIMEOUT && PATH_TIMEOUT < DIAL_TIMEOUT);
+    // A stall finds its true cause already known.
+    assert!(STORE_OVERDUE < STALL && START_OVERDUE < STALL && SILENCE < STALL);
+};
