@@ -1,8 +1,38 @@
 //! The rules of the journal of antennas' samples, without I/O.
+//!
+//! Each antenna has three **holders**, which keep its samples on their own disks, in **blocks** of a tenth of a
+//! second. A holder to which the antenna sends is a **listener**. The first holder is the **owner**.
+//!
+//! 1. A [`Listener`] puts frames in order, and gives its [`Holder`] a **draft** of each block. That needs no agreement.
+//! 2. The owner joins the three drafts, and **seals** the block: all three sync it, with a record of its checksum.
+//! 3. The block is then **released**. A [`Reader`] can have it, and it never changes.
+//!
+//! An [`Epoch`] names the holders from some block on. Only a change of epoch is written to the log.
+//!
+//! The network, the log and the disk are reached through [`World`], and time through tokio's clock, so a simulation
+//! runs this very code.
 
 #![forbid(unsafe_code)]
 
 pub mod assembler;
+mod block;
+mod epoch;
+mod holder;
+mod listener;
+mod message;
+mod planted;
+mod reader;
+#[cfg(test)]
+mod sim;
+mod world;
+
+pub use block::{BLOCK_TIME, Block, Content, Digest};
+pub use epoch::{Epoch, Member};
+pub use holder::{Holder, Label, Plan};
+pub use listener::{Draft, Listener};
+pub use message::{HolderStatus, Reply, Request, StationStatus};
+pub use reader::Reader;
+pub use world::{Cluster, Notice, Place, World};
 
 /// An antenna's number in its packets.
 pub type Station = u16;

@@ -167,6 +167,11 @@ impl Held {
         missing
     }
 
+    /// Whether all of these positions can be journalled.
+    pub fn is_ready(&self, positions: Range<u64>) -> bool {
+        positions.end <= self.settled || positions.end <= self.last_end && self.missing(positions).is_empty()
+    }
+
     /// What can be journalled of these positions, from their start, with about `most` bytes of samples.
     ///
     /// A frame that came before its turn waits for that, since the right one for its time may still come.

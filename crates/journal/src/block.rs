@@ -1,0 +1,111 @@
+//! A tenth of a second of one antenna.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::assembler::Rate;
+
+/// A block's number: tenths of a second since the Unix epoch, whatever the sample rate.
+pub type Block = u64;
+
+const BLOCKS_PER_SECOND: u64 = 10;
+/// How long a block lasts.
+pub const BLOCK_TIME: Duration = Duration::from_millis(1000 / BLOCKS_PER_SECOND);
+
+impl Rate {
+    /// A block's positions in an antenna's stream.
+    pub fn positions(self, block: Block) -> Range<u64> {
+        let start =
+            |block| 2 * (u128::from(block) * u128::from(self.0)).div_ceil(BLOCKS_PER_SECOND.into()) as u64;
+        start(block)..start(block + 1)
+    }
+
+    /// The block that has a position.
+    pub fn block(self, position: u64) -> Block {
+        (u128::from(position / 2) * u128::from(BLOCKS_PER_SECOND) / u128::from(self.0)) as Block
+    }
+}
+
+/// What tells one version of a block from another. A block that is all gap has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// The block's bytes, gaps included.
+    pub length: u32,
+    /// Of the samples and the gaps.
+    pub checksum: u32,
+    /// In order.
+    pub gaps: Box<[Range<u32>]>,
+}
+
+impl Digest {
+    pub(crate) fn gap_bytes(&self) -> u32 {
+        self.gaps.iter().map(|gap| gap.end - gap.start).sum()
+    }
+}
+
+/// One version of a block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Content {
+    /// Which.
+    pub digest: Digest,
+    /// With zeros in the gaps.
+    pub samples: Bytes,
+}
+
+impl Content {
+    pub(crate) fn new(samples: Bytes, gaps: Box<[Range<u32>]>) -> Self {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&samples);
+        gaps.iter().flat_map(|gap| [gap.start, gap.end]).for_each(|edge| hasher.update(&edge.to_le_bytes()));
+        Self { digest: Digest { length: samples.len() as u32, checksum: hasher.finalize(), gaps }, samples }
+    }
+
+    /// The bytes in these ranges, back to back.
+    pub(crate) fn gather(&self, ranges: &[Range<u32>]) -> Option<Bytes> {
+        let slices = ranges.iter().map(|range| self.samples.get(range.start as usize..range.end as usize));
+        Some(slices.collect::<Option<Vec<_>>>()?.concat().into())
+    }
+
+    /// The version that has what [`Content::gather`] took from another in place of this one's gaps.
+    pub(crate) fn patched(&self, mut patch: &[u8], gaps_left: Box<[Range<u32>]>) -> Option<Self> {
+        let mut samples = self.samples.to_vec();
+        for gap in &self.digest.gaps {
+            let place = samples.get_mut(gap.start as usize..gap.end as usize)?;
+            place.copy_from_slice(patch.split_off(..place.len())?);
+        }
+        Some(Self::new(samples.into(), gaps_left))
+    }
+}
+
+/// What two lists of gaps have in common.
+pub(crate) fn common(some: &[Range<u32>], others: &[Range<u32>]) -> Box<[Range<u32>]> {
+    let within = |one: &Range<u32>| {
+        let (start, end) = (one.start, one.end);
+        let later = &others[others.partition_point(|other| other.end <= start)..];
+        let touching = later.iter().take_while(move |other| other.start < end);
+        touching.map(move |other| start.max(other.start)..end.min(other.end))
+    };
+    some.iter().flat_map(within).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_tile_a_stream_at_any_rate() {
+        for rate in [10, 37, 2_500_000, 31_999_999].map(Rate) {
+            for block in 18_000_000_000..18_000_000_030 {
+                let Range { start, end } = rate.positions(block);
+                assert_eq!(
+                    [start, end - 1, end].map(|position| rate.block(position)),
+                    [block, block, block + 1]
+                );
+            }
+            assert_eq!(rate.positions(50).start, rate.bytes(Duration::from_secs(5)));
+        }
+    }
+}

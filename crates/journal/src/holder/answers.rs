@@ -1,0 +1,225 @@
+//! Answering owners, readers and whoever changes an epoch.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::shelf::{Entry, Shelf};
+use super::{Holder, Label, State, space};
+use crate::message::{Drafts, Purpose, Record, Supply, Term};
+use crate::planted::{Bug, planted};
+use crate::{BLOCK_TIME, Block, Content, HolderStatus, Reply, Request, Station, StationStatus, World};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// An owner that gets no news sooner goes on with the blocks that others have whole.
+const DRAFT_PATIENCE: Duration = Duration::from_millis(500);
+/// A listener that knows no time after this long hears nothing, and no gap waits for it.
+const DEAF_AFTER: Duration = Duration::from_secs(3);
+/// Even a full disk takes this many blocks from those that jobs keep on, so that they can go on and free it.
+const REACH: u64 = 100;
+
+impl<W: World> Holder<W> {
+    /// Answers a request. The call may be dropped.
+    pub async fn answer(&self, request: Request) -> Result<Reply> {
+        Ok(match request {
+            Request::Hello => {
+                ensure!(self.lock().space.is_fit(), "its disk is failing");
+                Reply::Process(self.me.process)
+            }
+            Request::Status(blocks) => Reply::Status(self.status(blocks)),
+            Request::Watch { station, term } => {
+                self.enter(station, term, 0);
+                let is_over =
+                    |state: &mut State| self.is_out(state.shelf(station), term).then_some(Reply::Fenced);
+                let over = self.wait(station, PATIENCE, is_over).await;
+                let is_at_work = self.lock().shelf(station).owned == Some(term.epoch);
+                over.unwrap_or(if is_at_work { Reply::Done } else { Reply::NotYet })
+            }
+            Request::Drafts { process, .. } if process != self.me.process => Reply::Fenced,
+            Request::Drafts { station, process, epoch, from } => {
+                self.drafts(station, epoch.map(|epoch| Term { epoch, process }), from).await
+            }
+            Request::Fetch { station, block, checksum, ranges } => {
+                let bytes = self.load(station, block, checksum).await.and_then(|content| match ranges {
+                    Some(ranges) => content.gather(&ranges),
+                    None => Some(content.samples),
+                });
+                bytes.map_or(Reply::Missing, Reply::Bytes)
+            }
+            Request::Seal { station, epoch, released, records, purpose } => {
+                self.store(station, epoch, released, records, purpose).await?
+            }
+            Request::Fence { station, epoch } => self.change_shelf(station, |shelf| {
+                shelf.fenced.extend((!planted(Bug::Fence)).then_some(epoch));
+                let released = shelf.released_in(epoch);
+                let keys = shelf.seals.range((released, 0)..).map(|(key, _)| *key);
+                let sealed = keys.filter(|&(_, of)| of == epoch).map(|(block, _)| block).collect();
+                Reply::Listing { process: self.me.process, released, sealed }
+            }),
+            Request::Read { station, epoch, block, is_final } => {
+                self.read(station, epoch, block, is_final).await
+            }
+        })
+    }
+
+    fn is_out(&self, shelf: &Shelf, term: Term) -> bool {
+        term.process != self.me.process || shelf.fenced.contains(&term.epoch)
+    }
+
+    /// Learns that it is a holder in an epoch, which has released so far.
+    fn enter(&self, station: Station, term: Term, released: Block) {
+        self.change_shelf(station, |shelf| {
+            shelf.note_release(term.epoch, released);
+            shelf.named_in = Some(term.epoch);
+        })
+    }
+
+    async fn drafts(&self, station: Station, term: Option<Term>, from: Block) -> Reply {
+        let over = |state: &mut State| {
+            let listens =
+                state.plan.listeners.get(&station).is_some_and(|all| all.contains(&self.me.address));
+            let starting = (self.started.elapsed() < DEAF_AFTER).then_some(0);
+            state.shelf(station).over.or(starting).filter(|_| listens)
+        };
+        if let Some(term) = term {
+            self.enter(station, term, from);
+            let has_news = |state: &mut State| {
+                (self.is_out(state.shelf(station), term) || over(state).is_none_or(|over| over > from))
+                    .then_some(())
+            };
+            self.wait(station, DRAFT_PATIENCE, has_news).await;
+        }
+        let state = &mut *self.lock();
+        if term.is_some_and(|term| self.is_out(state.shelf(station), term)) {
+            return Reply::Fenced;
+        }
+        Reply::Drafts(Drafts { over: over(state), digests: state.shelf(station).digests(from) })
+    }
+
+    /// A version of a block. One that is damaged is forgotten, so that it can be copied again.
+    async fn load(&self, station: Station, block: Block, checksum: u32) -> Option<Content> {
+        let (digest, place) = {
+            let mut state = self.lock();
+            let shelf = state.shelf(station);
+            let version = shelf.versions.get(&(block, checksum))?;
+            match shelf.in_memory((block, checksum)) {
+                Some(samples) => return Some(Content { digest: version.digest.clone(), samples }),
+                None => (version.digest.clone(), version.place?),
+            }
+        };
+        let content = Content::new(self.world.read(place).await.ok()?, digest.gaps.clone());
+        if content.digest != digest && !planted(Bug::Checksum) {
+            self.lock().shelf(station).forget((block, checksum));
+            return None;
+        }
+        Some(content)
+    }
+
+    pub(super) async fn store(
+        &self,
+        station: Station,
+        epoch: u64,
+        released: Block,
+        records: Vec<Record>,
+        purpose: Purpose,
+    ) -> Result<Reply> {
+        let is_out = |shelf: &Shelf| match purpose {
+            Purpose::Acknowledge(process) => self.is_out(shelf, Term { epoch, process }),
+            Purpose::Tail | Purpose::History => false,
+        };
+        if self.change_shelf(station, |shelf| is_out(shelf)) {
+            return Ok(Reply::Fenced);
+        }
+        let mut new = Vec::new();
+        for Record { block, digest, supply } in &records {
+            let Some(digest) = digest else { continue };
+            if !self.lock().shelf(station).versions.contains_key(&(*block, digest.checksum)) {
+                let content = match supply {
+                    Supply::Nothing => None,
+                    Supply::Whole(samples) => Some(Content::new(samples.clone(), digest.gaps.clone())),
+                    Supply::Patch(draft, patch) => {
+                        let draft = self.load(station, *block, *draft).await;
+                        draft.and_then(|draft| draft.patched(patch, digest.gaps.clone()))
+                    }
+                };
+                let checked = content.filter(|content| content.digest == *digest || planted(Bug::Checksum));
+                let Some(content) = checked else { return Ok(Reply::Missing) };
+                new.push((*block, Content { digest: digest.clone(), ..content }));
+            }
+        }
+        {
+            let (capacity, mut state) = (self.world.capacity(), self.lock());
+            let is_needed = |block: Block| match purpose {
+                Purpose::Acknowledge(_) => {
+                    block < state.plan.keep.saturating_add(REACH) && !planted(Bug::Reserve)
+                }
+                Purpose::Tail => true,
+                Purpose::History => false,
+            };
+            if !state.space.has_room(capacity) && new.first().is_some_and(|(block, _)| !is_needed(*block)) {
+                return Ok(Reply::Full);
+            }
+            new.into_iter().for_each(|(block, content)| state.add_version(station, block, content));
+            for Record { block, digest, .. } in &records {
+                let entry =
+                    Entry::Seal { epoch, checksum: digest.as_ref().map(|digest| digest.checksum), released };
+                state.space.push(Label { station, block: *block, entry }, Default::default());
+            }
+        }
+        self.sync().await?;
+        let mut state = self.lock();
+        let (block_bytes, shelf) = (state.block_bytes(), state.shelf(station));
+        if is_out(shelf) {
+            return Ok(Reply::Fenced);
+        } else if !records.iter().all(|record| shelf.has_sealed(record.block, epoch)) {
+            return Ok(Reply::Missing);
+        }
+        for Record { block, digest, .. } in records {
+            shelf.note_gap(block..block + 1, digest.map_or(block_bytes, |digest| digest.gap_bytes().into()));
+        }
+        Ok(Reply::Done)
+    }
+
+    async fn read(&self, station: Station, epoch: u64, block: Block, is_final: bool) -> Reply {
+        let look = |state: &mut State| {
+            let shelf = state.shelf(station);
+            let (released, seal) = (shelf.released_in(epoch), shelf.seal(block, epoch));
+            let is_in = shelf.named_in == Some(epoch) && !shelf.fenced.contains(&epoch);
+            match is_final || block < released {
+                true => Some(seal.map(|seal| (seal, released)).ok_or(Reply::Missing)),
+                false if is_in => None,
+                false => Some(Err(Reply::Fenced)),
+            }
+        };
+        let (seal, released) = match self.wait(station, PATIENCE, look).await {
+            Some(Ok(found)) => found,
+            Some(Err(reply)) => return reply,
+            None => return Reply::NotYet,
+        };
+        let Some(checksum) = seal.checksum else { return Reply::Block { content: None, released } };
+        let content = self.load(station, block, checksum).await;
+        content.map_or(Reply::Missing, |content| Reply::Block { content: Some(content), released })
+    }
+
+    fn status(&self, blocks: Range<Block>) -> HolderStatus {
+        let (capacity, state) = (self.world.capacity(), self.lock());
+        let status = |shelf: &Shelf| {
+            let released = shelf.released.values().copied().max().unwrap_or(0);
+            let oldest = shelf.seals.keys().next().map(|&(block, _)| block);
+            StationStatus {
+                oldest,
+                released,
+                gap_bytes: shelf.gap_bytes(blocks.start..blocks.end.min(released)),
+            }
+        };
+        let is_held = |shelf: &&Shelf| shelf.named_in.is_some_and(|epoch| !shelf.fenced.contains(&epoch));
+        let held = state.shelves.values().filter(|shelf| shelf.over.is_some() || is_held(shelf)).count();
+        HolderStatus {
+            capacity_bytes: capacity - space::reserve(capacity),
+            kept_bytes: state.space.kept_bytes(state.plan.keep),
+            bytes_per_second: held as u64 * state.block_bytes() * 1000 / BLOCK_TIME.as_millis() as u64,
+            stations: state.shelves.iter().map(|(&station, shelf)| (station, status(shelf))).collect(),
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! What a machine does for one station: own it, watch its owner, or ask to be taken back.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::owner::{Ending, Owner};
+use super::{Holder, State};
+use crate::epoch::{epoch_of, keepers};
+use crate::message::{Purpose, Term};
+use crate::planted::{Bug, planted};
+use crate::world::{SILENCE, ask};
+use crate::{BLOCK_TIME, Block, Epoch, Notice, Reply, Request, Station, World};
+
+/// Holders try a change one after another, since racing only wastes work.
+const TURN: Duration = Duration::from_millis(150);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A listener that was left out waits this long to come back, and twice as long each further time.
+const FIRST_EXILE: Duration = Duration::from_secs(2);
+const LONGEST_EXILE: Duration = Duration::from_secs(300);
+const IDLE: Duration = Duration::from_secs(3600);
+const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
+
+impl<W: World> Holder<W> {
+    pub(super) async fn serve(&self, station: Station) {
+        let (mut exile, mut returned_at) = (FIRST_EXILE, Instant::now());
+        loop {
+            let named_in = self.lock().shelf(station).named_in;
+            let history = match self.world.history(station).await {
+                Ok(history) => history,
+                Err(error) => {
+                    self.world.notice(station, Notice::Stalled(format!("{error:#}")));
+                    sleep(RETRY_AFTER).await;
+                    continue;
+                }
+            };
+            let listeners = self.lock().plan.listeners.get(&station).cloned();
+            let is_outdated = |state: &mut State| {
+                let is_unknown = |epoch| !history.iter().any(|known| known.id == epoch);
+                let named_now = state.shelf(station).named_in;
+                let is_dropped = state.plan.listeners.contains_key(&station) != listeners.is_some();
+                (named_now != named_in && named_now.is_some_and(is_unknown) || is_dropped).then_some(())
+            };
+            let play = async {
+                let last = history.last();
+                match last.zip(last.and_then(|last| last.holders.iter().position(|&it| it == self.me))) {
+                    _ if listeners.is_none() => std::future::pending().await,
+                    Some((epoch, rank)) => tokio::select! {
+                        biased;
+                        suspect = self.hold(station, epoch, rank, &history) => suspect,
+                        () = self.copy_history(station, &history) => unreachable!("it never returns"),
+                    },
+                    None => {
+                        let was_left_out = history.iter().flat_map(|it| it.holders).any(|it| it == self.me);
+                        if was_left_out {
+                            exile = if returned_at.elapsed() > LONGEST_EXILE { FIRST_EXILE } else { exile };
+                            sleep(exile).await;
+                            (exile, returned_at) = (LONGEST_EXILE.min(2 * exile), Instant::now());
+                        }
+                        self.await_turn(station, last).await;
+                        None
+                    }
+                }
+            };
+            let suspect = tokio::select! {
+                biased;
+                () = async { while self.wait(station, IDLE, is_outdated).await.is_none() {} } => None,
+                suspect = play => Some(suspect),
+            };
+            // An owner that has stopped must never start again in the same epoch, since it has forgotten its decisions.
+            self.change_shelf(station, |shelf| shelf.fenced.extend(shelf.owned.take()));
+            if let Some(suspect) = suspect
+                && let Err(error) = self.change(station, history.last(), suspect).await
+            {
+                self.world.notice(station, Notice::Stalled(format!("{error:#}")));
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+
+    /// Returns when this machine, which is not in the last epoch, should make a change.
+    async fn await_turn(&self, station: Station, last: Option<&Epoch>) {
+        let here = self.me.address;
+        let rank = |state: &mut State| {
+            let listens = state.plan.listeners.get(&station)?.iter().position(|&listener| listener == here);
+            let has_restarted = last.is_some_and(|last| last.addresses().contains(&here));
+            let has_work = last.is_some() || state.shelf(station).over.is_some();
+            listens.or(has_restarted.then_some(3)).filter(|_| has_work && state.space.is_fit())
+        };
+        loop {
+            if let Some(rank) = self.wait(station, SILENCE, rank).await {
+                return sleep(TURN * rank as u32).await;
+            }
+        }
+    }
+
+    /// Returns when the epoch needs a change, with the holder that is to blame.
+    async fn hold(
+        &self,
+        station: Station,
+        epoch: &Epoch,
+        rank: usize,
+        history: &[Epoch],
+    ) -> Option<SocketAddr> {
+        let block_bytes = self.lock().block_bytes();
+        let is_fenced = self.change_shelf(station, |shelf| {
+            history.iter().for_each(|it| shelf.note_gap(it.start..it.first_sealed, block_bytes));
+            shelf.owned = (rank == 0).then_some(epoch.id);
+            shelf.named_in = Some(epoch.id);
+            shelf.fenced.contains(&epoch.id)
+        });
+        let ending = match rank {
+            _ if is_fenced => Ending::Elsewhere,
+            0 => {
+                let Err(ending) = Owner { holder: self, station, epoch }.run().await;
+                ending
+            }
+            _ => self.watch(station, epoch).await,
+        };
+        let (turn, suspect) = match ending {
+            Ending::Elsewhere => (rank + 2, None),
+            Ending::Change(suspect) => (rank.saturating_sub(1), suspect),
+        };
+        sleep(TURN * turn as u32).await;
+        suspect
+    }
+
+    async fn watch(&self, station: Station, epoch: &Epoch) -> Ending {
+        let (owner, mut seen_at) = (epoch.holders[0], Instant::now());
+        let term = Term { epoch: epoch.id, process: owner.process };
+        loop {
+            let reply = ask(&self.world, owner.address, Request::Watch { station, term }).await;
+            let is_silent = seen_at.elapsed() >= SILENCE;
+            match reply {
+                Ok(Reply::Done) => seen_at = Instant::now(),
+                Ok(Reply::NotYet) if !is_silent => {}
+                Ok(Reply::Fenced) => return Ending::Elsewhere,
+                _ => return Ending::Change(is_silent.then_some(owner.address)),
+            }
+        }
+    }
+
+    /// Copies the kept blocks of earlier epochs that it lacks, newest first, at twice the pace of the sky.
+    async fn copy_history(&self, station: Station, history: &[Epoch]) {
+        let mut copied_from = history.last().map_or(0, |last| last.start);
+        loop {
+            let (mut block, mut is_whole) = (copied_from, true);
+            while block > self.lock().plan.keep && !planted(Bug::Recopy) {
+                let Some(index) = epoch_of(history, block - 1) else { break };
+                if block <= history[index].first_sealed {
+                    block = history[index].start;
+                } else {
+                    block -= 1;
+                    is_whole &= self.copy_block(station, history, index, block).await;
+                }
+                copied_from = if is_whole { block } else { copied_from };
+            }
+            sleep(LOOK_AT_HISTORY_EVERY).await;
+        }
+    }
+
+    /// Returns false if it should be tried again.
+    async fn copy_block(&self, station: Station, history: &[Epoch], index: usize, block: Block) -> bool {
+        let epoch = history[index].id;
+        if self.lock().shelf(station).has_sealed(block, epoch) {
+            return true;
+        }
+        let copy = async {
+            if !self.lock().space.has_room(self.world.capacity()) {
+                return false;
+            }
+            let mut keepers = keepers(history, index);
+            keepers.retain(|&keeper| keeper != self.me.address);
+            match self.copy_of(station, epoch, block, &keepers).await {
+                Ok(Some(record)) => {
+                    matches!(
+                        self.store(station, epoch, 0, vec![record], Purpose::History).await,
+                        Ok(Reply::Done)
+                    )
+                }
+                outcome => outcome.is_ok(),
+            }
+        };
+        futures_util::future::join(copy, sleep(BLOCK_TIME / 2)).await.0
+    }
+}

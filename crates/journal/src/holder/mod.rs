@@ -1,0 +1,176 @@
+//! A machine's part in the journal.
+
+mod answers;
+mod change;
+mod duty;
+mod owner;
+mod shelf;
+mod space;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+pub use self::shelf::Label;
+use self::shelf::{Entry, Shelf};
+use self::space::Space;
+use crate::assembler::Rate;
+use crate::{Block, Content, Draft, Member, Notice, Place, Station, World};
+
+/// An owner seals at most this many blocks beyond those that it has released.
+const WINDOW: u64 = 8;
+
+/// What the cluster wants of its holders.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The antennas' sample rate.
+    pub rate: Rate,
+    /// Where each antenna sends: one to three machines, of which the first that is up owns it.
+    pub listeners: BTreeMap<Station, Vec<SocketAddr>>,
+    /// Every machine that may stand in for a holder.
+    pub machines: Vec<SocketAddr>,
+    /// Jobs keep the blocks from this one on.
+    pub keep: Block,
+}
+
+struct State {
+    plan: Plan,
+    shelves: BTreeMap<Station, Shelf>,
+    space: Space,
+}
+
+impl State {
+    fn shelf(&mut self, station: Station) -> &mut Shelf {
+        self.shelves.entry(station).or_default()
+    }
+
+    fn add_version(&mut self, station: Station, block: Block, Content { digest, samples }: Content) {
+        if !self.shelf(station).versions.contains_key(&(block, digest.checksum)) {
+            self.space.push(Label { station, block, entry: Entry::Version(digest.clone()) }, samples.clone());
+            self.shelf(station).add_unwritten(block, digest, samples);
+        }
+    }
+
+    fn block_bytes(&self) -> u64 {
+        self.plan.rate.positions(0).end
+    }
+}
+
+/// One life of a worker with a disk.
+pub struct Holder<W> {
+    world: W,
+    me: Member,
+    /// The most bytes of drafts that may wait for the disk.
+    memory: u64,
+    started: Instant,
+    state: Mutex<State>,
+    wants_sync: Notify,
+    has_new_station: Notify,
+}
+
+impl<W: World> Holder<W> {
+    /// `found` is what the disk has. Drafts that wait for the disk may take `memory` bytes.
+    pub fn new(
+        world: W,
+        address: SocketAddr,
+        memory: u64,
+        plan: Plan,
+        found: impl IntoIterator<Item = (Label, Place)>,
+    ) -> Self {
+        let mut state = State { plan: plan.clone(), shelves: BTreeMap::new(), space: Space::default() };
+        found.into_iter().for_each(|(label, place)| state.add_written(label, place));
+        let (me, started) = (Member { address, process: world.random() }, Instant::now());
+        let (wants_sync, has_new_station) = Default::default();
+        let holder = Self { world, me, memory, started, state: state.into(), wants_sync, has_new_station };
+        holder.follow(plan);
+        holder
+    }
+
+    /// What it was made with.
+    pub fn world(&self) -> &W {
+        &self.world
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    /// Takes a new plan.
+    pub fn follow(&self, plan: Plan) {
+        let mut state = self.lock();
+        for (&station, _) in
+            plan.listeners.iter().filter(|(_, listeners)| listeners.contains(&self.me.address))
+        {
+            state.shelf(station);
+        }
+        state.plan = plan;
+        state.shelves.values().for_each(|shelf| shelf.changed.notify_waiters());
+        self.has_new_station.notify_one();
+    }
+
+    /// Takes what its listener has heard. It never blocks.
+    pub fn hear(&self, Draft { station, over, content }: Draft) {
+        let (capacity, mut state) = (self.world.capacity(), self.lock());
+        match content {
+            None => {}
+            Some(_) if !state.space.has_room(capacity) => self.world.notice(station, Notice::DiskFull),
+            Some(_) if state.space.unwritten_bytes > self.memory => {
+                self.world.notice(station, Notice::DiskFailing("it is too slow".into()))
+            }
+            Some(content) => state.add_version(station, over - 1, content),
+        }
+        let shelf = state.shelf(station);
+        shelf.over = shelf.over.max(Some(over));
+        shelf.changed.notify_waiters();
+    }
+
+    /// Writes, seals and changes epochs. It never returns, and dropping it is as safe as a crash.
+    pub async fn run(&self) {
+        let (mut served, mut duties) = (BTreeSet::new(), FuturesUnordered::new());
+        let serve = async {
+            loop {
+                let stations = Vec::from_iter(self.lock().shelves.keys().copied());
+                duties.extend(stations.into_iter().filter(|&it| served.insert(it)).map(|it| self.serve(it)));
+                tokio::select! {
+                    biased;
+                    () = self.has_new_station.notified() => {}
+                    Some(()) = duties.next() => {}
+                }
+            }
+        };
+        futures_util::future::join(self.keep_writing(), serve).await.0
+    }
+
+    /// Changes a station's shelf, and wakes whoever waits on it.
+    fn change_shelf<T>(&self, station: Station, change: impl FnOnce(&mut Shelf) -> T) -> T {
+        let mut state = self.lock();
+        if !state.shelves.contains_key(&station) {
+            self.has_new_station.notify_one();
+        }
+        state.shelf(station).changed.notify_waiters();
+        change(state.shelf(station))
+    }
+
+    /// Waits until `look` finds something, and looks again whenever a station's shelf changes.
+    async fn wait<T>(
+        &self,
+        station: Station,
+        patience: Duration,
+        mut look: impl FnMut(&mut State) -> Option<T>,
+    ) -> Option<T> {
+        let (deadline, changed) = (Instant::now() + patience, self.lock().shelf(station).changed.clone());
+        loop {
+            let change = changed.notified();
+            if let Some(found) = look(&mut self.lock()) {
+                return Some(found);
+            }
+            timeout_at(deadline, change).await.ok()?;
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Sealing a station's blocks.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::future::{select_ok, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use super::{Holder, WINDOW};
+use crate::block::common;
+use crate::message::{Drafts, Purpose, Record, Supply};
+use crate::planted::{Bug, planted};
+use crate::world::{SILENCE, ask};
+use crate::{BLOCK_TIME, Block, Content, Digest, Epoch, Member, Notice, Reply, Request, Station, World};
+
+/// A longer silence is recorded by a new epoch, and not block by block.
+const LONGEST_SEALED_SILENCE: u64 = 100;
+/// A listener that is this many blocks behind another, and holds a gap up, is replaced.
+const MOST_LAG: u64 = 100;
+/// A holder that takes this long to sync, time after time, cannot keep up with the sky.
+const SLOW: Duration = Duration::from_millis(700);
+const MOST_SLOW_ROUNDS: u32 = 4;
+const FULL_RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// Why a holder's part in an epoch has ended.
+pub enum Ending {
+    /// Somebody else is making a change.
+    Elsewhere,
+    /// It needs a change, which should do without this holder if it can.
+    Change(Option<SocketAddr>),
+}
+
+/// The version of a block that the owner has chosen.
+struct Decision {
+    block: Block,
+    digest: Option<Digest>,
+    /// At hand if the holders' drafts differ.
+    content: Option<Content>,
+}
+
+pub struct Owner<'a, W> {
+    pub holder: &'a Holder<W>,
+    pub station: Station,
+    pub epoch: &'a Epoch,
+}
+
+impl<W: World> Owner<'_, W> {
+    /// Each round asks the three holders what they have heard, joins that, and waits until all three have synced it.
+    pub async fn run(&self) -> Result<Infallible, Ending> {
+        let (mut released, mut slow_rounds) = (self.epoch.first_sealed, [0; 3]);
+        loop {
+            let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
+            let blocks = self.decidable(released, &heard)?;
+            let decisions = try_join_all(blocks.clone().map(|block| self.decide(block, &heard))).await?;
+            let Some(decisions) =
+                decisions.into_iter().collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
+            else {
+                sleep(BLOCK_TIME).await;
+                continue;
+            };
+            let seals =
+                self.epoch.holders.iter().zip(&heard).map(|(&to, drafts)| self.seal(to, &decisions, drafts));
+            if planted(Bug::AllThree) {
+                select_ok(seals.map(Box::pin)).await?;
+            } else {
+                self.judge_speeds(&try_join_all(seals).await?, &mut slow_rounds)?;
+            }
+            released = blocks.end;
+            let block_bytes = self.holder.lock().block_bytes();
+            let gap = |decision: &Decision| {
+                decision.digest.as_ref().map_or(block_bytes, |it| it.gap_bytes().into())
+            };
+            if let bytes @ 1.. = decisions.iter().map(gap).sum() {
+                self.holder.world.notice(self.station, Notice::Gap { blocks, bytes });
+            }
+        }
+    }
+
+    async fn ask(&self, holder: Member, request: Request) -> Result<Reply, Ending> {
+        let asked = Instant::now();
+        match ask(&self.holder.world, holder.address, request).await {
+            Ok(Reply::Fenced) => Err(Ending::Elsewhere),
+            Ok(reply) => Ok(reply),
+            // One that refuses at once costs a change no time, and may be back by then.
+            Err(_) => Err(Ending::Change((asked.elapsed() >= SILENCE).then_some(holder.address))),
+        }
+    }
+
+    async fn drafts(&self, holder: Member, from: Block) -> Result<Drafts, Ending> {
+        let (process, epoch) = (holder.process, Some(self.epoch.id));
+        match self.ask(holder, Request::Drafts { station: self.station, process, epoch, from }).await? {
+            Reply::Drafts(drafts) if planted(Bug::AskAll) && holder != self.holder.me => {
+                Ok(Drafts { over: drafts.over, ..Drafts::default() })
+            }
+            Reply::Drafts(drafts) if planted(Bug::AllClocks) && holder != self.holder.me => {
+                Ok(Drafts { over: None, ..drafts })
+            }
+            Reply::Drafts(drafts) => Ok(drafts),
+            _ => Err(Ending::Change(Some(holder.address))),
+        }
+    }
+
+    /// The next blocks that some holder has whole, or of which none will hear more.
+    fn decidable(&self, from: Block, heard: &[Drafts]) -> Result<Range<Block>, Ending> {
+        if silent_until(from, heard) > from + LONGEST_SEALED_SILENCE {
+            return Err(Ending::Change(None));
+        }
+        let is_whole =
+            |block, drafts: &Drafts| drafts.digests.get(&block).is_some_and(|it| it.gaps.is_empty());
+        let is_open =
+            |&block: &Block| block >= over(heard) && !heard.iter().any(|drafts| is_whole(block, drafts));
+        let end = (from..from + WINDOW).find(is_open).unwrap_or(from + WINDOW);
+        let furthest = heard.iter().filter_map(|drafts| drafts.over).max().unwrap_or(0);
+        let lags = |drafts: &Drafts| drafts.over.is_some_and(|over| over > 0 && over + MOST_LAG < furthest);
+        match heard.iter().position(lags).filter(|_| end == from) {
+            Some(laggard) => Err(Ending::Change(Some(self.epoch.holders[laggard].address))),
+            None => Ok(from..end),
+        }
+    }
+
+    /// Joins the drafts. Where they differ, the earlier holder's frames win. Returns `None` if one was damaged.
+    async fn decide(&self, block: Block, heard: &[Drafts]) -> Result<Option<Decision>, Ending> {
+        let digests: Vec<_> = heard.iter().map(|drafts| drafts.digests.get(&block)).collect();
+        if digests.iter().all(|digest| *digest == digests[0]) {
+            return Ok(Some(Decision { block, digest: digests[0].cloned(), content: None }));
+        }
+        let mut joined: Option<Content> = None;
+        for (&holder, digest) in
+            self.epoch.holders.iter().zip(digests).filter_map(|(it, has)| Some((it, has?)))
+        {
+            let ranges = joined.as_ref().map(|joined| joined.digest.gaps.clone());
+            let gaps = ranges.as_ref().map_or(digest.gaps.clone(), |gaps| common(gaps, &digest.gaps));
+            if joined.as_ref().is_some_and(|it| it.digest.gaps == gaps || it.digest.length != digest.length) {
+                continue;
+            }
+            let fetch = Request::Fetch { station: self.station, block, checksum: digest.checksum, ranges };
+            let Reply::Bytes(bytes) = self.ask(holder, fetch).await? else { return Ok(None) };
+            joined = match joined {
+                Some(joined) => joined.patched(&bytes, gaps),
+                None => Some(Content { digest: digest.clone(), samples: bytes }),
+            };
+        }
+        Ok(joined.map(|content| Decision {
+            block,
+            digest: Some(content.digest.clone()),
+            content: Some(content),
+        }))
+    }
+
+    /// Returns how long the holder took to sync.
+    async fn seal(
+        &self,
+        holder: Member,
+        decisions: &[Decision],
+        drafts: &Drafts,
+    ) -> Result<Duration, Ending> {
+        let record = |Decision { block, digest, content }: &Decision| {
+            let supply = match (content, drafts.digests.get(block)) {
+                (Some(content), None) => Supply::Whole(content.samples.clone()),
+                (Some(content), Some(draft)) if *draft != content.digest => content
+                    .gather(&draft.gaps)
+                    .map_or(Supply::Nothing, |patch| Supply::Patch(draft.checksum, patch)),
+                _ => Supply::Nothing,
+            };
+            Record { block: *block, digest: digest.clone(), supply }
+        };
+        let (mut records, mut is_whole) = (Vec::from_iter(decisions.iter().map(record)), false);
+        let (station, epoch, released) = (self.station, self.epoch.id, decisions[0].block);
+        loop {
+            let (purpose, asked) = (Purpose::Acknowledge(holder.process), Instant::now());
+            let request = Request::Seal { station, epoch, released, records: records.clone(), purpose };
+            match self.ask(holder, request).await? {
+                Reply::Done => return Ok(asked.elapsed()),
+                Reply::Full => {
+                    let why = format!("the disk of {} is full", holder.address);
+                    self.holder.world.notice(station, Notice::Stalled(why));
+                    sleep(FULL_RETRY_AFTER).await;
+                }
+                // It heard other frames for the same time, or its draft is damaged.
+                Reply::Missing if !is_whole => {
+                    records = try_join_all(decisions.iter().map(|decision| self.whole(decision))).await?;
+                    is_whole = true;
+                }
+                _ => return Err(Ending::Change(Some(holder.address))),
+            }
+        }
+    }
+
+    async fn whole(&self, Decision { block, digest, content }: &Decision) -> Result<Record, Ending> {
+        let record = |supply| Ok(Record { block: *block, digest: digest.clone(), supply });
+        let Some(&Digest { checksum, .. }) = digest.as_ref() else { return record(Supply::Nothing) };
+        if let Some(content) = content {
+            return record(Supply::Whole(content.samples.clone()));
+        }
+        for holder in self.epoch.holders {
+            let fetch = Request::Fetch { station: self.station, block: *block, checksum, ranges: None };
+            if let Reply::Bytes(samples) = self.ask(holder, fetch).await? {
+                return record(Supply::Whole(samples));
+            }
+        }
+        Err(Ending::Change(None))
+    }
+
+    fn judge_speeds(&self, took: &[Duration], slow_rounds: &mut [u32; 3]) -> Result<(), Ending> {
+        for (index, rounds) in slow_rounds.iter_mut().enumerate() {
+            let is_much_slower = |other: usize| other == index || took[index] > 3 * took[other];
+            *rounds = if took[index] > SLOW && (0..3).all(is_much_slower) { *rounds + 1 } else { 0 };
+            if *rounds == MOST_SLOW_ROUNDS {
+                return Err(Ending::Change(Some(self.epoch.holders[index].address)));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// No holder will hear more of the blocks before this one. One right clock is enough to hold a gap back.
+fn over(heard: &[Drafts]) -> Block {
+    let drafted = || heard.iter().filter_map(|drafts| Some(drafts.digests.last_key_value()?.0 + 1)).min();
+    heard.iter().filter_map(|drafts| drafts.over).min().or_else(drafted).unwrap_or(0)
+}
+
+/// The end of the blocks, from one on, of which no holder has or will have anything.
+pub fn silent_until(from: Block, heard: &[Drafts]) -> Block {
+    let first_drafts = heard.iter().filter_map(|drafts| drafts.digests.keys().next().copied());
+    first_drafts.fold(over(heard), Block::min).max(from)
+}

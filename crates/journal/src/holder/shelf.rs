@@ -1,0 +1,176 @@
+//! What a holder has of one station.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::WINDOW;
+use crate::planted::{Bug, planted};
+use crate::{Block, Digest, Place, Station};
+
+/// So many blocks stay in memory after they are written, for their repair and their first reading.
+const CACHED: usize = 8;
+const MOST_GAP_RUNS: usize = 4096;
+
+/// What an entry on a disk is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub(crate) station: Station,
+    pub(crate) block: Block,
+    pub(crate) entry: Entry,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// The entry's bytes are this version of the block.
+    Version(Digest),
+    /// An epoch chose the version with this checksum, or none, when it had released so far.
+    Seal { epoch: u64, checksum: Option<u32>, released: Block },
+}
+
+pub struct Version {
+    pub digest: Digest,
+    /// Absent until it is synced.
+    pub place: Option<Place>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Seal {
+    pub checksum: Option<u32>,
+    pub segment: u32,
+}
+
+#[derive(Default)]
+pub struct Shelf {
+    /// By block and checksum. None is ever rewritten.
+    pub versions: BTreeMap<(Block, u32), Version>,
+    /// By block and epoch. All are synced.
+    pub seals: BTreeMap<(Block, u64), Seal>,
+    /// By epoch, how far it is known to have been released.
+    pub released: BTreeMap<u64, Block>,
+    pub fenced: BTreeSet<u64>,
+    /// The listener takes no more frames for blocks before this one.
+    pub over: Option<Block>,
+    /// The epoch that this process is at work in as the owner.
+    pub owned: Option<u64>,
+    /// The last epoch in whose name it was asked something.
+    pub named_in: Option<u64>,
+    pub changed: Arc<Notify>,
+    unwritten: BTreeMap<(Block, u32), Bytes>,
+    cached: VecDeque<((Block, u32), Bytes)>,
+    /// By first block: the end of a run of blocks, and the bytes of gap in each.
+    gaps: BTreeMap<Block, (Block, u64)>,
+}
+
+impl Shelf {
+    pub fn add_unwritten(&mut self, block: Block, digest: Digest, samples: Bytes) {
+        self.unwritten.insert((block, digest.checksum), samples);
+        self.versions.insert((block, digest.checksum), Version { digest, place: None });
+    }
+
+    /// Takes in an entry that is on the disk.
+    pub fn add_written(&mut self, Label { block, entry, .. }: Label, place: Place) {
+        match entry {
+            Entry::Version(digest) => {
+                let key = (block, digest.checksum);
+                self.versions.insert(key, Version { digest, place: Some(place) });
+                self.cached.extend(self.unwritten.remove_entry(&key));
+                if self.cached.len() > CACHED {
+                    self.cached.pop_front();
+                }
+            }
+            Entry::Seal { epoch, checksum, released } => {
+                self.note_release(epoch, released);
+                // A write that was torn may have left the record without its samples, and was never acknowledged.
+                if !self.has_written(block, checksum) {
+                    return;
+                }
+                self.seals
+                    .extract_if((block, 0)..(block + 1, 0), |_, _| planted(Bug::KeepEpochsApart))
+                    .count();
+                self.seals.insert((block, epoch), Seal { checksum, segment: place.segment });
+            }
+        }
+    }
+
+    pub fn forget(&mut self, key: (Block, u32)) {
+        self.versions.remove(&key);
+        self.unwritten.remove(&key);
+    }
+
+    /// Forgets the entries in a segment, none of which is after `newest`.
+    pub fn free(&mut self, segment: u32, newest: Block) {
+        let is_in = |place: Place| place.segment == segment;
+        self.versions.extract_if(..(newest + 1, 0), |_, version| version.place.is_some_and(is_in)).count();
+        self.seals.extract_if(..(newest + 1, 0), |_, seal| seal.segment == segment).count();
+    }
+
+    pub fn in_memory(&self, key: (Block, u32)) -> Option<Bytes> {
+        let cached = || self.cached.iter().find(|(cached, _)| *cached == key).map(|(_, samples)| samples);
+        self.unwritten.get(&key).or_else(cached).cloned()
+    }
+
+    pub fn seal(&self, block: Block, epoch: u64) -> Option<Seal> {
+        let any = self.seals.range((block, 0)..(block + 1, 0)).next().filter(|_| planted(Bug::EpochFromLog));
+        any.map(|(_, seal)| seal).or(self.seals.get(&(block, epoch))).copied()
+    }
+
+    /// Whether it has a block as an epoch sealed it, with its samples.
+    pub fn has_sealed(&self, block: Block, epoch: u64) -> bool {
+        self.seals.get(&(block, epoch)).is_some_and(|seal| self.has_written(block, seal.checksum))
+    }
+
+    fn has_written(&self, block: Block, checksum: Option<u32>) -> bool {
+        checksum
+            .is_none_or(|checksum| self.versions.get(&(block, checksum)).is_some_and(|it| it.place.is_some()))
+    }
+
+    pub fn released_in(&self, epoch: u64) -> Block {
+        self.released.get(&epoch).copied().unwrap_or(0)
+    }
+
+    pub fn note_release(&mut self, epoch: u64, released: Block) {
+        let known = self.released.entry(epoch).or_default();
+        *known = released.max(*known);
+    }
+
+    /// The fullest version of each of the first blocks that it has, from one on.
+    pub fn digests(&self, from: Block) -> BTreeMap<Block, Digest> {
+        let mut digests = BTreeMap::<_, Digest>::new();
+        for (&(block, _), Version { digest, .. }) in self.versions.range((from, 0)..) {
+            match digests.get(&block) {
+                None if digests.len() as u64 == WINDOW => break,
+                Some(other) if other.gap_bytes() <= digest.gap_bytes() => {}
+                _ => _ = digests.insert(block, digest.clone()),
+            }
+        }
+        digests
+    }
+
+    pub fn note_gap(&mut self, blocks: Range<Block>, bytes_each: u64) {
+        match self.gaps.range_mut(..=blocks.start).next_back() {
+            _ if blocks.is_empty() || bytes_each == 0 => {}
+            Some((_, (end, bytes))) if *end >= blocks.start && *bytes == bytes_each => {
+                *end = blocks.end.max(*end)
+            }
+            _ => _ = self.gaps.insert(blocks.start, (blocks.end, bytes_each)),
+        }
+        if self.gaps.len() > MOST_GAP_RUNS {
+            self.gaps.pop_first();
+        }
+    }
+
+    pub fn gap_bytes(&self, blocks: Range<Block>) -> u64 {
+        let mut counted = blocks.start;
+        let within = |(&start, &(end, bytes)): (&Block, &(Block, u64))| {
+            let (start, end) = (start.max(counted), end.min(blocks.end));
+            counted = counted.max(end);
+            end.saturating_sub(start) * bytes
+        };
+        self.gaps.iter().map(within).sum()
+    }
+}

@@ -1,0 +1,128 @@
+//! What holders are asked, and what they answer. Every request can be repeated.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Block, Content, Digest, Station};
+
+/// A request that only one life of a holder may answer, and only until it is fenced.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Term {
+    pub epoch: u64,
+    pub process: u64,
+}
+
+/// The owner's decision on a block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub block: Block,
+    /// Absent if it is all gap.
+    pub digest: Option<Digest>,
+    pub supply: Supply,
+}
+
+/// What a holder needs, to have the version that a record names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Supply {
+    Nothing,
+    /// What goes in the gaps of its draft with this checksum.
+    Patch(u32, Bytes),
+    Whole(Bytes),
+}
+
+/// Why records are stored.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The owner wants this process to acknowledge them.
+    Acknowledge(u64),
+    /// They are the last of an epoch that is being ended, and are taken even by a disk that is full.
+    Tail,
+    /// They were released long ago.
+    History,
+}
+
+/// A request to a holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "only `Status` is made outside this crate")]
+pub enum Request {
+    /// Which process is there, if it can hold more?
+    Hello,
+    /// How is it doing? Gaps are counted within these blocks.
+    Status(Range<Block>),
+    /// Is it at work as the owner? The answer comes after a second, or as soon as that ends.
+    Watch { station: Station, term: Term },
+    /// What has it heard, from a block on? With an epoch, the blocks before are released, and it waits a moment for news.
+    Drafts { station: Station, process: u64, epoch: Option<u64>, from: Block },
+    /// A version of a block, or just some ranges of it.
+    Fetch { station: Station, block: Block, checksum: u32, ranges: Option<Box<[Range<u32>]>> },
+    /// Check and sync these.
+    Seal { station: Station, epoch: u64, released: Block, records: Vec<Record>, purpose: Purpose },
+    /// Acknowledge no more in this epoch, and list its last records.
+    Fence { station: Station, epoch: u64 },
+    /// A block as an epoch sealed it. Unless the asker knows that it is final, it waits a moment for its release.
+    Read { station: Station, epoch: u64, block: Block, is_final: bool },
+}
+
+/// What a holder has heard of a station.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Drafts {
+    /// It will never hear more of the blocks before this one. Absent if it doesn't listen, or hears nothing.
+    pub over: Option<Block>,
+    /// The first few from the block that was asked for.
+    pub digests: BTreeMap<Block, Digest>,
+}
+
+/// A holder's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "only `Status` is read outside this crate")]
+pub enum Reply {
+    Process(u64),
+    Status(HolderStatus),
+    Drafts(Drafts),
+    Bytes(Bytes),
+    /// With how far its epoch is known to be released.
+    Block {
+        content: Option<Content>,
+        released: Block,
+    },
+    Listing {
+        process: u64,
+        released: Block,
+        sealed: Vec<Block>,
+    },
+    Done,
+    NotYet,
+    /// It lacks that, or its copy is damaged.
+    Missing,
+    /// Its disk has no room for now.
+    Full,
+    /// The epoch is over, for this holder.
+    Fenced,
+}
+
+/// How a holder is doing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HolderStatus {
+    /// What the journal may take of its disk.
+    pub capacity_bytes: u64,
+    /// How much of that it cannot free, since a job keeps it.
+    pub kept_bytes: u64,
+    /// What its stations add in a second.
+    pub bytes_per_second: u64,
+    /// The stations that it has held.
+    pub stations: BTreeMap<Station, StationStatus>,
+}
+
+/// What a holder knows of a station.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StationStatus {
+    /// The oldest block that it has.
+    pub oldest: Option<Block>,
+    /// The blocks before this one are released.
+    pub released: Block,
+    /// The gaps that it knows of, within the blocks that were asked about.
+    pub gap_bytes: u64,
+}

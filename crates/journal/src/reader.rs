@@ -1,0 +1,126 @@
+//! Reading a station's blocks, on any machine.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use crate::epoch::{epoch_of, keepers};
+use crate::world::ask;
+use crate::{Block, Cluster, Epoch, Reply, Request, Station};
+
+/// While a station is quiet, the log is read this often.
+const REFRESH_EVERY: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+struct Known {
+    history: Arc<[Epoch]>,
+    refresh_at: Instant,
+    /// The blocks before this one are known to be released.
+    released: Block,
+    /// Who gave the last block.
+    helper: Option<SocketAddr>,
+}
+
+/// What is known of one station. Its calls may overlap, and may be dropped.
+pub struct Reader {
+    station: Station,
+    /// This machine, whose own disk is tried first.
+    here: Option<SocketAddr>,
+    known: Mutex<Known>,
+}
+
+impl Reader {
+    /// Does no I/O.
+    pub fn new(station: Station, here: Option<SocketAddr>) -> Self {
+        let known = Known { history: Arc::new([]), refresh_at: Instant::now(), released: 0, helper: None };
+        Self { station, here, known: known.into() }
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("no holder panics")
+    }
+
+    /// Blocks before this one can be read without waiting.
+    pub fn released(&self) -> Block {
+        self.known().released
+    }
+
+    /// A block's samples, which are empty if it is all gap. Returns `None` after about a second if it has not been
+    /// released. An error is never final, since a machine may come back.
+    pub async fn read(&self, cluster: &impl Cluster, block: Block) -> Result<Option<Bytes>> {
+        let outcome = self.read_by_known_epochs(cluster, block).await;
+        let is_due = Instant::now() >= self.known().refresh_at;
+        if matches!(outcome, Ok(Some(_))) || outcome.is_ok() && !is_due {
+            return outcome;
+        }
+        let history: Arc<[Epoch]> = cluster.history(self.station).await?.into();
+        let is_news = {
+            let mut known = self.known();
+            known.refresh_at = Instant::now() + REFRESH_EVERY;
+            std::mem::replace(&mut known.history, history.clone()) != history
+        };
+        if is_news {
+            return self.read_by_known_epochs(cluster, block).await;
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+        outcome
+    }
+
+    async fn read_by_known_epochs(&self, cluster: &impl Cluster, block: Block) -> Result<Option<Bytes>> {
+        let (station, history) = (self.station, self.known().history.clone());
+        let Some(last) = history.last() else {
+            self.known().refresh_at = Instant::now();
+            return Ok(None);
+        };
+        let Some(index) = epoch_of(&history, block) else {
+            bail!("the journal no longer reaches back that far")
+        };
+        self.learn(last.first_sealed);
+        if block < history[index].first_sealed {
+            return Ok(Some(Bytes::new()));
+        }
+        let (mut keepers, helper) = (keepers(&history, index), self.known().helper);
+        keepers.sort_by_key(|&keeper| (Some(keeper) != self.here, Some(keeper) != helper));
+        let (epoch, is_final, mut failure) = (history[index].id, index + 1 < history.len(), None);
+        for keeper in keepers {
+            match ask(cluster, keeper, Request::Read { station, epoch, block, is_final }).await {
+                Ok(Reply::Block { content, released }) => {
+                    self.learn(released);
+                    if Some(keeper) != self.here {
+                        self.known().helper = Some(keeper);
+                    }
+                    return Ok(Some(content.map(|content| content.samples).unwrap_or_default()));
+                }
+                Ok(Reply::NotYet) => return Ok(None),
+                Ok(Reply::Fenced) if failure.is_none() && self.ends(cluster, epoch).await => return Ok(None),
+                Ok(Reply::Fenced) => _ = failure.get_or_insert("its holders are being changed".into()),
+                Ok(_) => {}
+                Err(error) => failure = Some(format!("{error:#}")),
+            }
+        }
+        let second = block as f64 / 10.0;
+        match failure {
+            Some(why) => bail!("no copy of station {station} at Unix second {second} is within reach: {why}"),
+            None => bail!("station {station} at Unix second {second} is lost: no holder has a copy"),
+        }
+    }
+
+    /// Whether the log has an epoch after this one, which the next read will then learn.
+    async fn ends(&self, cluster: &impl Cluster, epoch: u64) -> bool {
+        let history = cluster.history(self.station).await;
+        let has_ended = history.is_ok_and(|history| history.last().is_some_and(|last| last.id != epoch));
+        if has_ended {
+            self.known().refresh_at = Instant::now();
+        }
+        has_ended
+    }
+
+    fn learn(&self, released: Block) {
+        let mut known = self.known();
+        known.released = known.released.max(released);
+    }
+}

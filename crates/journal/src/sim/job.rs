@@ -1,0 +1,194 @@
+//! A job that reads every station, and holds the journal to its promises.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::world::{Node, Sim};
+use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
+use crate::epoch::epoch_of;
+use crate::{BLOCK_TIME, Block, Reader, Station};
+
+/// A checkpoint is this many blocks behind what has been read.
+const CHECKPOINT_LAG: u64 = 20;
+
+/// A promise that was broken, at a station and a block since dusk.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Broken {
+    /// It was read twice, with different bytes.
+    Changed(usize, usize),
+    /// It has bytes that no antenna sent.
+    Invented(usize, usize),
+    /// It was read once, is still kept, and cannot be read again.
+    Lost(usize, usize),
+    /// It lacks a frame that one of its holders had drafted.
+    FalseGap(usize, usize),
+    /// It is not released, though the faults have stopped.
+    Stuck(usize, usize),
+}
+
+#[derive(Default)]
+struct Seen {
+    blocks: [Vec<Bytes>; STATIONS],
+    paused_until: Option<Instant>,
+}
+
+#[derive(Clone)]
+pub struct Job {
+    sim: Sim,
+    dusk: Instant,
+    trims: bool,
+    seen: Arc<Mutex<Seen>>,
+}
+
+impl Job {
+    pub fn start(sim: &Sim, dusk: Instant, trims: bool) -> Self {
+        let job = Self { sim: sim.clone(), dusk, trims, seen: Arc::default() };
+        (0..STATIONS).for_each(|station| _ = tokio::spawn(job.clone().read(station)));
+        tokio::spawn(job.clone().take_checkpoints());
+        job
+    }
+
+    fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock().unwrap()
+    }
+
+    async fn read(self, station: usize) {
+        let (reader, node) = (Reader::new(station as Station, None), Node::apart(&self.sim));
+        loop {
+            let (next, paused_until) = {
+                let seen = self.seen();
+                (FIRST_BLOCK + seen.blocks[station].len() as Block, seen.paused_until)
+            };
+            sleep_until(paused_until.unwrap_or(self.dusk)).await;
+            if let Ok(Some(samples)) = reader.read(&node, next).await {
+                self.seen().blocks[station].push(samples);
+            }
+        }
+    }
+
+    async fn take_checkpoints(self) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let read = self.seen().blocks.each_ref().map(|blocks| FIRST_BLOCK + blocks.len() as Block);
+            let (plan, holders) = {
+                let mut state = self.sim.lock();
+                if self.seen().paused_until < Some(Instant::now()) {
+                    state.marks = read;
+                }
+                if self.trims {
+                    state.keep = state.keep.max(state.marks.into_iter().min().unwrap() - CHECKPOINT_LAG);
+                }
+                let lives = state.machines.iter().flat_map(|machine| &machine.life);
+                (state.plan(), Vec::from_iter(lives.map(|life| life.holder.clone())))
+            };
+            holders.iter().for_each(|holder| holder.follow(plan.clone()));
+        }
+    }
+
+    pub async fn pause(&self, time: Duration) {
+        self.seen().paused_until = Some(Instant::now() + time);
+        sleep(time - Duration::from_secs(5)).await;
+    }
+
+    /// Waits until every station is read up to what is now the present.
+    pub async fn catch_up(&self) -> Result<(), Broken> {
+        let present = (self.dusk.elapsed().as_millis() / BLOCK_TIME.as_millis()) as usize;
+        let deadline = Instant::now() + Duration::from_secs(120);
+        for station in 0..STATIONS {
+            while self.seen().blocks[station].len() < present {
+                if Instant::now() > deadline {
+                    return Err(Broken::Stuck(station, self.seen().blocks[station].len()));
+                }
+                sleep(milliseconds(500)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Two more machines may be lost once history has been copied, which goes at twice the pace of the sky.
+    pub async fn await_copies(&self) {
+        let kept = self.dusk.elapsed() - BLOCK_TIME * (self.sim.lock().keep - FIRST_BLOCK) as u32;
+        sleep(kept / 2 + Duration::from_secs(8)).await;
+    }
+
+    /// Reads the kept blocks again, as other workers would.
+    pub async fn replay(&self) -> Result<(), Broken> {
+        for station in 0..STATIONS {
+            let blocks = self.seen().blocks[station].len();
+            self.replay_station(station, blocks, false).await?;
+        }
+        Ok(())
+    }
+
+    async fn replay_station(&self, station: usize, blocks: usize, may_be_lost: bool) -> Result<(), Broken> {
+        let (node, count) = (Node::apart(&self.sim), self.sim.lock().machines.len());
+        let readers = Vec::from_iter(
+            (0..count).map(|here| Reader::new(station as Station, Some(super::address(here)))),
+        );
+        let is_kept = |index: usize| FIRST_BLOCK + index as Block >= self.sim.lock().keep;
+        for index in (0..blocks).rev().take_while(|&index| is_kept(index)) {
+            let (reader, mut read) = (&readers[self.sim.lock().random.usize(..count)], None);
+            for _ in 0..if may_be_lost { 1 } else { 20 } {
+                read = reader.read(&node, FIRST_BLOCK + index as Block).await.ok().flatten();
+                if read.is_some() {
+                    break;
+                }
+            }
+            match read {
+                Some(samples) if samples != self.seen().blocks[station][index] => {
+                    return Err(Broken::Changed(station, index));
+                }
+                None if !may_be_lost && is_kept(index) => return Err(Broken::Lost(station, index)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Any number of machines are harmed, which ends the job's run. What its checkpoint used may then be lost,
+    /// but must not change.
+    pub async fn meet_disaster(&self) -> Result<(), Broken> {
+        sleep(Duration::from_secs(5)).await;
+        self.seen().paused_until = Some(Instant::now() + Duration::from_secs(9999));
+        self.sim.storm(usize::MAX).await;
+        self.sim.replace_destroyed().await;
+        sleep(Duration::from_secs(10)).await;
+        for station in 0..STATIONS {
+            let used = (self.sim.lock().marks[station] - FIRST_BLOCK) as usize;
+            self.replay_station(station, used, true).await?;
+        }
+        Ok(())
+    }
+
+    pub fn check_gaps(&self) -> Result<(), Broken> {
+        let (state, seen) = (self.sim.lock(), self.seen());
+        for (station, blocks) in seen.blocks.iter().enumerate() {
+            let history = &state.logs[&(station as Station)];
+            for (index, (block, samples)) in (FIRST_BLOCK..).zip(blocks).enumerate() {
+                let holders = history[epoch_of(history, block).unwrap()].holders;
+                let drafts = holders.map(|it| state.drafted.get(&(it.process, station as Station, block)));
+                for (at, position) in (0..).step_by(8).zip(RATE.positions(block).step_by(8)) {
+                    let was_drafted =
+                        drafts.iter().flatten().any(|gaps| !gaps.iter().any(|gap| gap.contains(&at)));
+                    match samples.get(at as usize..at as usize + 8).unwrap_or(&[0; 8]) {
+                        [0, 0, 0, 0, 0, 0, 0, 0] if was_drafted => {
+                            return Err(Broken::FalseGap(station, index));
+                        }
+                        read if read == [0; 8]
+                            || read == frame(position, 1)
+                            || read == frame(position, 2) => {}
+                        _ => return Err(Broken::Invented(station, index)),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn digest(&self) -> Result<u32, Broken> {
+        Ok(crc32fast::hash(&self.seen().blocks.concat().concat()))
+    }
+}

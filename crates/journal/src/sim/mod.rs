@@ -1,0 +1,208 @@
+//! A seeded simulation of the holders, under a job that checks what it reads.
+//!
+//! `KAHN_SEEDS=N` runs more seeds, and `KAHN_SEED=N` runs one and prints its holders' notices.
+
+mod faults;
+mod job;
+mod world;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use fastrand::Rng;
+use tokio::time::{Instant, sleep};
+
+use self::job::{Broken, Job};
+use self::world::{Machine, Sim, State, address};
+use crate::assembler::{Frame, Moment, Rate};
+use crate::planted::{Bug, PLANTED};
+use crate::{Block, Station};
+
+const STATIONS: usize = 2;
+/// A block is five frames of 8 bytes.
+const RATE: Rate = Rate(200);
+const FRAME_TIME: Duration = Duration::from_millis(20);
+const DUSK: Duration = Duration::from_secs(1_800_000_000);
+const FIRST_BLOCK: Block = DUSK.as_secs() * 10;
+
+fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A frame's samples. Its last byte tells apart frames that differ though they have one time.
+fn frame(position: u64, twin: u8) -> [u8; 8] {
+    (position | u64::from(twin) << 56).to_le_bytes()
+}
+
+/// Sends every antenna's frames to its listeners, late or not at all, with one long silence.
+async fn shine(sim: Sim, dusk: Instant) {
+    let mut random = sim.lock().random.fork();
+    let mut on_the_way = BTreeMap::<Duration, Vec<(usize, Frame)>>::new();
+    let silent_from = random.u32(300..4000);
+    for number in 0u32.. {
+        tokio::time::sleep_until(dusk + FRAME_TIME * number).await;
+        let (now, listeners) = (FRAME_TIME * number, sim.lock().listeners.clone());
+        let position = RATE.bytes(DUSK + now);
+        let is_silent = (silent_from..silent_from + 800).contains(&number);
+        for (&station, machines) in listeners.iter().filter(|_| !is_silent) {
+            for &machine in machines {
+                let samples = frame(position, 1 + u8::from(random.u8(..100) == 0)).to_vec().into();
+                let delay = FRAME_TIME * if random.u8(..50) == 0 { random.u32(..12) } else { 0 };
+                if random.f64() >= sim.lock().machines[machine].loss {
+                    on_the_way
+                        .entry(now + delay)
+                        .or_default()
+                        .push((machine, Frame { station, position, samples }));
+                }
+            }
+        }
+        for (machine, frame) in on_the_way.remove(&now).unwrap_or_default() {
+            if let Some(life) = &mut sim.lock().machines[machine].life {
+                _ = life.listener.assembler.hear(frame, address(99), now);
+            }
+        }
+        let count = sim.lock().machines.len();
+        (0..count).for_each(|machine| draft(&sim, machine, Moment { now, date: DUSK + now }));
+    }
+}
+
+fn draft(sim: &Sim, machine: usize, moment: Moment) {
+    let mut drafts = Vec::new();
+    let Some((process, holder)) = sim.lock().machines[machine].life.as_mut().map(|life| {
+        life.listener.tick(moment, |draft| drafts.push(draft));
+        (life.process, life.holder.clone())
+    }) else {
+        return;
+    };
+    for draft in drafts {
+        let key = (process, draft.station, draft.over - 1);
+        let gaps = draft.content.as_ref().map(|content| content.digest.gaps.clone());
+        sim.lock().machines[machine].dropped_draft = false;
+        holder.hear(draft);
+        let mut state = sim.lock();
+        if !state.machines[machine].dropped_draft {
+            state.drafted.extend(gaps.map(|gaps| (key, gaps)));
+        }
+    }
+}
+
+/// Returns a digest of what the job read.
+async fn night(seed: u64) -> Result<u32, Broken> {
+    let mut random = Rng::with_seed(seed);
+    let (count, has_small_disks, is_beyond_bound) = (random.usize(3..=6), seed % 5 == 3, seed % 5 == 4);
+    let machine = |_| Machine {
+        capacity: if has_small_disks { random.u64(60_000..200_000) } else { u64::MAX / 2 },
+        sync_time: milliseconds(5),
+        // A fast clock gives frames up early.
+        lateness: milliseconds(if random.u8(..5) == 0 { 0 } else { 300 }),
+        loss: 0.05,
+        ..Machine::default()
+    };
+    let machines = (0..count).map(machine).collect();
+    let listeners = |station| {
+        let mut machines = Vec::from_iter(0..count);
+        random.shuffle(&mut machines);
+        machines.truncate(random.usize(2..=3));
+        (station, machines)
+    };
+    let listeners = (0..STATIONS as Station).map(listeners).collect();
+    let (logs, cuts, drafted) = Default::default();
+    let sim = Sim(Arc::new(Mutex::new(State {
+        random: random.fork(),
+        machines,
+        listeners,
+        logs,
+        cuts,
+        straggling: 0.0,
+        trigger: None,
+        allowance: 0,
+        marks: [FIRST_BLOCK; STATIONS],
+        keep: FIRST_BLOCK,
+        drafted,
+    })));
+    (0..count).for_each(|machine| sim.start(machine));
+    let dusk = Instant::now();
+    tokio::spawn(shine(sim.clone(), dusk));
+    let job = Job::start(&sim, dusk, has_small_disks || random.bool());
+
+    let outcome = async {
+        sleep(Duration::from_secs(3)).await;
+        if is_beyond_bound {
+            return job.meet_disaster().await;
+        }
+        for _ in 0..2 {
+            if has_small_disks {
+                job.pause(Duration::from_secs(random.u64(10..50))).await;
+            }
+            sim.storm(2).await;
+            if sim.can_do_without_the_destroyed() {
+                job.catch_up().await?;
+            }
+            sim.replace_destroyed().await;
+            job.catch_up().await?;
+            job.await_copies().await;
+            job.replay().await?;
+        }
+        job.check_gaps()
+    };
+    let outcome = outcome.await.and_then(|()| job.digest());
+    // The machines and the simulation refer to each other.
+    (0..count).for_each(|machine| sim.stop(machine));
+    outcome
+}
+
+fn run(seed: u64) -> Result<u32, Broken> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(night(seed))
+}
+
+fn setting(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().unwrap())
+}
+
+#[test]
+fn no_seed_breaks_a_promise() {
+    let seeds = setting("KAHN_SEED").map_or(0..setting("KAHN_SEEDS").unwrap_or(100), |seed| seed..seed + 1);
+    let broken: Vec<_> = seeds.filter_map(|seed| Some((seed, run(seed).err()?))).take(10).collect();
+    assert!(broken.is_empty(), "{broken:?}");
+}
+
+#[test]
+fn a_seed_replays() {
+    (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
+macro_rules! is_caught {
+    ($($test:ident: $bug:ident,)*) => {$(
+        #[test]
+        fn $test() {
+            PLANTED.set(Some(Bug::$bug));
+            let caught = (0..3000).find_map(|seed| Some((seed, run(seed).err()?)));
+            println!("{:?}: {:?}", Bug::$bug, caught.expect("some seed catches it"));
+        }
+    )*};
+}
+
+is_caught! {
+    an_owner_that_asks_only_itself: AskAll,
+    an_owner_that_trusts_only_its_own_clock: AllClocks,
+    a_holder_that_compares_no_checksum: Checksum,
+    holders_that_do_not_sync: SyncAll,
+    records_that_are_not_synced: SyncRecord,
+    one_place_for_all_epochs: KeepEpochsApart,
+    a_release_before_all_have_synced: AllThree,
+    a_restarted_process_that_stays_in_its_epoch: Named,
+    a_listing_without_a_fence: Fence,
+    a_tail_beyond_a_hole: FirstHole,
+    a_tail_that_is_not_copied: CopyTail,
+    an_append_that_ignores_a_race: Compare,
+    believing_a_restarted_holder: Witness,
+    waiting_for_destroyed_holders: GiveUp,
+    ignoring_the_mark: Mark,
+    reading_any_epoch: EpochFromLog,
+    a_replaced_holder_that_deletes: KeepOnLeaving,
+    freeing_what_is_kept: NoOverwrite,
+    a_disk_without_a_reserve: Reserve,
+    history_that_is_not_copied: Recopy,
+}

@@ -1,0 +1,284 @@
+//! Machines, their disks, the network and the log.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use fastrand::Rng;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{RATE, STATIONS, milliseconds};
+use crate::planted::{Bug, planted};
+use crate::{
+    Block, Cluster, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station, World,
+};
+
+/// Where the job runs and the log is. No fault strikes it.
+pub const APART: usize = 9;
+const BATCHES_PER_SEGMENT: u32 = 16;
+
+#[derive(Clone)]
+pub struct Stored {
+    label: Label,
+    place: Place,
+    bytes: Bytes,
+    synced_at: Instant,
+}
+
+pub struct Life {
+    pub process: u64,
+    pub holder: Arc<Holder<Node>>,
+    pub listener: Listener,
+    tasks: Vec<AbortHandle>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub life: Option<Life>,
+    pub is_gone: bool,
+    pub disk: BTreeMap<(u32, u32), Stored>,
+    pub batches: u32,
+    pub capacity: u64,
+    /// While it is down, calls get no answer, and not even a refusal.
+    pub is_silent: bool,
+    pub sync_time: Duration,
+    pub lateness: Duration,
+    pub loss: f64,
+    pub dropped_draft: bool,
+}
+
+/// A moment at which a fault does the most harm.
+pub type Trigger = fn(&Sim, usize);
+
+type Gaps = Box<[Range<u32>]>;
+
+pub struct State {
+    pub random: Rng,
+    pub machines: Vec<Machine>,
+    pub listeners: BTreeMap<Station, Vec<usize>>,
+    pub logs: BTreeMap<Station, Vec<Epoch>>,
+    /// Until when a pair cannot talk.
+    pub cuts: BTreeMap<(usize, usize), Instant>,
+    /// The chance that a message is seconds late.
+    pub straggling: f64,
+    pub trigger: Option<Trigger>,
+    /// The machines that may still be destroyed, or get an old disk.
+    pub allowance: usize,
+    pub marks: [Block; STATIONS],
+    pub keep: Block,
+    /// The gaps of each draft that a process took.
+    pub drafted: BTreeMap<(u64, Station, Block), Gaps>,
+}
+
+#[derive(Clone)]
+pub struct Sim(pub Arc<Mutex<State>>);
+
+pub fn address(machine: usize) -> SocketAddr {
+    ([10, 0, 0, machine as u8], 1).into()
+}
+
+fn machine_at(address: SocketAddr) -> usize {
+    (0..APART).find(|&machine| self::address(machine) == address).unwrap()
+}
+
+impl State {
+    pub fn plan(&self) -> Plan {
+        let addresses = |machines: &Vec<usize>| machines.iter().copied().map(address).collect();
+        let listeners =
+            self.listeners.iter().map(|(&station, machines)| (station, addresses(machines))).collect();
+        Plan {
+            rate: RATE,
+            listeners,
+            machines: (0..self.machines.len()).map(address).collect(),
+            keep: self.keep,
+        }
+    }
+}
+
+impl Sim {
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn start(&self, index: usize) {
+        let mut state = self.lock();
+        if state.machines[index].life.is_some() || state.machines[index].is_gone {
+            return;
+        }
+        let (plan, life) = (state.plan(), state.random.u64(..));
+        let process = if planted(Bug::Named) { index as u64 } else { life };
+        let machine = &state.machines[index];
+        let found = Vec::from_iter(machine.disk.values().map(|stored| (stored.label.clone(), stored.place)));
+        let mut listener = Listener::new(RATE, machine.lateness, 1 << 20);
+        let heard = state.listeners.iter().filter(|(_, machines)| machines.contains(&index));
+        listener.assembler.listen_to(heard.map(|(&station, _)| station));
+        let node =
+            Node { sim: self.clone(), index, capacity: machine.capacity, first_draw: Some(process).into() };
+        drop(state);
+        let holder = Arc::new(Holder::new(node, address(index), 1 << 20, plan, found));
+        let running = holder.clone();
+        let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
+        let machine = &mut self.lock().machines[index];
+        machine.batches = machine.batches.next_multiple_of(BATCHES_PER_SEGMENT);
+        machine.life = Some(Life { process, holder, listener, tasks });
+    }
+
+    /// Cuts the power, which loses any of the writes that are not synced.
+    pub fn stop(&self, index: usize) {
+        let State { machines, random, .. } = &mut *self.lock();
+        let machine = &mut machines[index];
+        machine.life.take().into_iter().flat_map(|life| life.tasks).for_each(|task| task.abort());
+        machine.disk.retain(|_, stored| stored.synced_at <= Instant::now() || random.bool());
+        machine.is_silent = random.u8(..4) == 0;
+    }
+
+    fn pull_trigger(&self, machine: usize) {
+        let trigger = self.lock().trigger;
+        trigger.into_iter().for_each(|trigger| trigger(self, machine));
+    }
+
+    async fn travel(&self, from: usize, to: usize) {
+        let arrival = {
+            let state = &mut *self.lock();
+            let straggles = from != to && state.random.f64() < state.straggling;
+            let time =
+                milliseconds(if straggles { state.random.u64(..2500) } else { state.random.u64(1..8) });
+            let cut = state.cuts.get(&(from.min(to), from.max(to))).copied();
+            cut.unwrap_or(Instant::now()).max(Instant::now()) + time
+        };
+        sleep_until(arrival).await;
+    }
+
+    async fn deliver(self, from: usize, to: usize, request: Request) -> Result<Reply> {
+        self.travel(from, to).await;
+        let is_decisive = matches!(request, Request::Seal { .. } | Request::Fence { .. });
+        let answer = self.lock().machines[to].life.as_mut().map(|life| {
+            let holder = life.holder.clone();
+            let answer = tokio::spawn(async move { holder.answer(request).await });
+            life.tasks.retain(|task| !task.is_finished());
+            life.tasks.push(answer.abort_handle());
+            answer
+        });
+        let reply = async { answer.context("refused")?.await.ok().context("closed") }.await;
+        if reply.is_err() && self.lock().machines[to].is_silent {
+            sleep(Duration::from_secs(60)).await;
+        } else if is_decisive {
+            self.pull_trigger(to);
+        }
+        self.travel(to, from).await;
+        reply?
+    }
+}
+
+/// One machine's view.
+pub struct Node {
+    sim: Sim,
+    index: usize,
+    capacity: u64,
+    first_draw: Mutex<Option<u64>>,
+}
+
+impl Node {
+    pub fn apart(sim: &Sim) -> Self {
+        Self { sim: sim.clone(), index: APART, capacity: 0, first_draw: None.into() }
+    }
+}
+
+impl Cluster for Node {
+    async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        // A request arrives even if its sender has died or given up.
+        tokio::spawn(self.sim.clone().deliver(self.index, machine_at(to), request)).await?
+    }
+
+    async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
+        self.sim.travel(self.index, APART).await;
+        let history = self.sim.lock().logs.get(&station).cloned().unwrap_or_default();
+        self.sim.travel(APART, self.index).await;
+        Ok(history)
+    }
+}
+
+impl World for Node {
+    async fn append(&self, station: Station, after: Option<u64>, epoch: Epoch) -> Result<bool> {
+        self.sim.travel(self.index, APART).await;
+        {
+            let State { logs, machines, .. } = &mut *self.sim.lock();
+            let log = logs.entry(station).or_default();
+            if log.last().map(|last| last.id) != after && !planted(Bug::Compare) {
+                return Ok(false);
+            }
+            let left = log
+                .last()
+                .into_iter()
+                .flat_map(Epoch::addresses)
+                .filter(|it| !epoch.addresses().contains(it));
+            for machine in left.filter(|_| planted(Bug::KeepOnLeaving)).map(machine_at) {
+                machines[machine].disk.retain(|_, stored| stored.label.station != station);
+            }
+            log.push(epoch);
+        }
+        self.sim.pull_trigger(self.index);
+        self.sim.travel(APART, self.index).await;
+        Ok(true)
+    }
+
+    async fn mark(&self, station: Station) -> Result<Block> {
+        Ok(if planted(Bug::Mark) { 0 } else { self.sim.lock().marks[usize::from(station)] })
+    }
+
+    async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
+        let (done_at, places) = {
+            let machine = &mut self.sim.lock().machines[self.index];
+            let done_at = Instant::now() + machine.sync_time;
+            machine.batches += 1;
+            let store = |(number, (label, bytes)): (u32, (Label, Bytes))| {
+                let (segment, offset) =
+                    (machine.batches / BATCHES_PER_SEGMENT, machine.batches << 12 | number);
+                let place = Place { segment, offset, length: bytes.len() as u32 };
+                let lies =
+                    planted(Bug::SyncAll) && self.index > 0 || planted(Bug::SyncRecord) && bytes.is_empty();
+                let synced_at = done_at + milliseconds(if lies { 5000 } else { 0 });
+                machine.disk.insert((segment, offset), Stored { label, place, bytes, synced_at });
+                place
+            };
+            (done_at, (0..).zip(entries).map(store).collect())
+        };
+        sleep_until(done_at).await;
+        Ok(places)
+    }
+
+    async fn read(&self, place: Place) -> Result<Bytes> {
+        sleep(milliseconds(1)).await;
+        match self.sim.lock().machines[self.index].disk.get(&(place.segment, place.offset)) {
+            Some(stored) => Ok(stored.bytes.clone()),
+            None => bail!("it was freed"),
+        }
+    }
+
+    async fn free(&self, segment: u32) -> Result<()> {
+        self.sim.lock().machines[self.index].disk.retain(|&(of, _), _| of != segment);
+        Ok(())
+    }
+
+    fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    fn random(&self) -> u64 {
+        self.first_draw.lock().unwrap().take().unwrap_or_else(|| self.sim.lock().random.u64(..))
+    }
+
+    fn notice(&self, station: Station, notice: Notice) {
+        if std::env::var_os("KAHN_SEED").is_some() {
+            println!("{:?} machine {} station {station}: {notice:?}", Instant::now(), self.index);
+        }
+        if matches!(notice, Notice::DiskFull | Notice::DiskFailing(_)) {
+            self.sim.lock().machines[self.index].dropped_draft = true;
+        }
+    }
+}

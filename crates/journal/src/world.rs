@@ -1,0 +1,92 @@
+//! All that the protocol asks of the outside.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+
+use crate::{Block, Epoch, Label, Reply, Request, Station};
+
+/// A holder that takes this long to answer is taken for dead. No request asks it to wait for over a second.
+pub(crate) const SILENCE: Duration = Duration::from_secs(3);
+
+/// The network and the log, which are all that a reader needs.
+pub trait Cluster: Send + Sync + 'static {
+    /// Asks a holder, which may be this machine's own. The call may never return, and may be dropped.
+    fn call(&self, to: SocketAddr, request: Request) -> impl Future<Output = Result<Reply>> + Send;
+
+    /// A station's epochs, including all that were committed before this call.
+    fn history(&self, station: Station) -> impl Future<Output = Result<Vec<Epoch>>> + Send;
+}
+
+/// Where an entry is on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The file, which is freed as a whole.
+    pub segment: u32,
+    /// Where its bytes begin there.
+    pub offset: u32,
+    /// How many there are.
+    pub length: u32,
+}
+
+/// What a holder needs besides.
+pub trait World: Cluster {
+    /// Appends an epoch if the last one is still the one with this id, and returns whether it did.
+    fn append(
+        &self,
+        station: Station,
+        after: Option<u64>,
+        epoch: Epoch,
+    ) -> impl Future<Output = Result<bool>> + Send;
+
+    /// The block after the last that any job's checkpoint has used.
+    fn mark(&self, station: Station) -> impl Future<Output = Result<Block>> + Send;
+
+    /// Appends to the disk, and syncs. Only one call is made at a time.
+    fn write(&self, entries: Vec<(Label, Bytes)>) -> impl Future<Output = Result<Vec<Place>>> + Send;
+
+    /// Reads an entry's bytes back. They need not be checked.
+    fn read(&self, place: Place) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// Deletes a segment.
+    fn free(&self, segment: u32) -> impl Future<Output = Result<()>> + Send;
+
+    /// How many bytes the journal may take of the disk, in all.
+    fn capacity(&self) -> u64;
+
+    /// A number that nobody else draws.
+    fn random(&self) -> u64;
+
+    /// Passes news on to the operators.
+    fn notice(&self, station: Station, notice: Notice);
+}
+
+/// News of a station.
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// Blocks were released with gaps.
+    Gap {
+        /// Which.
+        blocks: Range<Block>,
+        /// The length of the gaps.
+        bytes: u64,
+    },
+    /// A draft was dropped, since this disk is full of samples that jobs keep.
+    DiskFull,
+    /// A draft was dropped, or nothing could be written, for this reason.
+    DiskFailing(String),
+    /// This machine began an epoch.
+    Changed(Epoch),
+    /// The end of the last epoch was learnt only from restarted holders, and these were given up.
+    GaveUp(Vec<SocketAddr>),
+    /// Nothing can be released, for this reason.
+    Stalled(String),
+}
+
+pub(crate) async fn ask(cluster: &impl Cluster, to: SocketAddr, request: Request) -> Result<Reply> {
+    let reply = tokio::time::timeout(SILENCE, cluster.call(to, request)).await;
+    reply.with_context(|| format!("{to} doesn't answer"))?.with_context(|| format!("cannot ask {to}"))
+}
