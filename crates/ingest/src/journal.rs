@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
 use tokio::sync::{OnceCell, watch};
 
+use crate::Refused;
+use crate::array::{Array, Binding};
 use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Content, Lane, Piece, Progress, Writer};
 use crate::losses::LossTally;
@@ -33,6 +35,7 @@ pub struct Journal {
     pub(crate) spools: Arc<Spools>,
     pub(crate) troubles: Troubles,
     pub(crate) losses: LossTally,
+    array: Array,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
 }
@@ -42,11 +45,12 @@ impl Journal {
     pub fn new(store: Store) -> Self {
         Self {
             spools: Arc::new(Spools::new(store.clone())),
+            array: Array::new(store.clone()),
             store,
             troubles: Troubles::default(),
             losses: LossTally::default(),
-            catalogs: Arc::new(Opened(Mutex::default())),
-            lanes: Arc::new(Opened(Mutex::default())),
+            catalogs: Arc::default(),
+            lanes: Arc::default(),
         }
     }
 
@@ -58,6 +62,51 @@ impl Journal {
     /// What captures that write through this handle have lost.
     pub fn losses(&self) -> &LossTally {
         &self.losses
+    }
+
+    /// The workers' own journal of antennas.
+    pub fn array(&self) -> &Array {
+        &self.array
+    }
+
+    /// Makes a job's live sources read the workers' journal, and keeps their samples from its start on. The job must
+    /// have been submitted, in lockstep. The call may be repeated.
+    pub async fn bind(&self, folder: &str, binding: Binding) -> Result<()> {
+        let catalog = self.catalog(folder).await?;
+        catalog.refresh().await?;
+        let fed = binding.stations.keys().find(|source| catalog.view().state.seats.contains_key(*source));
+        ensure!(
+            fed.is_none(),
+            Refused(format!("`{}` has been fed or captured already", fed.map_or("", |fed| fed)))
+        );
+        self.array.bind(folder, binding).await
+    }
+
+    /// Like [`Journal::read`], but from whichever journal has the source, and in pieces. Returns `None` if the bytes
+    /// have not come after `patience`.
+    pub async fn read_within(
+        &self,
+        folder: &str,
+        source: &str,
+        offset: u64,
+        (least, most): (u64, u64),
+        patience: Duration,
+    ) -> Result<Option<(Vec<Bytes>, bool)>> {
+        let mut binding = self.array.known_binding(folder);
+        if binding.is_none() && !self.catalog(folder).await?.view().state.seats.contains_key(source) {
+            binding = self.array.binding(folder).await?;
+        }
+        if let Some((binding, &station)) =
+            binding.as_ref().and_then(|it| Some((it, it.stations.get(source)?)))
+        {
+            let read = self.array.read(binding, station, offset, (least, most), patience).await;
+            return read.with_context(|| format!("cannot read the journal of `{source}`"));
+        }
+        if !self.reaches_within(folder, source, offset + least, patience).await? {
+            return Ok(None);
+        }
+        let (bytes, is_last) = self.read(folder, source, offset, least, most).await?;
+        Ok(Some((vec![bytes], is_last)))
     }
 
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
@@ -110,7 +159,7 @@ impl Journal {
 
     /// How far each source that was ever written to has come.
     pub async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
-        let mut progress = BTreeMap::new();
+        let mut progress = self.array.progress(folder).await?;
         for (lane, names) in self.all_lanes(folder).await? {
             lane.contents.refresh().await?;
             progress.extend(names.into_iter().map(|(source, name)| (name, lane.progress(source))));
@@ -120,6 +169,13 @@ impl Journal {
 
     /// Ends these sources' streams. One that is shorter than the length given for it ends with a gap.
     pub async fn end(&self, folder: &str, lengths: &BTreeMap<String, u64>) -> Result<()> {
+        let (binding, mut lengths) =
+            (self.troubles.persist(|| self.array.binding(folder)).await?, lengths.clone());
+        let bound = lengths
+            .extract_if(.., |source, _| binding.as_ref().is_some_and(|it| it.stations.contains_key(source)));
+        if let Some(length @ 1..) = bound.map(|(_, length)| length).max() {
+            self.troubles.persist(|| self.array.end(folder, length)).await?;
+        }
         let names: Vec<_> = lengths.keys().cloned().collect();
         let mut lanes = BTreeMap::<usize, BTreeMap<usize, u64>>::new();
         for (seat, &length) in
@@ -152,6 +208,7 @@ impl Journal {
     /// Frees the space of bytes below the offset from which each source is `needed`. Only a committed
     /// checkpoint can tell that. It is cheap when there is nothing to free.
     pub async fn trim(&self, folder: &str, needed: impl Fn(&str) -> u64) -> Result<()> {
+        self.array.trim(folder, &needed).await?;
         let (lanes, needed) = (self.all_lanes(folder).await?, &needed);
         let trim = |(lane, names): (Arc<Lane>, BTreeMap<usize, String>)| async move {
             lane.trim(|source| needed(&names[&source])).await
@@ -173,6 +230,12 @@ impl Journal {
     /// The sources' seats. Those that have none yet share new lanes.
     pub(crate) async fn seat(&self, folder: &str, sources: &[String]) -> Result<Vec<Seat>> {
         let catalog = self.catalog(folder).await?;
+        let binding = self.array.binding(folder).await?;
+        if let Some(source) =
+            sources.iter().find(|source| binding.as_ref().is_some_and(|it| it.stations.contains_key(*source)))
+        {
+            return Err(Refused(format!("`{source}` is an antenna that the workers listen to")).into());
+        }
         let new_lane = |catalog: &Catalog| {
             let unseated = sources.iter().filter(|name| !catalog.seats.contains_key(*name));
             let names: Vec<_> = unseated.take(SOURCES_PER_LANE).cloned().collect();
@@ -223,12 +286,18 @@ impl Journal {
 }
 
 /// What was opened under each name, and when it was last asked for.
-struct Opened<T>(Mutex<HashMap<String, (Instant, Slot<T>)>>);
+pub(crate) struct Opened<T>(Mutex<HashMap<String, (Instant, Slot<T>)>>);
 
 type Slot<T> = Arc<OnceCell<Arc<T>>>;
 
+impl<T> Default for Opened<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
 impl<T> Opened<T> {
-    async fn get(&self, name: &str, open: impl Future<Output = Result<Arc<T>>>) -> Result<Arc<T>> {
+    pub async fn get(&self, name: &str, open: impl Future<Output = Result<Arc<T>>>) -> Result<Arc<T>> {
         let slot = {
             let mut opened = self.0.lock().expect("no holder panics");
             if !opened.contains_key(name) {

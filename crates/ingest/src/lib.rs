@@ -20,6 +20,7 @@
 #![forbid(unsafe_code)]
 
 mod antennas;
+mod array;
 mod capture;
 mod catalog;
 mod feed;
@@ -33,6 +34,7 @@ mod troubles;
 mod wire;
 
 pub use antennas::{Antenna, Antennas};
+pub use array::{AntennaMap, Array, Binding, DiskSettings, DiskStatus, HOLDER_GREETING, Route, Service};
 pub use capture::Capture;
 pub use feed::Feed;
 pub use journal::Journal;

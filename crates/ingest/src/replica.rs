@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use kahn_store::Log;
+use kahn_store::{Log, Tail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
@@ -70,8 +70,17 @@ impl<S: State> Replica<S> {
 
     /// Takes in everything that was committed before this call.
     pub async fn refresh(&self) -> Result<()> {
-        let mut index = self.view().index;
-        let tail = self.log.read(index + 1).await?;
+        let index = self.view().index;
+        self.take_in(index, self.log.read(index + 1).await?)
+    }
+
+    /// Like [`Replica::refresh`], but first waits for a new record, for as long as `patience`.
+    pub async fn await_news(&self, patience: Duration) -> Result<()> {
+        let index = self.view().index;
+        self.take_in(index, self.log.wait(index + 1, patience).await?)
+    }
+
+    fn take_in(&self, mut index: u64, tail: Tail) -> Result<()> {
         let mut view = self.view();
         view.reads += 1;
         if let Some((trimmed, snapshot)) = tail.snapshot {

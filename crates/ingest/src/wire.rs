@@ -1,13 +1,12 @@
 //! Requests and replies between members: a small message, and then raw bytes.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures_util::future::OptionFuture;
-use kahn_transport::{Credentials, Listener, Stream, connect};
+use kahn_transport::{Listener, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::replica::{decode, encode};
 
-const LONGEST_MESSAGE: u32 = 16 << 20;
+const LONGEST_MESSAGE: u32 = 80 << 20;
 pub const LONGEST_PAYLOAD: u32 = 64 << 20;
 /// A server hangs up on a client that is silent for this long, which may have lost its power.
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
@@ -25,7 +24,7 @@ async fn send(stream: &mut Stream, message: &impl Serialize, payload: &[Bytes]) 
     let message = encode(message);
     let lengths = [message.len(), payload.iter().map(Bytes::len).sum()];
     let [first, second] = lengths.map(|length| u32::try_from(length).unwrap_or(u32::MAX).to_be_bytes());
-    stream.write_all(&[&first, &second, &message[..]].concat()).await?;
+    stream.write_all_buf(&mut Buf::chain(&[first, second].concat()[..], message)).await?;
     for chunk in payload {
         stream.write_all(chunk).await?;
     }
@@ -48,7 +47,7 @@ async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<(T, Bytes)>
 /// Also returns the connection, for the next call.
 pub async fn call<Reply: DeserializeOwned>(
     idle: Option<Stream>,
-    (address, credentials): (SocketAddr, &Credentials),
+    connect: impl Future<Output = std::io::Result<Stream>>,
     request: &impl Serialize,
     payload: &[Bytes],
 ) -> Result<(Reply, Bytes, Stream)> {
@@ -60,7 +59,7 @@ pub async fn call<Reply: DeserializeOwned>(
     let reused = OptionFuture::from(idle.map(exchange)).await.and_then(Result::ok);
     let (reply, bytes, stream) = match reused {
         Some(answered) => answered,
-        None => exchange(connect(address, credentials).await?).await?,
+        None => exchange(connect.await?).await?,
     };
     Ok((reply.map_err(anyhow::Error::msg)?, bytes, stream))
 }
@@ -77,17 +76,27 @@ where
 {
     let (answer, mut clients) = (Arc::new(answer), JoinSet::<Result<()>>::new());
     loop {
-        let (mut stream, answer) = (listener.accept().await?, answer.clone());
+        let (stream, answer) = (listener.accept().await?, answer.clone());
         while clients.try_join_next().is_some() {}
-        clients.spawn(async move {
-            loop {
-                let (request, payload) = timeout(LONGEST_SILENCE, receive(&mut stream)).await??;
-                let (reply, payload) = match answer(request, payload).await {
-                    Ok((reply, payload)) => (Ok(reply), payload),
-                    Err(error) => (Err(format!("{error:#}")), Vec::new()),
-                };
-                timeout(LONGEST_SILENCE, send(&mut stream, &reply, &payload)).await??;
-            }
-        });
+        clients.spawn(async move { answer_calls(stream, |request, payload| answer(request, payload)).await });
+    }
+}
+
+/// Answers one client's calls, until it hangs up.
+pub async fn answer_calls<
+    Request: DeserializeOwned,
+    Reply: Serialize,
+    Answer: Future<Output = Result<(Reply, Vec<Bytes>)>>,
+>(
+    mut stream: Stream,
+    answer: impl Fn(Request, Bytes) -> Answer,
+) -> Result<()> {
+    loop {
+        let (request, payload) = timeout(LONGEST_SILENCE, receive(&mut stream)).await??;
+        let (reply, payload) = match answer(request, payload).await {
+            Ok((reply, payload)) => (Ok(reply), payload),
+            Err(error) => (Err(format!("{error:#}")), Vec::new()),
+        };
+        timeout(LONGEST_SILENCE, send(&mut stream, &reply, &payload)).await??;
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use kahn_transport::{Credentials, Listener, Stream};
+use kahn_transport::{Credentials, Listener, Stream, connect};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -76,7 +76,7 @@ impl Peer {
 
     async fn ask(&mut self, station: u16, missing: Vec<Range<u64>>) -> Option<Answer> {
         let question = Question { folder: self.folder.clone(), station, missing };
-        let call = wire::call(self.idle.take(), (self.address, &self.credentials), &question, &[]);
+        let call = wire::call(self.idle.take(), connect(self.address, &self.credentials), &question, &[]);
         match timeout(ANSWER_WITHIN, call).await.context("it doesn't answer").flatten() {
             Ok((answer, _, stream)) => {
                 (self.idle, self.failing) = (Some(stream), None);

@@ -95,7 +95,7 @@ impl Spools {
             _ => payload.iter().map(|chunk| chunk.len() as u64).sum(),
         };
         let (credentials, request) = (self.store.credentials(), (holder.id, request));
-        let call = wire::call(idle, (holder.address, &credentials), &request, payload);
+        let call = wire::call(idle, kahn_transport::connect(holder.address, &credentials), &request, payload);
         let answered = timeout(4 * slow(bytes), call).await.context("it doesn't answer").flatten();
         let (reply, bytes, stream) = answered.inspect_err(|error| self.shun(holder, error))?;
         self.experience().idle.push((holder.id, Instant::now(), stream));

@@ -1,0 +1,86 @@
+//! The way to the holders, and to the stations' logs.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use kahn_journal::{Cluster, Epoch, Holder, Reply, Request, Station};
+use kahn_store::Store;
+use kahn_transport::Stream;
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use tokio::time::Instant;
+
+use super::service::Machine;
+use crate::journal::Opened;
+use crate::replica::{Replica, State};
+use crate::wire;
+
+/// The first four bytes of a connection to a worker's holder. As the length of a worker's own greeting it is too great.
+pub const HOLDER_GREETING: u32 = u32::from_le_bytes(*b"hld\xf1");
+/// Well within the time after which a server hangs up.
+const LONGEST_IDLE: Duration = Duration::from_secs(20);
+/// A station that has had more changes than this while a job kept its blocks loses the oldest.
+const MOST_EPOCHS: usize = 2048;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct History(pub Vec<Epoch>);
+
+impl State for History {
+    type Change = Epoch;
+
+    fn apply(&mut self, epoch: Epoch) {
+        self.0.push(epoch);
+        self.0.drain(..self.0.len().saturating_sub(MOST_EPOCHS));
+    }
+}
+
+pub struct Links {
+    pub store: Store,
+    /// This process's own holder, if it has one.
+    pub here: OnceLock<(SocketAddr, Arc<Holder<Machine>>)>,
+    idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Stream)>>>,
+    histories: Opened<Replica<History>>,
+}
+
+impl Links {
+    pub fn new(store: Store) -> Self {
+        Self { store, here: OnceLock::new(), idle: Mutex::default(), histories: Opened::default() }
+    }
+
+    /// Each station has a log of its own, so that changes never contend and a machine reads only what concerns it.
+    pub async fn log_of(&self, station: Station) -> Result<Arc<Replica<History>>> {
+        let name = format!("array/stations/{station}");
+        self.histories.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
+    }
+
+    fn take_idle(&self, to: SocketAddr) -> Option<Stream> {
+        let mut idle = self.idle.lock().expect("no holder panics");
+        let streams = idle.get_mut(&to)?;
+        streams.retain(|(since, _)| since.elapsed() < LONGEST_IDLE);
+        streams.pop().map(|(_, stream)| stream)
+    }
+}
+
+impl Cluster for Links {
+    async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        if let Some((_, holder)) = self.here.get().filter(|(here, _)| *here == to) {
+            return holder.answer(request).await;
+        }
+        let connect = async {
+            let mut stream = kahn_transport::connect(to, &self.store.credentials()).await?;
+            stream.write_u32_le(HOLDER_GREETING).await.map(|()| stream)
+        };
+        let (reply, _, stream) = wire::call(self.take_idle(to), connect, &request, &[]).await?;
+        self.idle.lock().expect("no holder panics").entry(to).or_default().push((Instant::now(), stream));
+        Ok(reply)
+    }
+
+    async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
+        let log = self.log_of(station).await?;
+        log.refresh().await?;
+        Ok(log.view().state.0.clone())
+    }
+}

@@ -1,0 +1,168 @@
+//! What the cluster's log of its array says: where antennas send, and which jobs read them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kahn_journal::assembler::Rate;
+use kahn_journal::{Block, Plan, Station};
+use kahn_recordings::Sideband;
+use serde::{Deserialize, Serialize};
+
+use crate::Refused;
+use crate::replica::State;
+
+/// A window of blocks must fit in a message.
+const HIGHEST_SAMPLE_RATE: u32 = 40_000_000;
+const LONGEST_LATENESS: Duration = Duration::from_secs(2);
+
+/// Where the antennas send. It belongs to the cluster, and outlives jobs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AntennaMap {
+    /// Complex samples a second, of each antenna.
+    pub sample_rate: u32,
+    /// Packets that state another sideband are dropped.
+    pub sideband: Sideband,
+    /// How long after its neighbours in time a frame may arrive.
+    pub lateness: Duration,
+    /// By VDIF station.
+    pub routes: BTreeMap<Station, Route>,
+    /// Workers with a disk that listen to nothing, and may stand in for a holder. So may every listener.
+    pub spares: Vec<SocketAddr>,
+}
+
+/// How one antenna's packets travel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Route {
+    /// One to three workers, by the address that each advertises. The first that is up is the antenna's owner.
+    pub listeners: Vec<SocketAddr>,
+    /// The multicast group to which it sends. Without one, it sends to each listener's address, over UDP.
+    pub group: Option<SocketAddr>,
+    /// Its packets are taken only from these addresses.
+    pub senders: Vec<IpAddr>,
+}
+
+impl AntennaMap {
+    /// Refuses a map that workers could not follow.
+    pub fn check(&self) -> Result<()> {
+        let rates = 10..=HIGHEST_SAMPLE_RATE;
+        ensure!(
+            rates.contains(&self.sample_rate),
+            Refused("workers take from 10 Hz to 40 MHz of each antenna".into())
+        );
+        ensure!(self.lateness <= LONGEST_LATENESS, Refused("packets may be at most 2 s late".into()));
+        for (station, Route { listeners, group, senders }) in &self.routes {
+            let refuse = |cause: &str| Refused(format!("station {station} {cause}"));
+            ensure!((1..=3).contains(&listeners.len()), refuse("needs one to three listeners"));
+            ensure!(BTreeSet::from_iter(listeners).len() == listeners.len(), refuse("has a listener twice"));
+            ensure!(
+                group.is_none_or(|group| group.ip().is_multicast()),
+                refuse("has a group that is not multicast")
+            );
+            ensure!(!senders.is_empty(), refuse("needs the address from which it sends"));
+        }
+        let is_enough = self.routes.is_empty() || self.machines().len() >= 3;
+        ensure!(is_enough, Refused("the map needs three workers, as listeners or spares".into()));
+        Ok(())
+    }
+
+    /// Every worker that it names.
+    pub fn machines(&self) -> BTreeSet<SocketAddr> {
+        self.routes.values().flat_map(|route| &route.listeners).chain(&self.spares).copied().collect()
+    }
+}
+
+/// How a job's live sources read the workers' journal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Binding {
+    /// The Unix second of every source's first sample.
+    pub start: u64,
+    /// Complex samples a second, which must be the map's.
+    pub sample_rate: u32,
+    /// The streams end after this many bytes.
+    pub length: Option<u64>,
+    /// The size of the sources' tokens.
+    pub token_bytes: u64,
+    /// Each source's station, by the source's name.
+    pub stations: BTreeMap<String, Station>,
+}
+
+impl Binding {
+    pub(super) fn rate(&self) -> Rate {
+        Rate(self.sample_rate)
+    }
+
+    /// The position of offset 0 in an antenna's stream.
+    pub(super) fn origin(&self) -> u64 {
+        self.rate().bytes(Duration::from_secs(self.start))
+    }
+
+    /// The blocks that have any of the first `length` bytes of the streams.
+    pub(super) fn blocks(&self, length: u64) -> std::ops::Range<Block> {
+        let end = self.origin() + length.min(self.length.unwrap_or(u64::MAX / 4));
+        self.rate().block(self.origin())..self.rate().block(end - 1) + 1
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bound {
+    pub binding: Arc<Binding>,
+    /// The offset from which the job may still read, unless it needs nothing any more.
+    pub needed: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Array {
+    pub map: Option<Arc<AntennaMap>>,
+    /// By the job's folder.
+    pub jobs: BTreeMap<String, Bound>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    Map(AntennaMap),
+    Bind(String, Binding),
+    Need(String, Option<u64>),
+    End(String, u64),
+    Forget(String),
+}
+
+impl State for Array {
+    type Change = Change;
+
+    fn apply(&mut self, change: Change) {
+        match change {
+            Change::Map(map) => self.map = Some(map.into()),
+            Change::Bind(folder, binding) => {
+                self.jobs.insert(folder, Bound { binding: binding.into(), needed: Some(0) });
+            }
+            Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
+            Change::End(folder, length) => {
+                let end = |job: &mut Bound| Arc::make_mut(&mut job.binding).length = Some(length);
+                self.jobs.entry(folder).and_modify(end);
+            }
+            Change::Forget(folder) => _ = self.jobs.remove(&folder),
+        }
+    }
+}
+
+impl Array {
+    /// The first block that any job keeps.
+    pub fn keep(&self) -> Block {
+        let first =
+            |Bound { binding, needed }: &Bound| Some(binding.rate().block(binding.origin() + (*needed)?));
+        self.jobs.values().filter_map(first).min().unwrap_or(Block::MAX)
+    }
+
+    pub fn plan(&self) -> Plan {
+        let routes = self.map.iter().flat_map(|map| &map.routes);
+        Plan {
+            rate: Rate(self.map.as_ref().map_or(kahn_recordings::SAMPLE_RATE, |map| map.sample_rate)),
+            listeners: routes.map(|(&station, route)| (station, route.listeners.clone())).collect(),
+            machines: self.map.iter().flat_map(|map| map.machines()).collect(),
+            keep: self.keep(),
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The workers' own journal of an array's antennas: its map, the jobs that read it, and the service that holds it.
+//!
+//! The rules are in [`kahn_journal`]. This is their network, log and disk.
+
+mod links;
+mod map;
+mod reading;
+mod service;
+mod survey;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use kahn_journal::{Reader, Station};
+use kahn_store::Store;
+use tokio::sync::OnceCell;
+
+pub use self::links::HOLDER_GREETING;
+use self::links::Links;
+pub use self::map::{AntennaMap, Binding, Route};
+use self::map::{Bound, Change};
+pub use self::service::{DiskSettings, Service};
+pub use self::survey::DiskStatus;
+use crate::Refused;
+use crate::replica::Replica;
+
+/// A cluster's array of antennas. Clones share their connections.
+#[derive(Clone)]
+pub struct Array(Arc<Parts>);
+
+struct Parts {
+    links: Links,
+    log: OnceCell<Arc<Replica<map::Array>>>,
+    readers: Mutex<HashMap<Station, Arc<Reader>>>,
+}
+
+impl Array {
+    pub(crate) fn new(store: Store) -> Self {
+        Self(Arc::new(Parts { links: Links::new(store), log: OnceCell::new(), readers: Mutex::default() }))
+    }
+
+    async fn log(&self) -> Result<&Arc<Replica<map::Array>>> {
+        let open = || async { Replica::open(self.0.links.store.named_log("array/map").await?).await };
+        self.0.log.get_or_try_init(open).await
+    }
+
+    /// The map, if the cluster has one.
+    pub async fn map(&self) -> Result<Option<Arc<AntennaMap>>> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        Ok(log.view().state.map.clone())
+    }
+
+    /// Workers follow the new map within a second. What a job still needs must stay in it.
+    pub async fn set_map(&self, map: AntennaMap) -> Result<()> {
+        map.check()?;
+        let decide = |array: &map::Array| {
+            for (folder, job) in array.jobs.iter().filter(|(_, job)| job.needed.is_some()) {
+                fits(&job.binding, &map)
+                    .with_context(|| Refused(format!("the job in {folder} reads the array")))?;
+            }
+            Ok((array.map.as_deref() != Some(&map)).then(|| Change::Map(map.clone())))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    pub(crate) async fn bind(&self, folder: &str, binding: Binding) -> Result<()> {
+        ensure!(
+            (1..=u32::MAX.into()).contains(&binding.start),
+            Refused("the start must be in Unix seconds".into())
+        );
+        let decide = |array: &map::Array| {
+            if let Some(job) = array.jobs.get(folder) {
+                let is_same = Binding { length: binding.length, ..Binding::clone(&job.binding) } == binding;
+                ensure!(
+                    is_same,
+                    Refused("the job already reads other antennas, or from another start".into())
+                );
+                return Ok(None);
+            }
+            fits(&binding, array.map.as_ref().ok_or(Refused("the cluster has no map of antennas".into()))?)?;
+            Ok(Some(Change::Bind(folder.into(), binding.clone())))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    /// A job's binding, if the log had one when it was last read.
+    pub(crate) fn known_binding(&self, folder: &str) -> Option<Arc<Binding>> {
+        Some(self.0.log.get()?.view().state.jobs.get(folder)?.binding.clone())
+    }
+
+    /// How a job reads the array, if it does.
+    pub async fn binding(&self, folder: &str) -> Result<Option<Arc<Binding>>> {
+        self.log().await?.refresh().await?;
+        Ok(self.known_binding(folder))
+    }
+
+    /// Lets the holders free what lies below the offset from which each source is `needed`.
+    pub(crate) async fn trim(&self, folder: &str, needed: impl Fn(&str) -> u64) -> Result<()> {
+        let decide = |array: &map::Array| {
+            let Some(Bound { binding, needed: Some(before) }) = array.jobs.get(folder) else {
+                return Ok(None);
+            };
+            let least = binding.stations.keys().map(|source| needed(source)).min().unwrap_or(u64::MAX);
+            Ok((least > *before).then(|| Change::Need(folder.into(), (least < u64::MAX).then_some(least))))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    /// Ends a job's streams. No source may have read beyond `length`, which only a stop in lockstep makes sure of.
+    pub(crate) async fn end(&self, folder: &str, length: u64) -> Result<()> {
+        let decide = |array: &map::Array| {
+            let is_longer = |job: &Bound| job.binding.length.is_none_or(|before| before > length);
+            Ok(array.jobs.get(folder).is_some_and(is_longer).then(|| Change::End(folder.into(), length)))
+        };
+        self.log().await?.change(decide).await
+    }
+}
+
+fn fits(binding: &Binding, map: &AntennaMap) -> Result<()> {
+    let (wanted, heard) = (binding.sample_rate, map.sample_rate);
+    ensure!(
+        wanted == heard,
+        Refused(format!("the job takes {wanted} samples a second, and the map has {heard}"))
+    );
+    match binding.stations.iter().find(|(_, station)| !map.routes.contains_key(station)) {
+        Some((source, station)) => {
+            Err(Refused(format!("the map has no station {station}, for `{source}`")).into())
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,104 @@
+//! The little that a holder needs of the cluster's own log, which it reads only then.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use kahn_journal::{Block, Station};
+use kahn_protocol::ledger::{self, Event, EventKind, Job, JobChange, JobState, Ledger, LogTail, Record};
+use kahn_store::Store;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::sleep;
+
+use crate::Complaints;
+use crate::array::Array;
+use crate::array::map::{Bound, Change};
+use crate::packets::moment;
+
+/// Some holder or other looks for jobs that are over about this often.
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Jobs {
+    store: Store,
+    ledger: Mutex<Ledger>,
+}
+
+fn in_folder<'a>(ledger: &'a Ledger, folder: &str) -> Option<(&'a String, &'a Job)> {
+    ledger.jobs.iter().find(|(_, job)| job.submission.folder == folder)
+}
+
+impl Jobs {
+    pub fn new(store: Store) -> Self {
+        Self { store, ledger: Mutex::default() }
+    }
+
+    async fn ledger(&self) -> Result<MutexGuard<'_, Ledger>> {
+        let mut ledger = self.ledger.lock().await;
+        let tail = self.store.log().read(ledger.index + 1).await?;
+        ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
+        Ok(ledger)
+    }
+
+    /// The block after the last of a station's that any job's checkpoint has used.
+    pub async fn mark(&self, array: &Array, station: Station) -> Result<Block> {
+        let (ledger, log) = (self.ledger().await?, array.log().await?);
+        log.refresh().await?;
+        let mark = |(folder, Bound { binding, .. }): (&String, &Bound)| {
+            let (_, job) = in_folder(&ledger, folder)?;
+            let sources = job.submission.live_sources.iter();
+            let readers = sources.filter(|(_, name)| binding.stations.get(name) == Some(&station));
+            let tokens = readers
+                .filter_map(|(id, _)| job.reached.get(id).copied())
+                .max()
+                .filter(|&tokens| tokens > 0)?;
+            Some(binding.blocks(tokens.checked_mul(binding.token_bytes)?).end)
+        };
+        Ok(log.view().state.jobs.iter().filter_map(mark).max().unwrap_or(0))
+    }
+
+    pub async fn report(&self, folder: &str, kind: EventKind) -> Result<()> {
+        loop {
+            let (ledger, time) = (self.ledger().await?, moment().date.as_secs_f64());
+            let Some((name, _)) = in_folder(&ledger, folder) else { return Ok(()) };
+            let change =
+                ledger::Change::Job(name.clone(), JobChange::Report(Event { time, kind: kind.clone() }));
+            let record = ledger::encode(&Record { author: crate::unique(), time, changes: vec![change] });
+            if self.store.log().append(ledger.index + 1, record).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Frees what jobs keep that have finished, or have been removed.
+    pub async fn release_spent(self: Arc<Self>, array: Array) {
+        let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
+        loop {
+            let machines = log.view().state.map.as_ref().map_or(1, |map| map.machines().len().max(1));
+            sleep(SWEEP_EVERY.mul_f64((2.0 * fastrand::f64() * machines as f64).max(0.5))).await;
+            // A job is submitted before it is bound, so the bindings are listed first.
+            let folders = Vec::from_iter(log.view().state.jobs.keys().cloned());
+            for folder in folders {
+                if let Err(error) = self.release_if_spent(&array, folder).await {
+                    complaints
+                        .make(format_args!("cannot tell whether jobs still need their samples: {error:#}"));
+                }
+            }
+        }
+    }
+
+    async fn release_if_spent(&self, array: &Array, folder: String) -> Result<()> {
+        let state = in_folder(&*self.ledger().await?, &folder).map(|(_, job)| job.state);
+        match state {
+            Some(JobState::Finished) => array.trim(&folder, |_| u64::MAX).await,
+            Some(_) => Ok(()),
+            None => {
+                self.store.confirm_current().await?;
+                let log = array.log().await?;
+                log.change(|array| {
+                    Ok(array.jobs.contains_key(&folder).then(|| Change::Forget(folder.clone())))
+                })
+                .await
+            }
+        }
+    }
+}

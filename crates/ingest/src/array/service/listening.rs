@@ -1,0 +1,164 @@
+//! Taking the antennas' packets, on a thread that waits for nothing else.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kahn_journal::assembler::{Dropped, Moment, Rate};
+use kahn_journal::{Holder, Listener, Station};
+use tokio::sync::watch;
+
+use super::Machine;
+use crate::array::AntennaMap;
+use crate::packets::{self, Expected, Socket, moment};
+
+/// Waking for each packet would cost a third more.
+const LONGEST_NAP: Duration = Duration::from_millis(10);
+const IDLE_NAP: Duration = Duration::from_millis(100);
+/// A flood must not keep blocks from being drafted.
+const LONGEST_DRAIN: Duration = Duration::from_millis(50);
+/// Beyond their lateness, frames wait this long at most for their block to be drafted.
+const FRAMES_WAIT: Duration = Duration::from_secs(3);
+const SILENCE: Duration = Duration::from_secs(10);
+/// A busy pipeline must not make it lose packets. Only a privileged process may have this.
+const NICENESS: i32 = -10;
+
+/// What follows from the map.
+struct Tuning {
+    map: Arc<AntennaMap>,
+    listener: Listener,
+    senders: BTreeMap<Station, Vec<IpAddr>>,
+    nap: Duration,
+}
+
+pub struct Listening {
+    holder: Arc<Holder<Machine>>,
+    address: SocketAddr,
+    /// By multicast group, and the worker's own.
+    sockets: BTreeMap<Option<SocketAddr>, Socket>,
+    maps: watch::Receiver<Option<Arc<AntennaMap>>>,
+    tuning: Option<Tuning>,
+    heard_at: Duration,
+}
+
+impl Listening {
+    pub fn new(
+        holder: Arc<Holder<Machine>>,
+        address: SocketAddr,
+        socket: Socket,
+        maps: watch::Receiver<Option<Arc<AntennaMap>>>,
+    ) -> Self {
+        Self { holder, address, sockets: [(None, socket)].into(), maps, tuning: None, heard_at: moment().now }
+    }
+
+    pub fn run(mut self) {
+        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+        while let Ok(has_changed) = self.maps.has_changed() {
+            if has_changed {
+                let map = self.maps.borrow_and_update().clone();
+                map.into_iter().for_each(|map| self.tune(map));
+            }
+            let nap = self.drain().unwrap_or(IDLE_NAP);
+            std::thread::sleep(nap);
+        }
+    }
+
+    fn tune(&mut self, map: Arc<AntennaMap>) {
+        let routes = || map.routes.iter().filter(|(_, route)| route.listeners.contains(&self.address));
+        let mut groups = BTreeMap::<_, (u64, Vec<IpAddr>)>::from([(None, Default::default())]);
+        for (_, route) in routes() {
+            let (stations, senders) = groups.entry(route.group).or_default();
+            *stations += 1;
+            senders.extend(&route.senders);
+        }
+        self.sockets.retain(|group, _| groups.contains_key(group));
+        let (rate, mut nap) = (Rate(map.sample_rate), LONGEST_NAP);
+        for (group, (stations, senders)) in groups {
+            if let Some(address) = group.filter(|_| !self.sockets.contains_key(&group)) {
+                match Socket::bind(address, &senders) {
+                    Ok(socket) => _ = self.sockets.insert(group, socket),
+                    Err(error) => tracing::warn!("cannot take packets at {address}: {error:#}"),
+                }
+            }
+            let Some(socket) = self.sockets.get(&group) else { continue };
+            let bytes_per_second = stations * rate.bytes(Duration::from_secs(1));
+            socket.advice(bytes_per_second).into_iter().for_each(|advice| tracing::warn!("{advice}"));
+            nap = nap.min(socket.patience(bytes_per_second) / 8);
+        }
+        let is_alike =
+            |old: &Tuning| (old.map.sample_rate, old.map.lateness) == (map.sample_rate, map.lateness);
+        let new = || Listener::new(rate, map.lateness, rate.bytes(map.lateness + FRAMES_WAIT));
+        let mut listener = self.tuning.take().filter(is_alike).map_or_else(new, |old| old.listener);
+        listener.assembler.listen_to(routes().map(|(&station, _)| station));
+        let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
+        let senders: BTreeMap<_, _> =
+            routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
+        tracing::info!("the map has this worker listen to {} antennas", senders.len());
+        self.tuning = (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap });
+    }
+
+    /// Takes the packets that have come, drafts what it can, and returns how long to rest.
+    fn drain(&mut self) -> Option<Duration> {
+        let (news, started) = (&self.holder.world().news, moment().now);
+        let (mut moment, mut is_behind) = (moment(), false);
+        for socket in self.sockets.values_mut() {
+            loop {
+                let take = |packet: &[u8], sender| {
+                    self.heard_at = moment.now;
+                    let Some(Err((station, why))) =
+                        self.tuning.as_mut().map(|it| it.take(packet, sender, moment))
+                    else {
+                        return;
+                    };
+                    let is_alarm = matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. }));
+                    news.drop_packet(station, format!("dropped a packet from {sender}: {why:#}"), is_alarm);
+                };
+                let has_more = socket.receive(take).unwrap_or(false);
+                moment = self::moment();
+                if !has_more || moment.now > started + LONGEST_DRAIN {
+                    is_behind |= has_more;
+                    break;
+                }
+            }
+        }
+        let tuning = self.tuning.as_mut()?;
+        for why in tuning.listener.tick(moment, |draft| self.holder.hear(draft)) {
+            news.drop_packet(None, format!("dropped a packet: {why}"), false);
+        }
+        if moment.now.checked_sub(self.heard_at) >= Some(SILENCE) {
+            tracing::warn!(
+                "no packet has come to {} lately, though the map has antennas send here",
+                self.address
+            );
+            self.heard_at = moment.now + 360 * SILENCE;
+        }
+        Some(if is_behind { Duration::ZERO } else { tuning.nap })
+    }
+}
+
+impl Tuning {
+    fn take(
+        &mut self,
+        packet: &[u8],
+        sender: SocketAddr,
+        moment: Moment,
+    ) -> Result<(), (Option<Station>, anyhow::Error)> {
+        let AntennaMap { sample_rate, sideband, .. } = *self.map;
+        let expected =
+            Expected { rate: Rate(sample_rate), sideband: Some(sideband), near: moment.date.as_secs() };
+        let frame = packets::parse(packet, expected).map_err(|why| (None, why))?;
+        let station = frame.station;
+        match self.senders.get(&station) {
+            Some(senders) if senders.contains(&sender.ip()) => self
+                .listener
+                .assembler
+                .hear(frame, sender, moment.now)
+                .map_err(|why| (Some(station), why.into())),
+            Some(_) => Err((Some(station), anyhow::anyhow!("that is not a sender of station {station}"))),
+            // A group may carry antennas that others listen to.
+            None if self.map.routes.get(&station).is_some_and(|route| route.group.is_some()) => Ok(()),
+            None => Err((None, Dropped::Unknown(station).into())),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The world as a real holder has it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use kahn_disk::Disk;
+use kahn_journal::{Block, Cluster, Epoch, Label, Notice, Place, Reply, Request, Station, World};
+use tokio::task::spawn_blocking;
+
+use super::jobs::Jobs;
+use super::news::News;
+use crate::array::Array;
+use crate::array::links::History;
+use crate::replica::encode;
+
+pub struct Machine {
+    array: Array,
+    disk: Arc<Disk>,
+    pub(super) jobs: Arc<Jobs>,
+    pub(super) news: Arc<News>,
+}
+
+impl Machine {
+    pub fn new(array: Array, disk: Disk) -> Self {
+        let jobs = Jobs::new(array.0.links.store.clone()).into();
+        Self { array, disk: disk.into(), jobs, news: Arc::default() }
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Disk) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let disk = self.disk.clone();
+        spawn_blocking(move || work(&disk)).await?
+    }
+}
+
+pub fn from_disk(kahn_disk::Place { segment, offset, length }: kahn_disk::Place) -> Place {
+    Place { segment, offset, length }
+}
+
+impl Cluster for Machine {
+    async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        self.array.0.links.call(to, request).await
+    }
+
+    async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
+        self.array.0.links.history(station).await
+    }
+}
+
+impl World for Machine {
+    async fn append(&self, station: Station, after: Option<u64>, epoch: Epoch) -> Result<bool> {
+        let log = self.array.0.links.log_of(station).await?;
+        let decide = |History(epochs): &History| {
+            Ok((epochs.last().map(|last| last.id) == after).then(|| epoch.clone()))
+        };
+        log.change(decide).await?;
+        Ok(log.view().state.0.contains(&epoch))
+    }
+
+    async fn mark(&self, station: Station) -> Result<Block> {
+        self.jobs.mark(&self.array, station).await
+    }
+
+    async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
+        let entries: Vec<_> =
+            entries.into_iter().map(|(label, bytes)| (encode(&label).into(), bytes)).collect();
+        Ok(self.on_disk(move |disk| disk.append(&entries)).await?.into_iter().map(from_disk).collect())
+    }
+
+    async fn read(&self, Place { segment, offset, length }: Place) -> Result<Bytes> {
+        self.on_disk(move |disk| disk.read(kahn_disk::Place { segment, offset, length })).await
+    }
+
+    async fn free(&self, segment: u32) -> Result<()> {
+        self.on_disk(move |disk| disk.free(segment)).await
+    }
+
+    fn capacity(&self) -> u64 {
+        self.disk.capacity()
+    }
+
+    fn random(&self) -> u64 {
+        crate::unique()
+    }
+
+    fn notice(&self, station: Station, notice: Notice) {
+        self.news.take(station, notice);
+    }
+}

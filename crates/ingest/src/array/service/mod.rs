@@ -1,0 +1,121 @@
+//! A worker's holder, on threads of its own. It needs no leader and no job.
+
+mod jobs;
+mod listening;
+mod machine;
+mod news;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::TryFutureExt;
+use kahn_disk::Disk;
+use kahn_journal::{Holder, Place};
+use kahn_transport::Stream;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use self::listening::Listening;
+pub use self::machine::Machine;
+use super::{AntennaMap, Array};
+use crate::packets::Socket;
+use crate::replica::decode;
+use crate::{Complaints, Journal, wire};
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const WATCH_FOR: Duration = Duration::from_secs(10);
+const DISK_THREADS: usize = 4;
+
+/// A worker's disk.
+#[derive(Clone, Debug)]
+pub struct DiskSettings {
+    /// It must be new, empty, or a disk of this cluster.
+    pub directory: PathBuf,
+    /// The most that it may take. By default that is four fifths of what is free.
+    pub size: Option<u64>,
+}
+
+/// The handle to a running holder. It runs until the process ends.
+#[derive(Clone)]
+pub struct Service {
+    holder: Arc<Holder<Machine>>,
+    runtime: Handle,
+}
+
+impl Service {
+    /// What a worker with this much memory sets aside for its holder.
+    pub fn memory(worker_memory: u64) -> u64 {
+        worker_memory / 8
+    }
+
+    /// Opens the disk, and takes packets at `listen`. The map knows this worker by its `address`. From then on,
+    /// `journal` reads from this holder first.
+    pub async fn start(
+        journal: &Journal,
+        settings: DiskSettings,
+        (listen, address): (SocketAddr, SocketAddr),
+        memory: u64,
+    ) -> Result<Self> {
+        let socket = Socket::bind(listen, &[]).with_context(|| format!("cannot take packets at {listen}"))?;
+        let (array, cluster) = (journal.array().clone(), journal.store.cluster_id().to_owned());
+        let (disk, found) = tokio::task::spawn_blocking(move || open(&settings, &cluster)).await??;
+        let plan = journal.troubles.persist(|| async { Ok(array.log().await?.view().state.plan()) }).await?;
+        let machine = Machine::new(array.clone(), disk);
+        let holder = Arc::new(Holder::new(machine, address, memory / 2, plan, found));
+        ensure!(array.0.links.here.set((address, holder.clone())).is_ok(), "it has a disk already");
+
+        let (maps, map) = watch::channel(None);
+        let listening = Listening::new(holder.clone(), address, socket, map);
+        std::thread::Builder::new().name("listen".into()).spawn(|| listening.run())?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(DISK_THREADS).thread_name("disk").enable_all().build()?;
+        let service = Self { holder: holder.clone(), runtime: runtime.handle().clone() };
+        let Machine { jobs, news, .. } = holder.world();
+        runtime.spawn(news.clone().pass_on(array.clone(), jobs.clone()));
+        runtime.spawn(jobs.clone().release_spent(array.clone()));
+        runtime.spawn(follow(array, holder.clone(), maps));
+        std::thread::Builder::new().name("journal".into()).spawn(move || runtime.block_on(holder.run()))?;
+        Ok(service)
+    }
+
+    /// Serves a connection that began with [`HOLDER_GREETING`](super::HOLDER_GREETING).
+    pub fn accept(&self, stream: Stream) {
+        let holder = self.holder.clone();
+        self.runtime.spawn(async move {
+            let answer = |request, _| holder.answer(request).map_ok(|reply| (reply, Vec::new()));
+            wire::answer_calls(stream.into_this_runtime()?, answer).await
+        });
+    }
+}
+
+fn open(settings: &DiskSettings, cluster: &str) -> Result<(Disk, Vec<(kahn_journal::Label, Place)>)> {
+    let mut found = Vec::new();
+    let keep =
+        |label: &[u8], place| found.push(decode(label).map(|label| (label, machine::from_disk(place))));
+    let disk = Disk::open(&settings.directory, cluster, settings.size, keep);
+    let opened = disk.and_then(|disk| Ok((disk, found.into_iter().collect::<Result<_>>()?)));
+    opened.with_context(|| format!("{} cannot be this worker's disk", settings.directory.display()))
+}
+
+/// Keeps the holder's plan and the listener's map up to date.
+async fn follow(array: Array, holder: Arc<Holder<Machine>>, maps: watch::Sender<Option<Arc<AntennaMap>>>) {
+    let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
+    loop {
+        let (index, plan, map) = {
+            let view = log.view();
+            (view.index, view.state.plan(), view.state.map.clone())
+        };
+        holder.follow(plan);
+        maps.send_if_modified(|known| std::mem::replace(known, map.clone()) != map);
+        while log.view().index == index {
+            if let Err(error) = log.await_news(WATCH_FOR).await {
+                complaints.make(format_args!("cannot read the map of antennas: {error:#}"));
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Asking every holder how it is doing.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use kahn_journal::{Block, Cluster, HolderStatus, Reply, Request, Station, StationStatus};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use super::Array;
+use crate::Progress;
+
+const CALLS_AT_ONCE: usize = 128;
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+/// The disks of the workers in the map. Bytes count every copy.
+#[derive(Clone, Debug, Serialize)]
+pub struct DiskStatus {
+    /// How many answered.
+    pub up: usize,
+    /// How many did not.
+    pub down: usize,
+    /// What those that answered cannot free, since jobs keep it.
+    pub kept_bytes: u64,
+    /// What more they could keep.
+    pub free_bytes: u64,
+    /// How long the first to fill would last if jobs stood still, while antennas are heard.
+    pub seconds_left: Option<u64>,
+    /// The folder of the job that keeps the oldest samples.
+    pub kept_for: Option<String>,
+    /// The Unix second from which every antenna is still held.
+    pub held_from: Option<u64>,
+}
+
+impl Array {
+    /// The status of each of these workers that answers and has a disk. Gaps are counted within `blocks`.
+    pub async fn ask_holders(
+        &self,
+        workers: impl IntoIterator<Item = SocketAddr>,
+        blocks: Range<Block>,
+    ) -> BTreeMap<SocketAddr, HolderStatus> {
+        let ask = |worker| {
+            let call = timeout(ANSWER_WITHIN, self.0.links.call(worker, Request::Status(blocks.clone())));
+            async move {
+                let Ok(Ok(Reply::Status(status))) = call.await else { return None };
+                Some((worker, status))
+            }
+        };
+        let answers = stream::iter(Vec::from_iter(workers)).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    /// How the disks are doing, if the cluster has a map.
+    pub async fn disk_status(&self) -> Result<Option<DiskStatus>> {
+        let Some(map) = self.map().await? else { return Ok(None) };
+        let (machines, log) = (map.machines(), self.log().await?);
+        let holders = self.ask_holders(machines.iter().copied(), 0..0).await;
+        let free = |holder: &HolderStatus| holder.capacity_bytes.saturating_sub(holder.kept_bytes);
+        let oldest = by_station(&holders).into_values().filter_map(|station| station.oldest).max();
+        let jobs = &log.view().state.jobs;
+        let keepers =
+            jobs.iter().filter_map(|(folder, job)| Some((job.binding.origin() + job.needed?, folder)));
+        Ok(Some(DiskStatus {
+            up: holders.len(),
+            down: machines.len() - holders.len(),
+            kept_bytes: holders.values().map(|holder| holder.kept_bytes).sum(),
+            free_bytes: holders.values().map(free).sum(),
+            seconds_left: holders
+                .values()
+                .filter_map(|holder| free(holder).checked_div(holder.bytes_per_second))
+                .min(),
+            kept_for: keepers.min().map(|(_, folder)| folder.clone()),
+            held_from: oldest.map(|block| block.div_ceil(10)),
+        }))
+    }
+
+    /// How far each of a job's sources has come, as far as the holders that are up know.
+    pub(crate) async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        let map = self.map().await?;
+        let job = self.log().await?.view().state.jobs.get(folder).cloned();
+        let Some((map, job)) = map.zip(job) else { return Ok(BTreeMap::new()) };
+        let binding = &job.binding;
+        let stations = by_station(&self.ask_holders(map.machines(), binding.blocks(u64::MAX)).await);
+        let progress = |station| {
+            let StationStatus { released, gap_bytes, .. } =
+                stations.get(station).copied().unwrap_or_default();
+            let released = binding.rate().positions(released).start.saturating_sub(binding.origin());
+            let durable = match job.needed {
+                Some(needed) => released.max(needed).min(binding.length.unwrap_or(u64::MAX)),
+                None => binding.length.unwrap_or(released),
+            };
+            let (ended, trimmed) =
+                (binding.length == Some(durable), job.needed.unwrap_or(durable).min(durable));
+            Progress { durable, ended, gap_bytes: gap_bytes.min(durable), trimmed }
+        };
+        Ok(binding.stations.iter().map(|(source, station)| (source.clone(), progress(station))).collect())
+    }
+}
+
+/// The most that any holder knows of each station.
+fn by_station(holders: &BTreeMap<SocketAddr, HolderStatus>) -> BTreeMap<Station, StationStatus> {
+    let mut stations = BTreeMap::<_, StationStatus>::new();
+    for (&station, one) in holders.values().flat_map(|holder| &holder.stations) {
+        let all = stations.entry(station).or_default();
+        all.oldest = all.oldest.into_iter().chain(one.oldest).min();
+        (all.released, all.gap_bytes) = (all.released.max(one.released), all.gap_bytes.max(one.gap_bytes));
+    }
+    stations
+}
