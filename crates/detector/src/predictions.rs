@@ -25,7 +25,7 @@ pub(crate) struct Predictions {
 }
 
 impl Predictions {
-    /// It applies to the queues of its class that are overfull now, and to any that soon block a root.
+    /// It applies to the queues of its class that are overfull now, and to any that soon block their writers.
     pub fn add(&mut self, cx: &Context<impl Queues>, prediction: Prediction) {
         let (now, class) = (cx.now, prediction.class);
         self.current.retain(|(known, lapses)| known.class != class && now < *lapses);
@@ -35,7 +35,7 @@ impl Predictions {
 
     #[inline]
     pub fn note_wait(&mut self, blocked: &Blocked) {
-        if blocked.is_root && blocked.on_cycle && self.for_class(blocked.since, blocked.class).is_some() {
+        if blocked.is_write() && self.for_class(blocked.since, blocked.class).is_some() {
             self.due.push((blocked.channel, blocked.class));
         }
     }

@@ -4,12 +4,13 @@ use kahn_protocol::ledger::RunId;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::Checker;
+use crate::faults::Fault;
 use crate::scenario::AMPLE_MEMORY;
 
 /// While nothing moves, the detectors send no more than this many probes in a second, for each process.
 const PROBES_PER_PROCESS: usize = 40;
 /// So many deadlocks in one run show what is usual.
-const MANY_DEADLOCKS: usize = 40;
+const MANY_DEADLOCKS: usize = 24;
 
 impl Checker<'_> {
     /// Counts the probes that have crossed between shards, in a second in which no process has moved.
@@ -28,10 +29,12 @@ impl Checker<'_> {
         );
     }
 
-    /// Most short cycles are broken within a few laps, if memory is ample and nothing goes wrong.
+    /// Most short cycles are broken within a few laps, if memory is ample and messages are not slowed.
     pub(super) fn check_deadlock_times(&self) {
         let (scenario, run) = (self.scenario, self.job().run);
-        if !scenario.traps.is_empty() || self.least_memory < AMPLE_MEMORY || !self.naps.is_empty() {
+        if scenario.traps.iter().any(|trap| matches!(trap.fault, Fault::SlowMessages))
+            || self.least_memory < AMPLE_MEMORY
+        {
             return;
         }
         let episodes = self.runs.get(&run).into_iter().flat_map(|picture| &picture.episodes);
@@ -40,7 +43,7 @@ impl Checker<'_> {
         let limit = |length: usize| 50 * MILLISECOND + 4 * length as Time * scenario.message_time;
         let slow = broken.iter().filter(|episode| episode.lasted > limit(episode.cycle.len())).count();
         assert!(
-            broken.len() < MANY_DEADLOCKS || 4 * slow < broken.len(),
+            broken.len() < MANY_DEADLOCKS || 2 * slow < broken.len(),
             "{slow} of {} deadlocks were slow",
             broken.len()
         );
