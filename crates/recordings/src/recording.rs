@@ -14,7 +14,7 @@ const SAMPLES: Out<Sample> = Out::new(0, "samples");
 
 /// CPU seconds to read and unpack one sample from the page cache, and to make one from real samples.
 const SAMPLE_COST: f64 = 0.5e-9;
-const REAL_SAMPLE_COST: f64 = 8e-9;
+const REAL_SAMPLE_COST: f64 = 15e-9;
 
 /// Plays one stream of a VDIF or DADA file, in blocks of 262,144 complex samples. Missing and damaged
 /// frames become zeros. A short last block is filled up with zeros, or left out if it holds nothing else.

@@ -26,6 +26,8 @@ pub(crate) struct Cursor {
     /// The end of the last frame that was in order, and the slot after it.
     last_end: u64,
     next_slot: i64,
+    /// The end of the last frame that was out of order. Most gaps have none to look back for.
+    misplaced_end: u64,
 }
 
 /// A frame and its slot, counted from the start of the recording.
@@ -110,7 +112,7 @@ impl Stream {
             if (slot as u64 + 1) * frame_samples > to {
                 break;
             }
-            *cursor = Cursor { offset: frame.end(), last_end: frame.end(), next_slot: slot + 1 };
+            *cursor = Cursor { offset: frame.end(), last_end: frame.end(), next_slot: slot + 1, ..*cursor };
         }
         faults.missing_frames += (end - first_whole - begun) as u64;
         Ok(filled)
@@ -159,12 +161,12 @@ impl Stream {
                 }
             }
             // With one thread, a frame that names another is damaged.
-            if frame.header.thread == self.thread.id || self.thread.threads == 1 {
-                *if frame.header.invalid {
-                    &mut faults.invalid_frames
-                } else {
-                    &mut faults.misplaced_frames
-                } += 1;
+            let is_own = frame.header.thread == self.thread.id || self.thread.threads == 1;
+            if is_own && frame.header.invalid {
+                faults.invalid_frames += 1;
+            } else if is_own {
+                faults.misplaced_frames += 1;
+                cursor.misplaced_end = frame.end();
             }
             cursor.offset = frame.end();
         }
@@ -212,25 +214,25 @@ impl Stream {
         empty: Range<i64>,
     ) -> Result<Vec<Placed>> {
         let (mut nearest, reach) =
-            (BTreeMap::<i64, (i64, Frame)>::new(), self.thread.bytes_for(2 * REORDER_FRAMES));
+            (BTreeMap::<i64, (i64, Frame)>::new(), self.thread.bytes_for(REORDER_FRAMES + 1));
         let after = (cursor.offset, next.unwrap_or(self.extent.end - self.extent.start));
+        let (mut searched, mut near) = (None, Vec::new());
         for (offset, expected) in [(cursor.last_end, cursor.next_slot), after] {
             if empty.start > expected + REORDER_FRAMES || empty.end < expected - REORDER_FRAMES {
                 continue;
             }
-            let is_wanted =
-                |(slot, _): &Placed| empty.contains(slot) && (slot - expected).abs() <= REORDER_FRAMES;
-            let wanted = |frame: &Frame| self.place(frame).filter(is_wanted);
-            for (slot, frame) in frames.all(offset.saturating_sub(reach), offset + reach, wanted)? {
-                let distance = (slot - expected - self.thread.frames_in(frame.offset)
-                    + self.thread.frames_in(offset))
-                .abs();
-                if distance <= REORDER_FRAMES && nearest.get(&slot).is_none_or(|&(best, _)| distance < best) {
+            if searched.replace(offset) != Some(offset) {
+                let earliest = offset.saturating_sub(reach);
+                let from = if cursor.misplaced_end > earliest { earliest } else { offset };
+                near = frames.all(from, offset + reach, |frame| self.place(frame))?;
+            }
+            for &(slot, frame) in near.iter().filter(|(slot, _)| empty.contains(slot)) {
+                let in_step = expected + self.thread.frames_in(frame.offset) - self.thread.frames_in(offset);
+                let distance = (slot - in_step).abs();
+                let is_near = distance.max((slot - expected).abs()) <= REORDER_FRAMES;
+                if is_near && nearest.get(&slot).is_none_or(|&(best, _)| distance < best) {
                     nearest.insert(slot, (distance, frame));
                 }
-            }
-            if nearest.len() as i64 == empty.end - empty.start {
-                break;
             }
         }
         Ok(nearest.into_iter().map(|(slot, (_, frame))| (slot, frame)).collect())
