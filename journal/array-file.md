@@ -10,7 +10,7 @@ These choices came with the stages (893ec73). No other was built.
 | --- | --- | --- |
 | The file is read once, and what it says goes into the processes' parameters | the network alone defines the job, and no worker needs the file | each channel's beamformer and solver hold the positions, which makes a full-size network up to 41 MB |
 | Coordinates become local unit vectors at `start`, by precession and mean sidereal time. Stages only turn those about the pole | a few lines on `libm`, with no tables of the Earth's rotation to fetch or to differ between machines | no nutation, aberration or refraction |
-| Time is the count of blocks since `start` | no stage reads a clock | `start` must be right. A capture takes it as its own (16ecdb2), and `observe` warns of recordings with another date (d221ce5) |
+| Time is the count of blocks since `start` | no stage reads a clock | `start` must be right. A capture takes it as its own (16ecdb2), and `observe` refuses recordings with another date (see [band.md](band.md)) |
 | Beams are steered every 8 blocks, and the sky model once an integration. The correlator stops no fringes | its sums stay exact integers | long baselines need a shorter integration |
 
 ## How far off the directions are

@@ -13,8 +13,8 @@ missing. The files that `baseband` ships show more: threads with wrong seconds (
 | Bisect on timestamps | Not built. It needs the file to be sorted across threads, and on a damaged file a seek could land elsewhere than reading in order did |
 | Keep the frame index in the state, beside the sample | Chosen. Two integers, and a restored read is the same code as any other |
 
-The price is that times must rise within a thread. A swapped or repeated frame fails the job by name, where a window for
-reordering could have mended it.
+At first times had to rise within a thread, and a swapped or repeated frame failed the job. [Damaged recordings](damaged-recordings.md)
+tells how that was lifted, with the same kind of state.
 
 ## How much to read at once
 
@@ -39,7 +39,8 @@ only zeros. Dropping every short block would have been simpler, but would play n
 ## 8-bit codes
 
 VDIF's 256 codes are symmetric about 127.5, which no `i8` holds. Code minus 128 is exact both ways and keeps zero, which
-gaps need. It puts an offset of half a step into the centre channel of a real recording.
+gaps need. It puts an offset of half a step into the centre channel of a real recording, which the channelizer
+[takes out](band.md#the-half-step).
 
 ## Wrong guess
 

@@ -45,7 +45,7 @@ impl Client {
         accepts_new_build: bool,
     ) -> Result<&Job> {
         let as_given = network;
-        let absolute = match network.with_absolute_paths(registry)? {
+        let absolute = match network.with_pinned_files(registry)? {
             Some(network) => Some((network.resolve(registry).map_err(bad_input)?, network)),
             None => None,
         };

@@ -13,7 +13,7 @@ use crate::Network;
 impl Network {
     /// The network with each relative `PathBuf` parameter joined to the current directory, and with what kinds
     /// [pin](kahn_process::Declaration::pinned) of their files. It is `None` if that changes nothing.
-    pub fn with_absolute_paths(&self, registry: &Registry) -> io::Result<Option<Network>> {
+    pub fn with_pinned_files(&self, registry: &Registry) -> io::Result<Option<Network>> {
         let (mut absolute, mut is_path) = (None, HashMap::new());
         for (index, process) in self.processes.iter().enumerate() {
             let Some(kind) = registry.get(&process.kind) else { continue };

@@ -75,6 +75,12 @@ impl<'a> Recordings<'a> {
         doubts: &mut Vec<String>,
     ) -> Result<Option<Timestamp>> {
         let origin = self.origin(start, has_live, doubts)?;
+        if let Some((recording, _)) = self.0.iter().find(|(_, found)| found.sample_rate.is_none()) {
+            let path = recording.path.display();
+            doubts.push(format!(
+                "{path} tells no sample rate; it is taken to be 2.5 MS/s unless you give --sample-rate"
+            ));
+        }
         let mut longest = 0;
         for (recording, found) in &mut self.0 {
             recording.start = origin.filter(|_| found.start.is_some() && !recording.ignore_start);

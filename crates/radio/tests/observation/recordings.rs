@@ -113,8 +113,7 @@ fn a_file_that_is_replaced_after_its_job_was_submitted_is_refused() {
         "processes": {"in": {"kind": "recording", "path": directory.path().join("antenna_1.dada")}, "out": {"kind": "sink"}},
         "channels": [{"from": "in", "to": "out"}],
     });
-    let own =
-        Network::from_json(&own.to_string()).unwrap().with_absolute_paths(&registry()).unwrap().unwrap();
+    let own = Network::from_json(&own.to_string()).unwrap().with_pinned_files(&registry()).unwrap().unwrap();
     let observation = array(directory.path(), "").network().unwrap();
     record(directory.path(), 1, &AT_408.replace("14:", "15:"), 1);
     for network in [own, observation] {
