@@ -19,7 +19,7 @@ one in order. They only fill empty slots nearby, and that is also how reordering
 ## Where a file starts and ends
 
 Nothing follows the last frame to contradict it. So each end is approached from the middle, through frames at halving
-distances, and a gap is believed only with enough frames beyond it. One stray frame can stretch a recording by 8 frames at most.
+distances, and a gap is believed only with enough frames beyond it. One stray frame can stretch a recording only by a gap of 8 frames.
 
 The tests put nine kinds of damage and 16 clock errors, of up to 600 frames, at six places of a file. They leave out the
 cases whose bytes are those of a real gap or a real repeat. They showed four wrong guesses:
@@ -42,7 +42,7 @@ AMD EPYC.
 | DADA | 4.4 | 4.4 | 4.3 |
 | VDIF with 1% of its frames missing | 4.6 | 0.6 | 1.7 |
 
-The lossy file was written by another program, and its rows compare only with each other. At first every gap searched 256 frames each way,
+The lossy file was written by another program, so its figures compare only with each other. At first every gap searched 256 frames each way,
 twice. Now it searches 128 ahead once, and looks back only if a misplaced frame was passed. 1.7 GB/s is 340 antennas for a core.
 
 ## A file that is replaced
