@@ -189,7 +189,7 @@ pub enum Finding {
     Stall {
         /// The sink.
         sink: ProcessId,
-        /// How long it has waited.
+        /// How long it has waited with nothing moving.
         waited: Time,
         /// Its chain of waits.
         chain: Chain,

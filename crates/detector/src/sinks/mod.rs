@@ -114,9 +114,11 @@ impl Sinks {
             Inquiry::send(cx, process, Asker::Sink(process, blocked.number), mode, youth);
             sink.step = Step::Asking(cx.now);
             self.alarms.set(process, sink.due(blocked.since, true));
-        } else {
+        } else if let Step::Asking(began) | Step::Tracing(began, _) | Step::Growing(began) = sink.step {
+            // The round before this one was answered.
+            let since = blocked.since.max(began.saturating_sub(PERIOD));
             let chain = Chain { hops: vec![], omitted: 0, end: ChainEnd::Unknown };
-            sink.stall.report(cx, process, blocked.since, chain, false);
+            sink.stall.report(cx, process, since, chain, false);
         }
     }
 
@@ -149,7 +151,7 @@ impl Sinks {
         }
         if is_new_stall {
             let chain = Chain { hops: vec![], omitted: summary.length, end: summary.end };
-            sink.stall.confirm(cx, process, since, chain);
+            sink.stall.confirm(cx, process, chain);
         }
         self.end_round(cx, process);
     }
@@ -188,7 +190,7 @@ impl Sinks {
         self.traces -= 1;
         self.send_traces(cx);
         let Some(sink) = self.waiting(cx, process, number) else { return };
-        let (Step::Tracing(began, summary), Some((_, since))) = (sink.step, sink.wait) else {
+        let Step::Tracing(began, summary) = sink.step else {
             panic!("a trace came to a sink that had sent none");
         };
         let starved = sink.starvation.choose(cx.now, &summary, &chain, way);
@@ -208,7 +210,7 @@ impl Sinks {
             );
             sink.step = Step::Growing(began);
         }
-        sink.stall.confirm(cx, process, since, chain);
+        sink.stall.confirm(cx, process, chain);
         match sink.step {
             Step::Growing(_) => self.hurried_until = cx.now + HURRY_FOR,
             _ => self.end_round(cx, process),

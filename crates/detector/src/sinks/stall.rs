@@ -40,14 +40,15 @@ impl Cause {
 pub(super) struct StallWatch {
     /// Where the last answers ended, and since when they all have.
     seen: Option<(Cause, Time)>,
-    /// A stall that is to be reported once its chain is known.
-    found: Option<Cause>,
-    reported: Option<Cause>,
+    /// A stall that is to be reported once its chain is known, and when it began.
+    found: Option<(Cause, Time)>,
+    /// The same for the stall that has been reported. It keeps its beginning if its cause changes.
+    reported: Option<(Cause, Time)>,
 }
 
 impl StallWatch {
     pub fn reported(&self) -> Option<Cause> {
-        self.reported
+        self.reported.map(|(cause, _)| cause)
     }
 
     /// Returns whether there is a stall to [confirm](Self::confirm). The sink has waited `since` then.
@@ -80,21 +81,27 @@ impl StallWatch {
         if !is_still {
             self.resume(cx, sink);
         }
-        let is_new = is_still && cx.age(since) >= STALL_AFTER && self.reported != Some(cause);
-        self.found = is_new.then_some(cause);
+        let is_new = is_still && cx.age(since) >= STALL_AFTER && self.reported() != Some(cause);
+        // A sink may wait an hour for a rare token. It is stalled only since its chain has stopped.
+        let stopped_for = match summary.end {
+            _ if lacks_memory => summary.still_for.max(summary.unmoved),
+            ChainEnd::Process(.., idle) if idle >= STILL_AFTER => idle,
+            _ => summary.still_for,
+        };
+        self.found = is_new.then_some((cause, since.max(cx.now.saturating_sub(stopped_for))));
         is_new
     }
 
     /// Reports the stall that the last answer found, if any, unless the chain has moved since.
-    pub fn confirm(&mut self, cx: &mut Context<impl Waits>, sink: Local, since: Time, chain: Chain) {
-        if let Some(cause) = self.found.take()
+    pub fn confirm(&mut self, cx: &mut Context<impl Waits>, sink: Local, chain: Chain) {
+        if let Some((cause, since)) = self.found.take()
             && Cause::of(chain.end, cause == Cause::Memory) == Some(cause)
         {
             self.report(cx, sink, since, chain, cause == Cause::Memory);
         }
     }
 
-    /// Reports a stall, unless it is the one that was reported last.
+    /// Reports a stall that has lasted `since` then, unless it is the one that was reported last.
     pub fn report(
         &mut self,
         cx: &mut Context<impl Waits>,
@@ -103,8 +110,10 @@ impl StallWatch {
         chain: Chain,
         lacks_memory: bool,
     ) {
-        let cause = Cause::of(chain.end, lacks_memory);
-        if std::mem::replace(&mut self.reported, cause) != cause {
+        let cause = Cause::of(chain.end, lacks_memory).expect("a chain that moves is no stall");
+        if self.reported() != Some(cause) {
+            let since = self.reported.map_or(since, |(_, began)| began);
+            self.reported = Some((cause, since));
             cx.report(Finding::Stall { sink: cx.id(sink), waited: cx.age(since), chain, lacks_memory });
         }
     }

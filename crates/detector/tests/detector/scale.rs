@@ -1,6 +1,7 @@
 //! Costs are linear in the graph.
 
 use kahn_protocol::finding::{ChainEnd, Finding};
+use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::time::{MILLISECOND, SECOND};
 
 use crate::world::Step::*;
@@ -117,6 +118,22 @@ fn deadlocks_in_series_take_milliseconds_each_without_any_allowance() {
 
     assert_eq!(world.channels[stream as usize].read, 1);
     assert!(world.cost.messages < u64::from(stages) * 100, "{:?}", world.cost);
+}
+
+#[test]
+fn a_prediction_frees_a_series_with_no_further_detection() {
+    let mut world = World::new();
+    let mut stream = world.source(0, 301);
+    for stage in 0..100 {
+        stream = world.uneven([stage % 4, (stage + 1) % 4, stage % 4], stream, 3);
+    }
+    world.sink(0, stream);
+    world.run_until(MILLISECOND);
+    world.predict(8);
+    world.run_until(2 * MILLISECOND);
+
+    assert_eq!(world.channels[stream as usize].read, 1);
+    assert!(world.growths().iter().all(|(_, grew)| grew.reason == GrowthReason::Predicted));
 }
 
 #[test]

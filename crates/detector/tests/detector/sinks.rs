@@ -23,7 +23,7 @@ fn a_stall_has_its_cause_and_its_length_and_an_end() {
     world.run_until(19 * SECOND);
 
     let (at, waited, chain) = only_stall(&world);
-    assert!(at <= 5 * SECOND && waited == at, "{at}, {waited}");
+    assert!(at <= 5 * SECOND && at - waited < 10 * MILLISECOND, "{at}, {waited}");
     assert_eq!(Vec::from_iter(chain.hops.iter().map(|hop| hop.process)), [3, 2, 1]);
     assert!(matches!(chain.end, ChainEnd::Process(0, Activity::Quiet, idle) if idle > 4 * SECOND));
     world.run_until(23 * SECOND);
@@ -40,6 +40,20 @@ fn a_process_that_saves_piece_after_piece_is_a_stall() {
 
     let (at, _, chain) = only_stall(&world);
     assert!(at <= 5 * SECOND && matches!(chain.end, ChainEnd::Process(0, Activity::Saving, _)));
+}
+
+#[test]
+fn a_stall_begins_when_the_chain_stops_and_not_when_the_sink_was_last_fed() {
+    let mut world = World::new();
+    let numbers = world.channel(false);
+    let minute = [Pause(Activity::Quiet, SECOND), Write(numbers, 1)].repeat(60);
+    world.process(0, &minute, &[Pause(Activity::Quiet, NEVER)]);
+    let nothing = world.skip(1, numbers, u64::MAX);
+    world.sink(2, nothing);
+    world.run_until(70 * SECOND);
+
+    let (at, waited, _) = only_stall(&world);
+    assert!(at <= 65 * SECOND && (at - waited).abs_diff(60 * SECOND) < 10 * MILLISECOND, "{at}, {waited}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_detector::*;
 use kahn_network::placement::Seat;
 use kahn_network::{ChannelId, ProcessId};
+use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Activity, Evidence, Finding, Grew};
 use kahn_protocol::time::{MICROSECOND, NEVER, SECOND, Time};
 
@@ -133,6 +134,13 @@ impl World {
     pub fn explain(&mut self, process: ProcessId, question: u64) {
         let Process { worker, local, .. } = self.processes[process as usize];
         self.detectors[worker as usize].explain(local, question);
+    }
+
+    /// Tells every shard that the full queues on cycles need this capacity.
+    pub fn predict(&mut self, capacity: u64) {
+        for detector in &mut self.detectors {
+            detector.predict(Prediction { class: 0, capacity, cycle: vec![] });
+        }
     }
 
     pub fn growths(&self) -> Vec<(Time, &Grew)> {
