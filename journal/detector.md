@@ -95,3 +95,82 @@ Nothing grew. Bytes are set against payload alone, without credit or framing.
   1.00 cores each with detection, and two 1.02 and 1.07 without. So the whole cost there is not resolved to 1%.
 - A sink slower than a token in 1.5 s brings back the roots' scouts, with almost no traffic to set them against.
 - Each hop needs a thread to be scheduled. When other programs swamped the machine, stalls reached 1.4 s.
+
+## Linear cost
+
+The sections above describe the first detector, which was part of the shard. 2832b9c replaced it with a crate of its own. Roots, scouts,
+marks, the two laps and the allowance stayed. [docs/deadlocks.md](../docs/deadlocks.md) describes the result.
+
+### The problem
+
+Three networks broke it, each because some cost was a product of two sizes.
+
+| network | what happened | why |
+| --- | --- | --- |
+| 14,000 stages, 1,000 sinks, a quiet source | it hung, in 1.5 GiB | Each inquiry carried every wait that it had passed. Near a stall all of them went to the end, unmerged. |
+| a loop of 50,000 with no token | not reported in 30 s | An inquiry looked back along its own path at every step, and carried it for up to three laps. |
+| 100 deadlocks in series, on 4 workers | far slower than on one | The allowance was spent, so each waited up to 3 s for its root. |
+
+### Options
+
+None of the rivals was built, so these are reasons and not measurements.
+
+| option | verdict |
+| --- | --- |
+| Send old waits to the leader, which walks the whole graph | The simplest code, and linear. But starvation's quick steps and the marks of demand need probes anyway, and breaking a deadlock would depend on the leader. |
+| Keep one inquiry for each sink, and cut it at 256 waits | Linear, with a factor of 256 for every sink in every round. It cannot find a long cycle, or the end of a long chain. |
+| Let the newest probe win at each process (Mitchell and Merritt's labels, sent forwards) | A row of writers that block one after another costs the square of its length. A lap that outlasts the period never ends. |
+| **An echo through junctions, with answers of a fixed size** | Chosen. A round passes each wait about once. |
+
+An echo waits for ever on a cycle. Random labels settle that, as in Chang and Roberts's election: a junction asks again for a higher label, which
+costs a logarithm of the number of askers. The sinks' own numbers would have cost a square when sinks lie along the chain in order.
+
+Sinks on other workers ask at other times, so waiting together is not enough, and junctions also keep answers. A fixed life would have made
+short chains stale, and the quick steps of starvation wrong. So an answer lives 200 µs for each wait in it, up to 250 ms.
+
+Three smaller changes were needed too:
+
+- **The least member proves.** Before, every scout that came round ran its own proof, and the decider remembered eight signatures to drop
+  duplicates. Now there is one proof at a time for a cycle, and every proof and growth answers. That removed the list and all timeouts.
+- **The queue is chosen on the way.** A proof that lists 100,000 full queues would be tens of MB on one worker. Choosing from the first 256 was tempting,
+  but smallest-first keeps memory bounded only if it sees every branch.
+- **Free scouts.** A root has three that need no allowance, and a proof through it gives them back. Refilling them by time would cost the slow
+  mesh, by arithmetic, some tens of percent of its few bytes.
+
+### Figures
+
+Dev profile, one run each, on 32 cores at a load of 25 to 45. Times are by the clock, from submission to the end.
+
+| network | workers | time | CPU | largest worker |
+| --- | --- | --- | --- | --- |
+| 14,000 stages, 1,000 sinks; the source needs 21 s | 2 | 21.3 s | 3 s | 106 MiB |
+| 50,000 stages, 5,000 sinks; the source needs 7 s | 8 | 8.2 s | 5 s | 133 MiB |
+| a true deadlock of 100,003 | 8 | 0.9 s | 2 s | 216 MiB |
+| an artificial one of 100,003, which takes three growths of 83 to 94 ms each | 8 | 2.4 s | 4 s | 182 MiB |
+| 3,000 true deadlocks at once | 8 | 0.9 s | 1.5 s | 87 MiB |
+| 100 deadlocks in series | 1, and 4 | 0.8 s, 1.9 s | | |
+| 2,000 in series | 4 | 33.8 s | 55 s | 55 MiB |
+| the same with the needed capacities given | 4 | 20.2 s | 39 s | 50 MiB |
+
+Most of the last two is tokens crossing workers one at a time. The detector's own clock read 1.1 s and 0.7 s.
+
+### Ten thousand like queues
+
+They must hold 1,600 bytes each, on two workers of 64 MiB. The new detector alone did not help: 166,000 growths in 45 s, and no output.
+
+| cause | change |
+| --- | --- |
+| Each predicted growth took its share of what the one before had left. So the memory went in ever smaller rounds, each of 10,000 events. | Shares are equal within a round, and a step under a quarter is refused. |
+| Predictions grew only the writer's end. Once that worker was full, each queue needed a detection. | The reader's end is asked. |
+| A small queue reserved five times its weight, for two part-filled pages. | A page is at most half of the capacity, so it reserves twice. |
+
+With all three it finished in 10 s, after 52,000 growths. They were not measured apart.
+
+### What failed
+
+- Credit for a growth was at first sent when the detector returned. A second growth in the same call could reclaim the room before that, so a growth was
+  reported and the deadlock stood. Five of 60,000 seeds failed with a growth that had no deadlock of its own; two were traced to this.
+- A chain that ended at a cycle was left alone, as that cycle would soon be broken. In one seed it formed again and again, and a queue on the way
+  starved. Such a cycle now counts as a busy reader.
+- Predictions were at first applied only at roots. In the series, the best queue is written by a plain stage, so none applied: 3,678 detections
+  in 40 s, against 270 in all.

@@ -13,7 +13,7 @@ pub const EAGER_DELAY: Time = 2 * MILLISECOND;
 pub const ALERT_FOR: Time = SECOND;
 /// A root scouts again, a sink asks again and a parked cycle is tried again, this often.
 pub const PERIOD: Time = 500 * MILLISECOND;
-/// A root that stays blocked inquires this often, and so does a sink whose stall has been reported.
+/// A root that stays blocked inquires this often, and so does a sink whose long wait is explained.
 pub const SLOW_PERIOD: Time = 2 * SECOND;
 
 /// A scout goes this far without an allowance.

@@ -45,6 +45,8 @@ struct Sink {
     /// The wait that the rest is about, and when it began.
     wait: Option<(u32, Time)>,
     step: Step,
+    /// Whether the last answer ended at something that had just moved.
+    is_chain_moving: bool,
     starvation: Starvation,
     stall: StallWatch,
 }
@@ -66,6 +68,7 @@ impl Sinks {
         let sink = || Sink {
             wait: None,
             step: Step::Resting(0),
+            is_chain_moving: false,
             starvation: Starvation::default(),
             stall: StallWatch::default(),
         };
@@ -133,6 +136,10 @@ impl Sinks {
         let Some(sink) = self.waiting(cx, process, number) else { return };
         let (Step::Asking(began), Some((_, since))) = (sink.step, sink.wait) else {
             panic!("an answer came to a sink that had not asked");
+        };
+        sink.is_chain_moving = match summary.end {
+            ChainEnd::Process(_, Activity::Running | Activity::Quiet, idle) => idle < PERIOD,
+            end => end == ChainEnd::Moving,
         };
         let may_be_starved = sink.starvation.take_answer(cx.now, &summary);
         if let Some(refusal) = summary.refusal
@@ -269,11 +276,12 @@ impl Sink {
                 return stall_at.max(began + ANSWER_TIMEOUT);
             }
         };
+        // Nothing can come of this wait for some seconds. A sink that gets rare tokens is here all night.
+        let is_settled = (self.stall.reported().is_some() || self.is_chain_moving && last >= stall_at)
+            && !self.starvation.is_behind_full_queue();
         let due = match self.starvation.hurried_delay(last) {
             Some(delay) => last + delay,
-            None if self.stall.reported().is_some() && !self.starvation.is_behind_full_queue() => {
-                shared_time(last, SLOW_PERIOD)
-            }
+            None if is_settled => shared_time(last, SLOW_PERIOD),
             None if is_allowed && last - since < PERIOD / 2 => last + FIRST_INQUIRY.max(last - since),
             None => shared_time(last, PERIOD).max(since + PERIOD / 2),
         };
