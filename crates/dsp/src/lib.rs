@@ -8,6 +8,7 @@ mod gather;
 mod isa;
 mod kurtosis;
 mod lanes;
+mod pack;
 #[cfg(target_arch = "x86_64")]
 mod product;
 mod synthesize;
@@ -18,6 +19,7 @@ pub use channelize::{HISTORY, NOISE_GAIN, TAPS, channelize, window};
 pub use gather::gather_channel;
 pub use isa::Isa;
 pub use kurtosis::{PowerSums, power_sums};
+pub use pack::{pack_samples, unpack_samples};
 pub use synthesize::{MAX_WEIGHT, Noise, STREAM_DEVIATION, Source, synthesize};
 
 /// A complex sample of 8 + 8 bits.

@@ -1,5 +1,7 @@
 //! A binary with faulty kinds of its own. This program is both the test and that binary, so it has no harness.
 
+#[path = "own_kinds/isolation.rs"]
+mod isolation;
 #[path = "own_kinds/mistakes.rs"]
 mod mistakes;
 #[path = "commands/scene.rs"]
@@ -187,12 +189,13 @@ fn no_command_outlives_a_thread() {
 
 fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
-    if ["run", "submit", "reference", "worker", "wait", "status", "cat", "events", "workers"]
+    if ["run", "cancel", "submit", "reference", "worker", "wait", "status", "cat", "events", "workers"]
         .contains(&command.as_str())
     {
         let mut registry = kahn::registry();
         registry.add::<Faulty>();
         registry.add::<Timetable>();
+        isolation::register(&mut registry);
         mistakes::register(&mut registry);
         if std::env::var_os(DOOMED).is_some() {
             start_doomed_thread();
@@ -223,6 +226,26 @@ fn main() -> ExitCode {
         test("a_process_is_told_how_it_starts", mistakes::a_process_is_told_how_it_starts),
         test("a_relative_path_is_the_submitters", mistakes::a_relative_path_is_the_submitters),
         test("another_build_needs_accepting", mistakes::another_build_needs_accepting),
+        test("a_stage_blocked_in_read_holds_up_only_its_job", || {
+            isolation::a_blocked_stage_holds_up_only_its_job("Read")
+        }),
+        test("a_stage_blocked_in_fire_holds_up_only_its_job", || {
+            isolation::a_blocked_stage_holds_up_only_its_job("Fire")
+        }),
+        test("a_stage_blocked_in_sync_holds_up_only_its_job", || {
+            isolation::a_blocked_stage_holds_up_only_its_job("Sync")
+        }),
+        test("a_stage_blocked_in_drop_holds_up_only_its_job", || {
+            isolation::a_blocked_stage_holds_up_only_its_job("Drop")
+        }),
+        test("a_sink_is_synced_on_its_lane", isolation::a_sink_is_synced_on_its_lane),
+        test("a_codec_must_lose_nothing", isolation::a_codec_is_used_between_machines_and_must_lose_nothing),
+        test("a_replay_within_a_shard_is_checked", || {
+            isolation::tokens_written_again_for_a_reader_that_is_ahead_are_checked("a")
+        }),
+        test("a_replay_between_workers_is_checked", || {
+            isolation::tokens_written_again_for_a_reader_that_is_ahead_are_checked("b")
+        }),
         test("no_command_outlives_a_thread", no_command_outlives_a_thread),
         test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),
         test(

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Declaration, Read, Reads, Result, Writes};
+use crate::{Codec, Declaration, Read, Reads, Result, Writes};
 
 /// The circumstances in which a process starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// Set this if every firing reads one token from the only input, calls [`Kind::edit`] on it, and writes
     /// it to the only output. The runtime may then edit tokens without firing for each.
     const EDITS_IN_PLACE: bool = false;
+
+    /// Lossless codes for some outputs' tokens, used where they go to another machine. Queues still count their
+    /// plain size. Raise [`Kind::VERSION`] when a code changes.
+    const CODECS: &'static [Codec] = &[];
 
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;

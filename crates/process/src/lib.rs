@@ -40,6 +40,7 @@
 #![deny(unsafe_code)]
 
 mod buffer;
+mod codec;
 mod declaration;
 pub mod engine;
 mod fingerprint;
@@ -51,6 +52,7 @@ mod token;
 
 pub use anyhow::{Error, Result};
 pub use buffer::{Buffer, Filling};
+pub use codec::Codec;
 pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCounts, Role, Size};
 pub use firing::{Halt, Read, Reads, Writes};
 pub use kind::{Kind, Start, is_defined};
@@ -64,5 +66,5 @@ pub mod prelude {
     pub use schemars::JsonSchema;
     pub use serde::{Deserialize, Serialize};
 
-    pub use crate::{Declaration, Element, In, Kind, Out, Read, Reads, Size, Start, Token, Writes};
+    pub use crate::{Codec, Declaration, Element, In, Kind, Out, Read, Reads, Size, Start, Token, Writes};
 }

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use schemars::{Schema, SchemaGenerator};
 
 use crate::engine::{Instance, Process};
-use crate::{Declaration, Kind, PortCounts, Result, fingerprint};
+use crate::{Codec, Declaration, Kind, PortCounts, Result, fingerprint};
 
 /// A process's parameters: the keys of its table in a network file, other than `kind` and `group`.
 pub type Params = serde_json::Map<String, serde_json::Value>;
@@ -20,6 +20,8 @@ pub struct KindEntry {
     pub version: u32,
     /// Whether it is known by its version alone, and is spared the checks for ordinary mistakes.
     pub is_trusted: bool,
+    /// Its [`Kind::CODECS`].
+    pub codecs: &'static [Codec],
     /// Parses and checks parameters, without starting the process.
     pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
     /// Makes a process in its first state.
@@ -64,6 +66,7 @@ impl Registry {
             name: K::NAME,
             version: K::VERSION,
             is_trusted: false,
+            codecs: K::CODECS,
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;

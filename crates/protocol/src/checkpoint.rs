@@ -41,10 +41,13 @@ pub struct PortCut {
     pub position: u64,
     /// The share to which this end's queue had grown, or 0.
     pub grown_share: u64,
+    /// This port's part of the checksum of what its channel's reader is ahead by, if it is known.
+    #[serde(skip)]
+    pub checksum: Option<u64>,
 }
 
 /// A part of a checkpoint that belongs to one process.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Piece {
     /// The process itself.
     Cut(Cut),
@@ -59,22 +62,47 @@ pub enum Piece {
     },
 }
 
+/// A [`Piece`] as it is stored.
+#[derive(Serialize, Deserialize)]
+enum Stored<C, B> {
+    /// No longer written.
+    Cut(C),
+    Tokens {
+        channel: ChannelId,
+        first: u64,
+        batch: B,
+    },
+    /// With the checksums of its inputs and then of its outputs.
+    CheckedCut(C, Vec<Option<u64>>),
+}
+
 impl Piece {
     /// The stored bytes, which share the state and the long tokens instead of copying them.
     pub fn encode(&self) -> Vec<Bytes> {
-        let mut chunks = vec![encode(self)];
         match self {
-            Piece::Cut(cut) => chunks.push(cut.state.clone()),
-            Piece::Tokens { batch, .. } => {
-                chunks.extend(batch.long_tokens().iter().cloned().map(Bytes::from_owner))
+            Piece::Cut(cut) => {
+                let checksums = cut.inputs.iter().chain(&cut.outputs).map(|port| port.checksum).collect();
+                vec![encode(&Stored::<_, &Batch>::CheckedCut(cut, checksums)), cut.state.clone()]
+            }
+            &Piece::Tokens { channel, first, ref batch } => {
+                let head = encode(&Stored::<&Cut, _>::Tokens { channel, first, batch });
+                [head].into_iter().chain(batch.long_tokens().iter().cloned().map(Bytes::from_owner)).collect()
             }
         }
-        chunks
     }
 
     /// Reads a stored piece.
     pub fn decode(bytes: &Bytes) -> Result<Self> {
-        let (mut piece, mut rest) = decode::<Piece>(bytes)?;
+        let (stored, mut rest) = decode::<Stored<Cut, Batch>>(bytes)?;
+        let mut piece = match stored {
+            Stored::Cut(cut) => Piece::Cut(cut),
+            Stored::Tokens { channel, first, batch } => Piece::Tokens { channel, first, batch },
+            Stored::CheckedCut(mut cut, checksums) => {
+                let ports = cut.inputs.iter_mut().chain(&mut cut.outputs);
+                ports.zip(checksums).for_each(|(port, checksum)| port.checksum = checksum);
+                Piece::Cut(cut)
+            }
+        };
         match &mut piece {
             Piece::Cut(cut) => cut.state = bytes.slice_ref(rest),
             Piece::Tokens { batch, .. } => {

@@ -31,6 +31,8 @@ pub const STORE_OVERDUE: Time = 3 * SECOND;
 pub const STORE_CUT_OFF: Time = 5 * SECOND;
 /// A run that has not started after this long says which worker it waits for.
 pub const START_OVERDUE: Time = 4 * SECOND;
+/// A process whose code keeps its shard for this long is named.
+pub const HUNG: Time = 4 * SECOND;
 /// By now, a sink that waits on something which doesn't move has said so.
 pub const STALL: Time = 5 * SECOND;
 
@@ -51,5 +53,5 @@ const _: () = {
     assert!(SILENCE < LONGEST_SILENCE && LONGEST_SILENCE < PATH_TIMEOUT);
     assert!(PATH_TIMEOUT < ORPHAN_TIMEOUT && PATH_TIMEOUT < DIAL_TIMEOUT);
     // A stall finds its true cause already known.
-    assert!(STORE_OVERDUE < STALL && START_OVERDUE < STALL && SILENCE < STALL);
+    assert!(STORE_OVERDUE < STALL && START_OVERDUE < STALL && HUNG < STALL && SILENCE < STALL);
 };

@@ -3,8 +3,8 @@
 //! | thread | runs |
 //! | --- | --- |
 //! | the caller's | the [`Node`](kahn_core::Node): heartbeats, uploads and leading |
-//! | one *lane* for each `--threads` | shards, and so the processes |
-//! | tokio's | sockets and the store; also a lane's messages while it is in a long firing |
+//! | one *lane* for each `--threads` | shards, and so the processes; the sockets that carry their tokens |
+//! | tokio's | the store, and opening connections; also a lane's messages while it is held up |
 
 mod ask;
 mod clock;

@@ -92,16 +92,16 @@ impl Shard {
         let View { grown, to_flush, .. } = view;
 
         // Tokens and credit go first, so that a probe does not find them still on their way.
-        for queue in grown.into_iter().chain(to_flush) {
-            self.note_room(queue);
-        }
-        self.channels.send_credit(&mut self.outbox);
+        let awaited = [grown, to_flush].concat();
+        awaited.iter().for_each(|&queue| self.note_room(queue));
+        self.channels.issue_credit(self.now, &mut self.outbox);
+        awaited.iter().for_each(|&queue| self.outbox.held.hurry(queue));
         for (seat, message) in output.messages {
             if seat.worker != self.seat.worker {
                 let size = postcard::serialize_with_flavor(&message, postcard::ser_flavors::Size::default());
                 self.detection.bytes += size.expect("counting bytes cannot fail") as u64;
             }
-            self.outbox.messages.push((seat, Message::Detector(message)));
+            self.outbox.held.send(seat, Message::Detector(message));
         }
         for finding in output.findings {
             self.outbox.notify(Notice::Finding(finding));
@@ -169,7 +169,7 @@ impl View<'_> {
     /// Credit goes out at once. Until it has, the next growth could take the room back.
     fn note_growth(&mut self, index: QueueIndex) {
         self.channels.owe_credit(index);
-        self.channels.send_credit(self.outbox);
+        self.channels.issue_credit(self.now, self.outbox);
         self.grown.push(index);
     }
 

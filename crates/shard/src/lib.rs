@@ -9,6 +9,7 @@
 //! | `processes` | the kinds' instances, what each process waits for, and where sources end |
 //! | `agenda` | who runs next |
 //! | `channels` | queues and credit |
+//! | `flush` | messages that wait for a larger write |
 //! | `capacity` | each queue's share, and the memory behind it |
 //! | `snapshots` | the checkpoint under way |
 //! | `staging` | who waits for room on the way to the store |
@@ -24,10 +25,12 @@ mod alarms;
 mod capacity;
 mod channels;
 mod detection;
+mod flush;
 mod index;
 mod inspect;
 mod load;
 mod message;
+mod outbox;
 mod processes;
 mod restore;
 mod route;
@@ -54,9 +57,11 @@ use self::alarms::{Alarm, Alarms};
 use self::capacity::Capacity;
 use self::channels::Channels;
 use self::detection::Detection;
+use self::flush::Flush;
 use self::index::ProcessIndex;
 pub use self::inspect::{ProcessView, QueueView, WaitView};
 pub use self::message::*;
+pub use self::outbox::Outbox;
 pub use self::processes::Firing;
 use self::processes::{Limit, Processes, Wait};
 use self::restore::Restore;
@@ -117,7 +122,7 @@ impl Shard {
         entering: impl Fn(ProcessId),
     ) -> Self {
         let processes = Processes::new(&plan, run::QUANTUM);
-        let channels = Channels::new(&plan);
+        let channels = Channels::new(&plan, registry);
         let mut shard = Shard {
             seat: plan.seat,
             phase: Phase::Restoring(Box::default()),
@@ -129,10 +134,10 @@ impl Shard {
             capacity: Capacity::new(&plan, account),
             snapshots: Snapshots::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
+            outbox: Outbox::new(Flush::new(plan.seat, channels.iter().map(|(end, _)| end.far_place()))),
             channels,
             processes,
             alarms: Alarms::default(),
-            outbox: Outbox::default(),
         };
         for (index, process) in shard.processes.indexes().zip(&plan.processes) {
             entering(process.id);
@@ -142,6 +147,11 @@ impl Shard {
             }
         }
         shard
+    }
+
+    /// Says which of the run's workers are on other machines. Packing tokens for the rest would not pay.
+    pub fn pack_tokens(&mut self, is_elsewhere: impl Fn(u32) -> bool) {
+        self.channels.pack_only_for(is_elsewhere);
     }
 
     /// Takes a message from another shard.
@@ -202,6 +212,17 @@ impl Shard {
 
     /// Does everything that is due, except what needs a kind's code.
     pub fn attend(&mut self, clock: &impl Clock) {
+        self.do_due(clock);
+        self.flush(self.now, false);
+    }
+
+    /// Issues credit, and lets go of the messages that cannot wait until this time.
+    fn flush(&mut self, until: Time, is_idle: bool) {
+        self.channels.issue_credit(self.now, &mut self.outbox);
+        self.outbox.release(self.now, until, is_idle);
+    }
+
+    fn do_due(&mut self, clock: &impl Clock) {
         self.now = clock.now();
         while let Some(alarm) = self.alarms.pop_due(self.now) {
             match alarm {
@@ -215,12 +236,11 @@ impl Shard {
             }
         }
         self.detect(clock);
-        self.channels.send_credit(&mut self.outbox);
     }
 
     /// When [`Shard::attend`] next has something to do, if nothing arrives before.
     pub fn next_alarm(&self) -> Time {
-        self.alarms.next().min(self.detection.detector.next_alarm())
+        self.alarms.next().min(self.detection.detector.next_alarm()).min(self.outbox.held.next_due())
     }
 
     /// Where it runs.
@@ -272,7 +292,7 @@ impl Shard {
         }
         self.end_processes(over);
         // Before any message of a checkpoint: a first credit may drop tokens that the writer would be saving.
-        self.channels.send_credit(&mut self.outbox);
+        self.channels.issue_credit(self.now, &mut self.outbox);
     }
 
     fn keep_house(&mut self) {

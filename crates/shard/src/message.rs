@@ -1,6 +1,7 @@
 //! What a shard hears and says.
 
-use kahn_network::placement::Seat;
+use std::borrow::Cow;
+
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
 use kahn_protocol::budget::Staged;
@@ -25,12 +26,13 @@ impl Message {
     pub fn batch_mut(&mut self) -> Option<&mut Batch> {
         match self {
             Message::Channel(_, ChannelMessage::Tokens(batch)) => Some(batch),
+            Message::Channel(_, ChannelMessage::Packed(packed)) => Some(&mut packed.batch),
             _ => None,
         }
     }
 }
 
-/// What a reader allows its writer to send. Every figure only ever rises, but for `share`.
+/// What a reader allows its writer to send. Its limits only ever rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Credit {
     /// The reader has, or has had, every token below this index.
@@ -41,6 +43,23 @@ pub struct Credit {
     pub token_limit: u64,
     /// The reader's share of the capacity.
     pub share: u64,
+    /// The most weight that may be in flight.
+    pub window: u64,
+    /// Whether the reader's queue was under half full.
+    pub is_keeping_up: bool,
+}
+
+/// Tokens in the code of their writer's kind.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Packed {
+    pub(crate) kind: Cow<'static, str>,
+    /// An index into the kind's codecs.
+    pub(crate) codec: u32,
+    /// The plain length of each. One that is as long in `batch` is not packed.
+    pub(crate) lengths: Vec<u32>,
+    /// Of the plain tokens.
+    pub(crate) checksum: u64,
+    pub(crate) batch: Batch,
 }
 
 /// A message between the two ends of a channel.
@@ -56,6 +75,12 @@ pub enum ChannelMessage {
     Close,
     /// Part of the checkpoint with this number. It needs no credit.
     Wave(u64, WaveMessage),
+    /// To the reader: the next tokens, packed.
+    Packed(Box<Packed>),
+    /// To the reader: this much weight may be in flight from now on.
+    Window(u64),
+    /// To the writer, before the first credit: the reader's part of the checksum of what it is ahead by.
+    Resume(u64),
 }
 
 /// How the two ends of a channel agree on what a checkpoint saves.
@@ -174,28 +199,4 @@ pub struct Hunger {
     pub token_bytes: u64,
     /// The most tokens.
     pub tokens: u64,
-}
-
-/// What a shard has to say, for its driver to deliver in order.
-#[derive(Debug, Default)]
-pub struct Outbox {
-    /// To other shards.
-    pub messages: Vec<(Seat, Message)>,
-    /// To its worker.
-    pub reports: Vec<Report>,
-}
-
-impl Outbox {
-    pub(crate) fn notify(&mut self, notice: Notice) {
-        self.reports.push(Report::Notice(notice));
-    }
-
-    /// Processes that end one after another share a notice.
-    pub(crate) fn report_over(&mut self, mut over: Vec<ProcessId>) {
-        match self.reports.last_mut() {
-            _ if over.is_empty() => {}
-            Some(Report::Notice(Notice::Over(earlier))) => earlier.append(&mut over),
-            _ => self.notify(Notice::Over(over)),
-        }
-    }
 }

@@ -56,11 +56,13 @@ impl Restore {
         for (queue, saved) in process.inputs().zip(&cut.inputs) {
             channels.queue_mut(queue).drop_below(saved.position);
             channels.queue_mut(queue).resume_at(saved.position);
+            channels.restore_reader_checksum(queue, saved.checksum.unwrap_or(0));
             *self.grown_shares.entry(queue).or_default() += saved.grown_share;
         }
         for (queue, saved) in process.outputs().zip(&cut.outputs) {
             self.written.insert(queue, saved.position);
             *self.grown_shares.entry(queue).or_default() += saved.grown_share;
+            channels.restore_writer_checksum(queue, saved.position, saved.checksum);
             channels.resume_output(queue, cut.written);
         }
         self.resumed.insert(index);
@@ -85,6 +87,10 @@ impl Restore {
             }
             if let Some(written) = written.filter(|&written| written < queue.head()) {
                 queue.resume_at(written);
+            }
+            if has_reader && written.is_some() {
+                let position = queue.head();
+                channels.replay_until(index, position);
             }
         }
         capacity.start(channels, |index| self.grown_shares.get(&index).copied().unwrap_or(0));

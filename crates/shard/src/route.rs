@@ -3,13 +3,13 @@
 use kahn_process::engine::Ending;
 use kahn_protocol::directive::Notice;
 
-use crate::Shard;
 use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::ChannelMessage;
 use crate::processes::Wait;
-use crate::snapshots::{Context, Released, Snapshots};
+use crate::snapshots::{Context, Effect, Snapshots};
 use crate::staging::Waiter;
+use crate::{Phase, Shard};
 
 impl Shard {
     pub(crate) fn receive_on_channel(&mut self, queue: QueueIndex, message: ChannelMessage) {
@@ -18,13 +18,19 @@ impl Shard {
                 self.channels.take_tokens(queue, batch);
                 self.note_tokens(queue);
             }
+            ChannelMessage::Packed(packed) => match self.channels.take_packed(queue, *packed) {
+                Ok(()) => self.note_tokens(queue),
+                Err(error) => self.fail(self.channels[queue].owner(), &error),
+            },
+            ChannelMessage::Window(window) => self.channels.take_window(queue, window),
+            ChannelMessage::Resume(checksum) => self.channels.restore_reader_checksum(queue, checksum),
             ChannelMessage::End(ending) => {
                 self.channels.end(queue, ending);
                 self.note_tokens(queue);
             }
             ChannelMessage::Credit(credit) => {
                 self.channels.take_credit(queue, credit);
-                self.send_tokens(queue);
+                self.note_tokens(queue);
                 self.note_room(queue);
             }
             ChannelMessage::Close => {
@@ -40,6 +46,10 @@ impl Shard {
     /// A queue has more tokens, or has ended.
     #[inline]
     pub(crate) fn note_tokens(&mut self, index: QueueIndex) {
+        if self.channels.has_diverged(index) {
+            let writer = self.channels[index].writer.expect("a replay is checked where it is written");
+            return self.halt(Notice::Diverged(self.processes[writer].id));
+        }
         self.channels.note_fill(index);
         let (end, queue) = (&self.channels[index], self.channels.queue(index));
         let Some(reader) = end.reader else {
@@ -73,12 +83,17 @@ impl Shard {
     }
 
     fn send_tokens(&mut self, queue: QueueIndex) {
-        if self.snapshots.holds_tokens(queue, self.channels.queue(queue)) {
+        if matches!(self.phase, Phase::Failed)
+            || self.snapshots.holds_tokens(queue, self.channels.queue(queue))
+        {
             return;
         }
-        let has_sent = self.channels.send_tokens(queue, &mut self.outbox);
-        self.save_tokens(queue);
         let writer = self.channels[queue].owner();
+        let has_sent = match self.channels.send_tokens(self.now, queue, &mut self.outbox) {
+            Ok(has_sent) => has_sent,
+            Err(error) => return self.fail(writer, &error),
+        };
+        self.save_tokens(queue);
         if has_sent && self.processes[writer].wait == Wait::Write(queue) {
             self.processes.renew_wait(writer, self.now);
             self.watch(writer);
@@ -124,21 +139,24 @@ impl Shard {
             snapshots,
             &mut Context { now: *now, processes, channels, capacity, staging, alarms, outbox },
         );
-        while let Some(released) = self.snapshots.pop_released() {
-            let process = match released {
-                Released::Process(process) => process,
-                Released::Queue(queue) if self.channels[queue].reader.is_none() => {
+        while let Some(effect) = self.snapshots.pop_effect() {
+            match effect {
+                Effect::ReleaseQueue(queue) if self.channels[queue].reader.is_none() => {
                     self.send_tokens(queue);
                     self.note_room(queue);
-                    continue;
                 }
-                Released::Queue(queue) => self.channels[queue].owner(),
-            };
-            if self.processes[process].wait == Wait::Saving {
-                self.wake_later(process);
+                Effect::ReleaseQueue(queue) => self.release(self.channels[queue].owner()),
+                Effect::ReleaseProcess(process) => self.release(process),
+                Effect::SumReadsFrom(queue, first) => self.channels.sum_reads_from(queue, first),
             }
         }
         result
+    }
+
+    fn release(&mut self, process: ProcessIndex) {
+        if self.processes[process].wait == Wait::Saving {
+            self.wake_later(process);
+        }
     }
 
     /// Makes a process the next to run.

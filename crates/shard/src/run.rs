@@ -38,7 +38,7 @@ pub enum Turn {
     Busy,
     /// A firing that may be long. Call [`Firing::fire`], during which other threads may attend to the
     /// shard, and then [`Shard::complete`].
-    Fire(Firing),
+    Fire(Box<Firing>),
 }
 
 impl Shard {
@@ -47,12 +47,13 @@ impl Shard {
     pub fn run(&mut self, clock: &impl Clock, entering: impl Fn(ProcessId)) -> Turn {
         assert!(self.processes.firing().is_none(), "a shard runs on one thread at a time");
         self.restore_states(&entering);
-        self.attend(clock);
+        self.do_due(clock);
         self.report_growths();
         if self.capacity.must_stop() && !matches!(self.phase, Phase::Failed) {
             self.halt(Notice::OutOfMemory);
         }
         if !matches!(self.phase, Phase::Running { .. }) {
+            self.flush(self.now, true);
             return Turn::Idle;
         }
         self.agenda.set_idle(self.now, false);
@@ -78,22 +79,23 @@ impl Shard {
             if self.processes[process].firing_time < QUANTUM {
                 self.fire_burst(process, clock);
             } else if let Some(firing) = self.begin_firing(process) {
-                turn = Turn::Fire(firing);
+                turn = Turn::Fire(Box::new(firing));
                 break;
             }
             if self.now >= until {
                 break;
             }
         }
-        self.channels.send_credit(&mut self.outbox);
+        let away = if let Turn::Fire(firing) = &turn { firing.expected_time() } else { 0 };
+        self.flush(self.now + away, matches!(turn, Turn::Idle));
         turn
     }
 
-    /// Takes back a firing, with what it wrote.
-    pub fn complete(&mut self, now: Time, firing: Firing) {
+    /// Takes back a firing, with what it wrote in so long.
+    pub fn complete(&mut self, now: Time, firing: Firing, took: Time) {
         self.now = now;
         let process = self.processes.firing().expect("a firing is out");
-        match self.processes.end_firing(firing, self.channels.queues_mut(), now) {
+        match self.processes.end_firing(firing, self.channels.queues_mut(), took) {
             Ok(()) => self.settle(process, None),
             Err(error) => self.fail(process, &error),
         }

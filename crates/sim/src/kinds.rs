@@ -77,6 +77,7 @@ impl<K> Timed<K> {
 impl<K: Kind> Kind for Timed<K> {
     const NAME: &str = K::NAME;
     const EDITS_IN_PLACE: bool = K::EDITS_IN_PLACE;
+    const CODECS: &[Codec] = K::CODECS;
     type State = K::State;
     type Input = K::Input;
 
@@ -134,6 +135,12 @@ impl Churn {
 
 impl Kind for Churn {
     const NAME: &str = "churn";
+    /// A token that starts with a zero loses that byte. So some are packed, and most are not.
+    const CODECS: &[Codec] = &[Codec {
+        outputs: 0..2,
+        pack: |token, packed| packed.extend(token.strip_prefix(&[0]).unwrap_or(token)),
+        unpack: |packed, token| token[1..].copy_from_slice(packed),
+    }];
     type State = u64;
     type Input = u64;
 

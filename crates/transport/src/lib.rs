@@ -24,6 +24,7 @@ mod challenge;
 mod connect;
 mod credentials;
 mod listener;
+mod socket;
 mod stream;
 mod tls;
 mod wire;

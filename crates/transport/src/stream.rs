@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use crate::socket::Socket;
 use crate::wire::Wire;
 
 const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,6 +20,8 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
 /// Often enough that routers and tunnels don't forget the path.
 const LONG_IDLE: Duration = Duration::from_secs(20);
+/// rustls would cut a large write into system calls of 64 KiB.
+const LONGEST_WRITE: usize = 512 << 10;
 
 /// A connection to a member of the cluster. It fails about five seconds after its path dies.
 ///
@@ -50,7 +54,8 @@ impl Stream {
 
     /// The address of the other end.
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
-        self.socket().peer_addr()
+        let address = SockRef::from(self).peer_addr()?;
+        Ok(address.as_socket().expect("TCP has IP addresses"))
     }
 
     /// Lets bytes go unacknowledged this long before it fails. The more patient it is, the less often it is
@@ -65,19 +70,46 @@ impl Stream {
 
     /// Has the current runtime watch the socket, in place of the one that opened it.
     pub fn into_this_runtime(mut self) -> io::Result<Self> {
-        let socket = match &mut self.0 {
-            Kind::Plain(wire) => &mut wire.socket,
-            Kind::Encrypted(session) => &mut session.get_mut().0.socket,
-        };
-        *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
+        *self.socket_mut() = Socket::Watched(TcpStream::from_std(self.duplicate()?)?);
         Ok(self)
     }
 
-    fn socket(&self) -> &TcpStream {
+    /// Takes the socket from tokio, for an owner that polls it through [`AsFd`]. A call that would block then
+    /// returns `Pending` and wakes nobody. To save a system call, so does the one read after a short one, so
+    /// the owner must read again when the other end has hung up.
+    pub fn into_polled(mut self) -> io::Result<Self> {
+        *self.socket_mut() = Socket::Polled { socket: self.duplicate()?, is_drained: false };
+        if let Kind::Encrypted(session) = &mut self.0 {
+            match &mut **session {
+                TlsStream::Client(session) => session.get_mut().1.set_buffer_limit(Some(LONGEST_WRITE)),
+                TlsStream::Server(session) => session.get_mut().1.set_buffer_limit(Some(LONGEST_WRITE)),
+            }
+        }
+        Ok(self)
+    }
+
+    fn duplicate(&self) -> io::Result<std::net::TcpStream> {
+        Ok(self.as_fd().try_clone_to_owned()?.into())
+    }
+
+    fn socket(&self) -> &Socket {
         match &self.0 {
             Kind::Plain(wire) => &wire.socket,
             Kind::Encrypted(session) => &session.get_ref().0.socket,
         }
+    }
+
+    fn socket_mut(&mut self) -> &mut Socket {
+        match &mut self.0 {
+            Kind::Plain(wire) => &mut wire.socket,
+            Kind::Encrypted(session) => &mut session.get_mut().0.socket,
+        }
+    }
+}
+
+impl AsFd for Stream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket().as_fd()
     }
 }
 
@@ -86,7 +118,7 @@ pub(crate) fn configure(socket: &TcpStream) -> io::Result<()> {
     set_timeouts(socket, DEAD_PATH_TIMEOUT, &KEEPALIVE)
 }
 
-fn set_timeouts(socket: &TcpStream, patience: Duration, keepalive: &TcpKeepalive) -> io::Result<()> {
+fn set_timeouts(socket: &impl AsFd, patience: Duration, keepalive: &TcpKeepalive) -> io::Result<()> {
     let options = SockRef::from(socket);
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(patience))?;

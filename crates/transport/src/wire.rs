@@ -8,6 +8,8 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::socket::Socket;
+
 /// A member's handshake is under 1 KiB, whereas rustls would buffer 64 KiB for anybody.
 const HANDSHAKE_BYTES: usize = 4096;
 /// rustls asks for 4 KiB at a time, and each would be a system call.
@@ -21,7 +23,7 @@ thread_local! {
 /// Reads only a little from a peer until it is trusted, and then reads ahead.
 #[derive(Debug)]
 pub struct Wire {
-    pub socket: TcpStream,
+    pub socket: Socket,
     allowance: Option<usize>,
     ahead: Vec<u8>,
     taken: usize,
@@ -29,14 +31,19 @@ pub struct Wire {
 
 impl Wire {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, allowance: Some(HANDSHAKE_BYTES), ahead: Vec::new(), taken: 0 }
+        Self {
+            socket: Socket::Watched(socket),
+            allowance: Some(HANDSHAKE_BYTES),
+            ahead: Vec::new(),
+            taken: 0,
+        }
     }
 
     pub fn trust(&mut self) {
         self.allowance = None;
     }
 
-    pub fn inner(self: Pin<&mut Self>) -> Pin<&mut TcpStream> {
+    pub fn inner(self: Pin<&mut Self>) -> Pin<&mut Socket> {
         Pin::new(&mut self.get_mut().socket)
     }
 

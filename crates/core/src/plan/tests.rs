@@ -88,7 +88,7 @@ fn run(mut shard: Shard) -> Vec<u8> {
             Turn::Busy => {}
             Turn::Fire(mut firing) => {
                 firing.fire();
-                shard.complete(clock.now(), firing);
+                shard.complete(clock.now(), *firing, 0);
             }
         }
     }

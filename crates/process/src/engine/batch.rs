@@ -24,6 +24,20 @@ pub enum Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    /// One token.
+    pub fn of(token: &'a Buffer) -> Self {
+        match token.len() {
+            len @ ..PACK_BELOW => Run::Packed { len, count: 1, bytes: token },
+            _ => Run::Whole(token),
+        }
+    }
+
+    /// Each token's bytes.
+    pub fn tokens(self) -> impl Iterator<Item = &'a [u8]> {
+        let ((len, count), bytes) = (self.shape(), self.bytes());
+        (0..count).map(move |index| &bytes[index * len..][..len])
+    }
+
     /// The length of each token, and how many there are.
     pub fn shape(&self) -> (usize, usize) {
         match *self {
@@ -111,6 +125,11 @@ impl Batch {
             let packed_run = (len < PACK_BELOW).then_some(Run::Packed { len, count, bytes });
             packed_run.into_iter().chain(buffers.iter().map(Run::Whole))
         })
+    }
+
+    /// Each token's bytes.
+    pub fn tokens(&self) -> impl Iterator<Item = &[u8]> {
+        self.runs().flat_map(Run::tokens)
     }
 
     /// The tokens that serializing leaves out.

@@ -9,4 +9,4 @@ pub use batch::{Batch, Run};
 pub use ports::{InputPort, OutputPort, Ports};
 pub(crate) use process::Instance;
 pub use process::{Blocked, Burst, Process, Quantum, guarded, is_guarded};
-pub use queue::{Ending, Queue, TokenSizes};
+pub use queue::{Ending, Queue, TokenSizes, checksum};

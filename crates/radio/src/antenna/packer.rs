@@ -1,5 +1,5 @@
 use bytemuck::cast_slice;
-use kahn_dsp::{CHANNELS, SPECTRA, gather_channel};
+use kahn_dsp::{CHANNELS, SPECTRA, gather_channel, pack_samples, unpack_samples};
 use kahn_process::Filling;
 use kahn_process::prelude::*;
 
@@ -22,6 +22,7 @@ pub const PACKETS: Out<Sample> = Out::new(0, "channel");
 
 impl Kind for Packer {
     const NAME: &str = "packer";
+    const CODECS: &[Codec] = &[Codec { outputs: 0..usize::MAX, pack: pack_samples, unpack: unpack_samples }];
     type State = ();
     type Input = Vec<Token<Sample>>;
 

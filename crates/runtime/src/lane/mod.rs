@@ -1,71 +1,94 @@
-//! A thread that runs shards.
+//! A thread that runs shards, and polls the worker's sockets between their turns.
 //!
-//! The lane's thread holds its shards' lock while it runs short firings, and lets go for a long one. Then
-//! whoever brings mail attends to the shards, so that probes and credit never queue behind a firing.
+//! `schedule` says whose turn it is, and `hosted` takes it. `side` does the long firings of a lane that several
+//! jobs share, and `watch` looks after a lane whose thread is held up.
 
-mod gather;
-mod mail;
-mod receiver;
+mod hosted;
+mod schedule;
+mod side;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::Thread;
 
 use kahn_process::Registry;
+use kahn_process::engine::guarded;
 use kahn_protocol::ledger::RunId;
-use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{Clock, SECOND, Time};
-use kahn_shard::{Shard, ShardSeed, Turn};
+use kahn_protocol::time::{Clock, MICROSECOND, NEVER, SECOND, Time};
+use kahn_shard::Firing;
 
-pub(crate) use self::mail::Mail;
+pub(crate) use self::hosted::Mail;
+use self::schedule::{Schedule, Taken};
+use self::side::Side;
 use crate::clock::RealClock;
 use crate::inputs::Inputs;
 use crate::memory;
-use crate::peers::{Connection, Peers};
+use crate::peers::Peers;
 
-/// Lanes yield to the threads that carry heartbeats, probes and credit.
+/// Lanes yield to the threads that carry heartbeats and uploads.
 const NICENESS: i32 = 5;
+/// A busy lane looks at the sockets this often.
+const POLL_GAP: Time = 200 * MICROSECOND;
 
-enum Stage {
-    /// The shard is yet to be built, or being built, and its mail waits.
-    Building(Option<Box<ShardSeed>>, Vec<Mail>),
-    Built(Box<Shard>),
+/// The thread that has a duty now. One that is held up is replaced, and ends when it finds that out.
+#[derive(Default)]
+struct Duty {
+    thread: Option<Thread>,
+    /// When it went into a kind's code.
+    busy_since: Option<Time>,
 }
 
-struct Hosted {
-    stage: Stage,
-    /// A thread is building it, or is in one of its long firings.
-    is_busy: bool,
-    /// This worker's index in `workers`.
-    index: u32,
-    workers: Arc<[Contact]>,
-    connections: BTreeMap<u32, Connection>,
-    gathered: gather::Gathered,
+impl Duty {
+    fn is_mine(&self) -> bool {
+        self.thread.as_ref().is_some_and(|thread| thread.id() == std::thread::current().id())
+    }
+
+    fn unpark(&self) {
+        self.thread.iter().for_each(Thread::unpark);
+    }
+
+    fn give_to_new_thread(
+        &mut self,
+        name: String,
+        work: impl FnOnce() + Send + 'static,
+    ) -> std::io::Result<()> {
+        let spawned = std::thread::Builder::new().name(name).stack_size(8 << 20).spawn(move || {
+            lower_priority();
+            // A lane that died would leave its jobs frozen, while a dead worker is replaced.
+            if catch_unwind(AssertUnwindSafe(work)).is_err() {
+                std::process::abort();
+            }
+        })?;
+        self.unpark();
+        *self = Self { thread: Some(spawned.thread().clone()), busy_since: None };
+        Ok(())
+    }
 }
 
-type Shards = BTreeMap<RunId, Hosted>;
-
-fn built(shards: &mut Shards) -> impl Iterator<Item = &mut Shard> {
-    shards.values_mut().filter_map(|hosted| match &mut hosted.stage {
-        Stage::Built(shard) => Some(&mut **shard),
-        Stage::Building(..) => None,
-    })
+/// How an idle lane's thread is woken.
+#[derive(Clone, Copy)]
+enum Sleep {
+    Parked,
+    Polling,
 }
 
 #[derive(Default)]
+struct State {
+    schedule: Schedule,
+    duty: Duty,
+    sleep: Option<Sleep>,
+    side: Side,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
 struct Lane {
-    inbox: Mutex<Vec<Mail>>,
-    readable: Mutex<Vec<receiver::Readable>>,
-    shards: Mutex<Shards>,
-    /// The thread that drives it.
-    thread: Mutex<Option<Thread>>,
-    /// When that thread let go of the shards for a long firing, or 0.
-    firing_since: AtomicU64,
-    running: watch::Running,
+    state: Mutex<State>,
+    /// It will soon look at the sockets: it is neither asleep nor in a long firing.
+    is_attentive: AtomicBool,
 }
 
 /// All of a worker's lanes.
@@ -88,14 +111,12 @@ pub(crate) fn lower_priority() {
     }
 }
 
-impl Lane {
-    fn wake(&self) {
-        lock(&self.thread).iter().for_each(Thread::unpark);
-    }
-
-    fn is_driven_here(&self) -> bool {
-        lock(&self.thread).as_ref().is_some_and(|thread| thread.id() == std::thread::current().id())
-    }
+/// Drops something that holds kinds' instances, whose `drop` may panic.
+fn discard<T>(value: T) {
+    _ = guarded(move || {
+        drop(value);
+        Ok(())
+    });
 }
 
 impl Lanes {
@@ -113,131 +134,169 @@ impl Lanes {
             inputs,
             clock,
         });
-        (0..threads as usize).try_for_each(|index| lanes.give_new_thread(index))?;
+        for (index, lane) in lanes.lanes.iter().enumerate() {
+            lanes.give_new_thread(index, &mut lock(&lane.state))?;
+        }
         Ok(lanes)
-    }
-
-    fn give_new_thread(self: &Arc<Self>, index: usize) -> std::io::Result<()> {
-        let (lanes, mut thread) = (self.clone(), lock(&self.lanes[index].thread));
-        let spawned = std::thread::Builder::new().name(format!("lane-{index}")).stack_size(8 << 20).spawn(
-            move || {
-                // A lane that died would leave its jobs frozen, while a dead worker is replaced.
-                if catch_unwind(AssertUnwindSafe(|| lanes.drive(&lanes.lanes[index]))).is_err() {
-                    std::process::abort();
-                }
-            },
-        )?;
-        *thread = Some(spawned.thread().clone());
-        self.lanes[index].firing_since.store(0, SeqCst);
-        Ok(())
     }
 
     pub fn count(&self) -> u32 {
         self.lanes.len() as u32
     }
 
+    /// Leaves mail for a lane.
+    pub fn post(&self, thread: u32, mail: impl IntoIterator<Item = Mail>) {
+        let Some(lane) = self.lanes.get(thread as usize) else { return };
+        let mut state = lock(&lane.state);
+        let unwanted: Vec<Mail> = mail.into_iter().filter_map(|mail| state.schedule.post(mail)).collect();
+        self.wake(lane, state);
+        if !unwanted.is_empty() {
+            discard(unwanted);
+        }
+    }
+
+    /// Returns whether the lane was asleep.
+    fn wake(&self, lane: &Lane, mut state: MutexGuard<State>) -> bool {
+        let Some(sleep) = state.sleep.take() else { return false };
+        let thread = state.duty.thread.clone();
+        lane.is_attentive.store(true, SeqCst);
+        drop(state);
+        match sleep {
+            Sleep::Parked => thread.iter().for_each(Thread::unpark),
+            Sleep::Polling => self.peers.sockets.interrupt(),
+        }
+        true
+    }
+
+    fn give_new_thread(self: &Arc<Self>, index: usize, state: &mut State) -> std::io::Result<()> {
+        let lanes = self.clone();
+        state.duty.give_to_new_thread(format!("lane-{index}"), move || lanes.drive(index))?;
+        if let Some(Sleep::Polling) = state.sleep.take() {
+            self.peers.sockets.interrupt();
+        }
+        self.lanes[index].is_attentive.store(true, SeqCst);
+        Ok(())
+    }
+
     /// Returns if another thread has taken the lane over.
-    fn drive(&self, lane: &Lane) {
-        lower_priority();
-        let (mut last_run, mut idle_runs, mut tidy_at) = (0, 0, 0);
-        let mut shards = lock(&lane.shards);
+    fn drive(self: &Arc<Self>, index: usize) {
+        let (lane, mut poll_at, mut tidy_at) = (&self.lanes[index], 0, 0);
         loop {
-            lane.read_sockets();
-            if self.open_mail(lane, &mut shards) {
-                idle_runs = 0;
+            let now = self.clock.now();
+            if now >= poll_at {
+                self.peers.poll();
+                poll_at = now + POLL_GAP;
+            }
+            if now >= tidy_at {
+                memory::tidy();
+                tidy_at = now + SECOND;
             }
             if memory::is_cramped() {
-                self.lanes.iter().for_each(Lane::wake);
-                memory::relieve(self.lanes.len(), || built(&mut shards).for_each(Shard::relocate_tokens));
+                self.relieve(lane);
             }
-            if self.clock.now() >= tidy_at {
-                memory::tidy();
-                tidy_at = self.clock.now() + SECOND;
+            let mut state = lock(&lane.state);
+            if !state.duty.is_mine() {
+                return;
             }
-            // Runs take turns, until each has found nothing to do.
-            let next = shards.range(last_run + 1..).chain(&*shards).next().map(|(&run, _)| run);
-            let Some(run) = next.filter(|_| idle_runs < shards.len()) else {
-                let wake_at = built(&mut shards).map(|shard| shard.next_alarm()).fold(tidy_at, Time::min);
-                drop(shards);
-                std::thread::park_timeout(self.clock.until(wake_at));
-                (shards, idle_runs) = (lock(&lane.shards), 0);
-                if !lane.is_driven_here() {
-                    return;
-                }
-                continue;
-            };
-            let Some((relocked, was_busy)) = self.take_turn(lane, shards, run) else { return lane.wake() };
-            shards = relocked;
-            (last_run, idle_runs) = (run, if was_busy { 0 } else { idle_runs + 1 });
+            state.duty.busy_since = Some(now);
+            if let Some(stopped) = state.schedule.stopped.pop() {
+                drop(state);
+                discard(stopped);
+                memory::hand_over();
+            } else if let Some(taken) = state.schedule.take_next(now) {
+                drop(state);
+                self.take_turn(index, taken, now);
+            } else {
+                state.duty.busy_since = None;
+                let until = state.schedule.due().min(tidy_at);
+                poll_at = if self.sleep(lane, state, until) { self.clock.now() + POLL_GAP } else { poll_at };
+            }
         }
     }
 
-    /// Returns the lock and whether the run had work, or `None` if the lane was taken over meanwhile.
-    fn take_turn<'a>(
-        &self,
-        lane: &'a Lane,
-        mut shards: MutexGuard<'a, Shards>,
-        run: RunId,
-    ) -> Option<(MutexGuard<'a, Shards>, bool)> {
-        let hosted = shards.get_mut(&run).expect("the run was just found");
-        let shard = match &mut hosted.stage {
-            Stage::Built(shard) if hosted.is_busy => {
-                shard.attend(&self.clock);
-                self.send(run, hosted, true);
-                return Some((shards, false));
-            }
-            Stage::Built(shard) => shard,
-            Stage::Building(seed, _) => {
-                let Some(seed) = seed.take() else { return Some((shards, false)) };
-                let build = || Box::new(Shard::new(*seed, &self.registry, |_| {}));
-                return self.unlocked(lane, shards, run, build, |stage, shard| {
-                    if let Stage::Building(_, mail) = std::mem::replace(stage, Stage::Built(shard)) {
-                        lock(&lane.inbox).splice(..0, mail);
-                    }
-                });
-            }
-        };
-        lane.running.begin(self.clock.now(), run);
-        let turn = shard.run(&self.clock, |process| lane.running.enter(process));
-        lane.running.end();
-        self.send(run, hosted, matches!(turn, Turn::Idle));
-        let Turn::Fire(mut firing) = turn else { return Some((shards, matches!(turn, Turn::Busy))) };
-        let fire = || {
-            firing.fire();
-            firing
-        };
-        self.unlocked(lane, shards, run, fire, |stage, firing| {
-            if let Stage::Built(shard) = stage {
-                shard.complete(self.clock.now(), firing);
-            }
-        })
+    fn take_turn(
+        self: &Arc<Self>,
+        index: usize,
+        Taken { run, mut hosted, mail, process }: Taken,
+        began: Time,
+    ) {
+        let lane = &self.lanes[index];
+        let (due, firing) = hosted.take_turn(self, mail, |id| process.store(id, Relaxed));
+        let mut state = lock(&lane.state);
+        state.schedule.charge(run, self.clock.now() - began);
+        if let Some(stopped) = state.schedule.put_back(run, hosted, due) {
+            drop(state);
+            discard((stopped, firing));
+            return memory::hand_over();
+        }
+        let is_mine = state.duty.is_mine();
+        let firing = firing.and_then(|firing| self.offer_to_side(index, &mut state, run, firing));
+        // If the lane was taken over meanwhile, its new thread may be asleep.
+        self.wake(lane, state);
+        let Some(firing) = firing else { return };
+        if is_mine {
+            lane.is_attentive.store(false, SeqCst);
+            self.find_poller();
+        }
+        let took = self.fire(index, run, firing);
+        let mut state = lock(&lane.state);
+        state.schedule.charge(run, took);
+        if state.duty.is_mine() {
+            lane.is_attentive.store(true, SeqCst);
+        }
     }
 
-    /// Does a run's `work` without the lock, and gives the result to `finish` if the run is still there.
-    fn unlocked<'a, T>(
-        &self,
-        lane: &'a Lane,
-        mut shards: MutexGuard<'a, Shards>,
-        run: RunId,
-        work: impl FnOnce() -> T,
-        finish: impl FnOnce(&mut Stage, T),
-    ) -> Option<(MutexGuard<'a, Shards>, bool)> {
-        shards.entry(run).and_modify(|hosted| hosted.is_busy = true);
-        drop(shards);
-        lane.firing_since.store(self.clock.now(), SeqCst);
-        lane.read_sockets();
-        if !lock(&lane.inbox).is_empty() {
-            self.stand_in(lane);
+    /// Returns how long it took.
+    fn fire(&self, index: usize, run: RunId, mut firing: Box<Firing>) -> Time {
+        let began = self.clock.now();
+        firing.fire();
+        let took = self.clock.now() - began;
+        self.post(index as u32, [Mail::Fired(run, firing, took)]);
+        took
+    }
+
+    /// The last lane to fall idle waits on the sockets. Returns whether this one did.
+    fn sleep(&self, lane: &Lane, mut state: MutexGuard<State>, until: Time) -> bool {
+        lane.is_attentive.store(false, SeqCst);
+        let poller = if self.is_any_attentive() { None } else { self.peers.sockets.try_poller() };
+        state.sleep = Some(if poller.is_some() { Sleep::Polling } else { Sleep::Parked });
+        drop(state);
+        let timeout = self.clock.until(until);
+        let ready = poller.map(|poller| poller.wait(timeout));
+        if ready.is_none() {
+            std::thread::park_timeout(timeout);
         }
-        let result = work();
-        let mut shards = lock(&lane.shards);
-        if let Some(hosted) = shards.get_mut(&run) {
-            hosted.is_busy = false;
-            finish(&mut hosted.stage, result);
+        let mut state = lock(&lane.state);
+        if state.duty.is_mine() {
+            state.sleep = None;
+            lane.is_attentive.store(true, SeqCst);
         }
-        lane.is_driven_here().then(|| {
-            lane.firing_since.store(0, SeqCst);
-            (shards, true)
-        })
+        drop(state);
+        ready.map(|ready| self.peers.serve(ready)).is_some()
+    }
+
+    fn is_any_attentive(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.is_attentive.load(SeqCst))
+    }
+
+    /// Wakes an idle lane if nobody would otherwise look at the sockets.
+    fn find_poller(&self) {
+        if !self.is_any_attentive() && !self.peers.sockets.is_polled() {
+            self.lanes.iter().any(|lane| self.wake(lane, lock(&lane.state)));
+        }
+    }
+
+    /// Has every lane move its tokens together, since only the thread that owns a page can free it.
+    fn relieve(&self, lane: &Lane) {
+        self.lanes.iter().for_each(|lane| _ = self.wake(lane, lock(&lane.state)));
+        lock(&lane.state).duty.busy_since = None;
+        memory::relieve(self.lanes.len(), || {
+            let shards = lock(&lane.state).schedule.take_built(NEVER);
+            for mut taken in shards {
+                taken.hosted.attend(self, std::mem::take(&mut taken.mail));
+                taken.hosted.shard.iter_mut().for_each(|shard| shard.relocate_tokens());
+                lock(&lane.state).schedule.hand_back(taken);
+            }
+        });
     }
 }

@@ -15,7 +15,8 @@ use self::growth::{Need, Room};
 use self::slack::Meter;
 use crate::channels::{Channels, Far};
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::{Outbox, Report};
+use crate::message::Report;
+use crate::outbox::Outbox;
 use crate::processes::{Processes, Wait};
 
 /// A grown queue is reviewed this often, and half as often after each time that shrinking it was a mistake.

@@ -1,31 +1,24 @@
-//! Credit: how the reader of a channel between shards tells the writer what it may send.
+//! The reader's end of a channel between shards: it takes tokens, and gives credit for more.
 
-use kahn_process::engine::Queue;
+use anyhow::Result;
+use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::plan::Place;
+use kahn_protocol::time::Time;
 
-use crate::message::Credit;
+use super::{Channels, Far};
+use crate::flush::Urgency;
+use crate::index::QueueIndex;
+use crate::message::{ChannelMessage, Credit, Packed};
+use crate::outbox::Outbox;
 
-/// The reader's end of a channel between shards.
 pub(crate) struct Inbound {
     pub writer: Place,
-    window: u64,
-    pub(super) received_weight: u64,
+    pub(super) window: u64,
+    received_weight: u64,
+    /// The latest credit, which may still be held.
     issued: Option<Credit>,
-}
-
-/// The writer's end of a channel between shards.
-pub(crate) struct Outbound {
-    pub reader: Place,
-    /// `None` until the first has come, which says where the reader is.
-    pub(super) credit: Option<Credit>,
-    pub(super) sent_weight: u64,
-    pub(super) ending_sent: bool,
-}
-
-impl Outbound {
-    pub(super) fn new(reader: Place) -> Self {
-        Self { reader, credit: None, sent_weight: 0, ending_sent: false }
-    }
+    /// The latest that is known to have left.
+    sent: Option<Credit>,
 }
 
 /// Tokens below this index are in the queue whatever they weigh: the first, and any that the reader's
@@ -37,7 +30,7 @@ pub(super) fn always_admitted(queue: &Queue) -> u64 {
 
 impl Inbound {
     pub(super) fn new(writer: Place, window: u64) -> Self {
-        Self { writer, window, received_weight: 0, issued: None }
+        Self { writer, window, received_weight: 0, issued: None, sent: None }
     }
 
     /// The weight that the credit which it has issued may still bring.
@@ -54,6 +47,8 @@ impl Inbound {
             weight_limit: issued.weight_limit.max(self.received_weight + room),
             token_limit: issued.token_limit.max(always_admitted(queue).min(queue.pushed().saturating_add(1))),
             share,
+            window: self.window,
+            is_keeping_up: 2 * queue.weight() < share,
         }
     }
 
@@ -63,18 +58,88 @@ impl Inbound {
         queue.pushed() < credit.token_limit || self.received_weight + weight <= credit.weight_limit
     }
 
-    /// The credit to send now. It goes out in lumps, unless the writer may be waiting for it.
-    pub(super) fn issue(&mut self, queue: &Queue, share: u64, heaviest: u64) -> Option<Credit> {
-        let credit = self.credit(queue, share);
-        let is_worth_sending = self.issued.is_none_or(|issued| {
-            let gained = credit.weight_limit - issued.weight_limit;
-            if issued.weight_limit < self.received_weight + heaviest {
-                (gained > 0 && credit.weight_limit > self.received_weight)
-                    || credit.token_limit > issued.token_limit.max(credit.received)
-            } else {
-                2 * gained >= self.window.min(share).max(1)
+    /// Whether the writer needs to hear of a credit, and how soon.
+    ///
+    /// Half a window goes at once. Less is worth a write only if the writer may be waiting, and even then a
+    /// reader with tokens in hand lets it add up: a credit for each token would get a write for each token.
+    fn urgency(&self, credit: Credit, heaviest: u64) -> Option<Urgency> {
+        let Some(sent) = self.sent else { return Some(Urgency::Now) };
+        let (gained, window) =
+            (credit.weight_limit - sent.weight_limit, self.window.min(credit.share).max(1));
+        let may_be_waiting = sent.weight_limit < self.received_weight + heaviest;
+        if may_be_waiting && credit.token_limit > sent.token_limit.max(credit.received) {
+            Some(Urgency::Now)
+        } else if gained == 0 || credit.weight_limit <= self.received_weight {
+            None
+        } else if 2 * gained >= window {
+            Some(Urgency::Now)
+        } else if may_be_waiting {
+            Some(Urgency::Soon)
+        } else {
+            (4 * gained >= window).then_some(Urgency::Never)
+        }
+    }
+}
+
+impl Channels {
+    /// Notes that a queue which is written elsewhere may have more room.
+    #[inline]
+    pub fn owe_credit(&mut self, index: QueueIndex) {
+        let end = &mut self.ends[index];
+        if end.writer.is_none() && !std::mem::replace(&mut end.owes_credit, true) {
+            self.owed_credit.push(index);
+        }
+    }
+
+    pub fn issue_credit(&mut self, now: Time, outbox: &mut Outbox) {
+        while let Some(index) = self.owed_credit.pop() {
+            let (end, queue) = (&mut self.ends[index], &self.queues[index]);
+            end.owes_credit = false;
+            if end.closed || queue.ending().is_some() {
+                continue;
             }
-        });
-        is_worth_sending.then(|| *self.issued.insert(credit))
+            let Far::Writer(inbound) = &mut end.far else {
+                self.ask_journal(index, outbox);
+                continue;
+            };
+            if outbox.held.last_held(index).is_none() {
+                inbound.sent = inbound.issued;
+            }
+            let credit = inbound.credit(queue, end.share);
+            let Some(urgency) = inbound.urgency(credit, end.footprint.sizes.heaviest()) else { continue };
+            if inbound.issued.replace(credit).is_none() {
+                outbox.held.hold(index, inbound.writer, ChannelMessage::Resume(end.replay.read_before));
+            }
+            match outbox.held.last_held(index) {
+                Some(ChannelMessage::Credit(held)) => *held = credit,
+                _ => outbox.held.hold(index, inbound.writer, ChannelMessage::Credit(credit)),
+            }
+            outbox.held.schedule(now, index, urgency);
+        }
+    }
+
+    pub fn take_window(&mut self, index: QueueIndex, window: u64) {
+        let Far::Writer(inbound) = &mut self.ends[index].far else {
+            panic!("a window goes to a reader's end")
+        };
+        inbound.window = window.max(inbound.window);
+        self.owe_credit(index);
+    }
+
+    pub fn take_tokens(&mut self, index: QueueIndex, batch: Batch) {
+        let Far::Writer(inbound) = &mut self.ends[index].far else { panic!("tokens go to a reader's end") };
+        let queue = &mut self.queues[index];
+        assert!(queue.ending().is_none(), "no token follows a channel's ending");
+        let weight = queue.weight();
+        queue.append(batch.runs());
+        inbound.received_weight += queue.weight() - weight;
+        self.owe_credit(index);
+    }
+
+    pub fn take_packed(&mut self, index: QueueIndex, packed: Packed) -> Result<()> {
+        if !self.ends[index].closed {
+            self.take_tokens(index, self.codecs.unpack(self.queues[index].pushed(), &packed)?);
+        }
+        Ok(())
     }
 }

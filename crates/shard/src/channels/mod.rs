@@ -1,31 +1,35 @@
 //! The shard's queues, and moving tokens between them and other shards.
 //!
 //! A channel between shards has a queue at each end, and its capacity is the sum of their shares. The
-//! writer's queue holds what the reader has given no `credit` for. `outside` has the queues to the store and
-//! from the journal.
+//! writer's queue holds what the reader has given no credit for. `credit` is the reader's end, and `sending` the
+//! writer's. `outside` has the queues to the store and from the journal.
 
 mod credit;
 mod outside;
+mod packing;
+mod replay;
+mod sending;
 
 use std::ops::Index;
 
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
 use kahn_network::placement::Seat;
-use kahn_process::Token;
-use kahn_process::engine::{Batch, Ending, Queue};
+use kahn_process::engine::{Ending, Queue};
+use kahn_process::{Registry, Token};
 use kahn_protocol::finding::Evidence;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, Place, ShardPlan};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::StageId;
 
-use self::credit::{Inbound, Outbound, always_admitted};
+use self::credit::{Inbound, always_admitted};
 use self::outside::{JournalEnd, SinkEnd};
+use self::packing::Codecs;
+use self::replay::Replay;
+use self::sending::Outbound;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::{ChannelMessage, Credit, Message, Outbox};
-
-/// The most weight in one message, so that no message holds up a connection or a thread for long.
-const MESSAGE_WEIGHT: u64 = 256 << 10;
+use crate::message::ChannelMessage;
+use crate::outbox::Outbox;
 
 /// What is known of one queue. Other parts only read it.
 pub(crate) struct End {
@@ -48,6 +52,7 @@ pub(crate) struct End {
     /// Its reader will never read again.
     pub closed: bool,
     owes_credit: bool,
+    replay: Replay,
 }
 
 /// What lies beyond a queue.
@@ -84,6 +89,7 @@ impl End {
             moved_at: 0,
             closed: false,
             owes_credit: false,
+            replay: Replay::default(),
         }
     }
 
@@ -114,10 +120,15 @@ impl End {
         }
     }
 
-    /// Sends a message to the channel's other end.
-    pub fn tell(&self, message: ChannelMessage, outbox: &mut Outbox) {
-        let far = self.far_place().expect("the channel has another end");
-        outbox.messages.push((far.seat, Message::Channel(far.index, message)));
+    /// The most weight that may be in flight, if the channel goes between shards. A writer's end knows it from
+    /// the first credit on.
+    #[allow(dead_code)]
+    pub fn window(&self) -> Option<u64> {
+        match &self.far {
+            Far::Writer(inbound) => Some(inbound.window),
+            Far::Reader(outbound) => outbound.credit.map(|_| outbound.window),
+            _ => None,
+        }
     }
 }
 
@@ -129,6 +140,7 @@ pub(crate) struct Channels {
     /// Ends whose credit may have changed.
     owed_credit: Vec<QueueIndex>,
     token_bytes: u64,
+    codecs: Codecs,
 }
 
 impl Index<QueueIndex> for Channels {
@@ -141,7 +153,8 @@ impl Index<QueueIndex> for Channels {
 }
 
 impl Channels {
-    pub fn new(plan: &ShardPlan) -> Self {
+    pub fn new(plan: &ShardPlan, registry: &Registry) -> Self {
+        let codecs = Codecs::new(registry);
         let mut ends: IndexVec<QueueIndex, End> = plan.ends.iter().map(End::new).collect();
         for (index, process) in plan.processes.iter().enumerate() {
             for &input in &process.inputs {
@@ -151,7 +164,13 @@ impl Channels {
                     journal.process = process.id;
                 }
             }
-            process.outputs.iter().for_each(|&end| ends[end as usize].writer = Some(index.into()));
+            for (port, &output) in process.outputs.iter().enumerate() {
+                let end = &mut ends[output as usize];
+                end.writer = Some(index.into());
+                if let Far::Reader(outbound) = &mut end.far {
+                    outbound.codec = codecs.find(&process.kind, port);
+                }
+            }
         }
         let queues = plan.ends.iter().map(|end| {
             let mut queue = Queue::new(end.footprint.sizes);
@@ -162,7 +181,7 @@ impl Channels {
             }
             queue
         });
-        Self { seat: plan.seat, queues: queues.collect(), ends, owed_credit: vec![], token_bytes: 0 }
+        Self { seat: plan.seat, queues: queues.collect(), ends, owed_credit: vec![], token_bytes: 0, codecs }
     }
 
     pub fn len(&self) -> usize {
@@ -269,86 +288,13 @@ impl Channels {
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
         self.queues[index].drop_below(u64::MAX);
         if matches!(end.far, Far::Writer(_)) {
-            end.tell(ChannelMessage::Close, outbox);
+            self.tell(index, ChannelMessage::Close, outbox);
         }
     }
 
-    /// Notes that a queue which is written elsewhere may have more room.
-    #[inline]
-    pub fn owe_credit(&mut self, index: QueueIndex) {
-        let end = &mut self.ends[index];
-        if end.writer.is_none() && !std::mem::replace(&mut end.owes_credit, true) {
-            self.owed_credit.push(index);
-        }
-    }
-
-    pub fn send_credit(&mut self, outbox: &mut Outbox) {
-        while let Some(index) = self.owed_credit.pop() {
-            let (end, queue) = (&mut self.ends[index], &self.queues[index]);
-            end.owes_credit = false;
-            match &mut end.far {
-                _ if end.closed || queue.ending().is_some() => {}
-                Far::Writer(inbound) => {
-                    if let Some(credit) = inbound.issue(queue, end.share, end.footprint.sizes.heaviest()) {
-                        end.tell(ChannelMessage::Credit(credit), outbox);
-                    }
-                }
-                _ => self.ask_journal(index, outbox),
-            }
-        }
-    }
-
-    pub fn take_credit(&mut self, index: QueueIndex, credit: Credit) {
-        let Far::Reader(outbound) = &mut self.ends[index].far else {
-            panic!("credit goes to a writer's end")
-        };
-        let before = outbound.credit.replace(credit).unwrap_or_default();
-        assert!(credit.weight_limit >= before.weight_limit, "credit is never taken back");
-        if credit.received > self.queues[index].head() {
-            self.queues[index].drop_below(credit.received);
-        }
-    }
-
-    /// Sends what the reader has given credit for, and then the ending. Returns whether any token left.
-    pub fn send_tokens(&mut self, index: QueueIndex, outbox: &mut Outbox) -> bool {
-        let (end, queue) = (&mut self.ends[index], &mut self.queues[index]);
-        let Far::Reader(outbound) = &mut end.far else { return false };
-        let Some(Credit { weight_limit, token_limit, .. }) = outbound.credit else { return false };
-        let (first, reader) = (queue.head(), outbound.reader);
-        let mut tell = |message| outbox.messages.push((reader.seat, Message::Channel(reader.index, message)));
-        while let Some(next) = queue.first_weight() {
-            let room = weight_limit.saturating_sub(outbound.sent_weight);
-            if token_limit <= queue.head() && next > room {
-                break;
-            }
-            let batch = queue.copy(queue.head(), u64::MAX, 1, room.min(MESSAGE_WEIGHT));
-            let weight = queue.weight();
-            queue.drop_below(queue.head() + batch.len());
-            outbound.sent_weight += weight - queue.weight();
-            if reader.seat.worker != self.seat.worker {
-                self.token_bytes += weight - queue.weight();
-            }
-            tell(ChannelMessage::Tokens(batch));
-        }
-        if let Some(ending) = queue.ending().filter(|_| queue.is_empty() && !end.closed)
-            && !std::mem::replace(&mut outbound.ending_sent, true)
-        {
-            tell(ChannelMessage::End(ending));
-        }
-        // A burst may run on for as long as there is credit for what it writes.
-        let (room, sizes) = (weight_limit.saturating_sub(outbound.sent_weight), end.footprint.sizes);
-        let unusable = if sizes.uniform { room % sizes.heaviest() } else { sizes.heaviest() - 1 };
-        queue.pause_above = end.share + room.saturating_sub(unusable);
-        queue.head() > first
-    }
-
-    pub fn take_tokens(&mut self, index: QueueIndex, batch: Batch) {
-        let Far::Writer(inbound) = &mut self.ends[index].far else { panic!("tokens go to a reader's end") };
-        let queue = &mut self.queues[index];
-        assert!(queue.ending().is_none(), "no token follows a channel's ending");
-        let weight = queue.weight();
-        queue.append(batch.runs());
-        inbound.received_weight += queue.weight() - weight;
-        self.owe_credit(index);
+    /// Sends an urgent message to a channel's other end.
+    pub fn tell(&self, index: QueueIndex, message: ChannelMessage, outbox: &mut Outbox) {
+        outbox.held.hold(index, self.ends[index].far_place().expect("the channel has another end"), message);
+        outbox.held.hurry(index);
     }
 }

@@ -6,7 +6,8 @@ use kahn_protocol::ledger::SinkPosition;
 
 use super::{Channels, End, Far};
 use crate::index::QueueIndex;
-use crate::message::{Hunger, Outbox, Output, Report};
+use crate::message::{Hunger, Output, Report};
+use crate::outbox::Outbox;
 use crate::staging::{Staging, Waiter};
 
 /// A sink's output.

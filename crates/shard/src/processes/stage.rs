@@ -17,10 +17,16 @@ pub struct Firing {
     instance: Box<dyn Process>,
     ports: Ports,
     queues: Vec<Queue>,
+    expected_time: Time,
     result: Result<()>,
 }
 
 impl Firing {
+    /// About the longest that its process's recent firings took.
+    pub fn expected_time(&self) -> Time {
+        self.expected_time
+    }
+
     /// Runs the kind's code.
     pub fn fire(&mut self) {
         self.result = guarded(|| self.instance.fire(&mut self.queues, &mut self.ports));
@@ -71,17 +77,23 @@ impl Processes {
         let instance = process.instance.take().expect("it has just read");
         let (ports, queues) = process.ports.detached_outputs();
         (process.wait, process.since) = (Wait::Firing, now);
-        Ok(Ok(Firing { process: index, instance, ports, queues, result: Ok(()) }))
+        Ok(Ok(Firing {
+            process: index,
+            instance,
+            ports,
+            queues,
+            expected_time: process.firing_time,
+            result: Ok(()),
+        }))
     }
 
     /// Takes back a process, and what it wrote.
-    pub fn end_firing(&mut self, mut firing: Firing, queues: &mut [Queue], now: Time) -> Result<()> {
+    pub fn end_firing(&mut self, mut firing: Firing, queues: &mut [Queue], took: Time) -> Result<()> {
         assert_eq!(self.firing.take(), Some(firing.process), "a firing returns to its own shard");
         let process = &mut self.all[firing.process];
         (process.instance, process.wait) = (Some(firing.instance), Wait::Ready);
         firing.result?;
         process.ports.take_writes(queues, &mut firing.ports, &firing.queues);
-        let took = now - process.since;
         self.count_firings(firing.process, 1, took);
         Ok(())
     }

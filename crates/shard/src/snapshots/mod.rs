@@ -10,6 +10,8 @@
 mod process;
 mod tokens;
 
+use std::collections::VecDeque;
+
 use index_vec::IndexVec;
 use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
@@ -21,8 +23,10 @@ use self::tokens::{Duty, QueueState};
 use crate::alarms::{Alarm, Alarms};
 use crate::capacity::Capacity;
 use crate::channels::Channels;
+use crate::flush::Urgency;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::{ChannelMessage, Outbox, Report, WaveMessage};
+use crate::message::{ChannelMessage, Report, WaveMessage};
+use crate::outbox::Outbox;
 use crate::processes::Processes;
 use crate::staging::Staging;
 
@@ -47,12 +51,14 @@ pub(crate) struct Context<'a> {
     pub outbox: &'a mut Outbox,
 }
 
-/// Something that the checkpoint may have stopped holding up.
-pub(crate) enum Released {
-    /// It may fire.
-    Process(ProcessIndex),
-    /// Its tokens may be sent.
-    Queue(QueueIndex),
+/// What the checkpoint asks of the other parts.
+pub(crate) enum Effect {
+    /// If it held this process up, that may now fire.
+    ReleaseProcess(ProcessIndex),
+    /// If it held this queue's tokens, they may now leave.
+    ReleaseQueue(QueueIndex),
+    /// From this index on the queue's reader is ahead. `u64::MAX` ends that.
+    SumReadsFrom(QueueIndex, u64),
 }
 
 /// The latest checkpoint.
@@ -83,7 +89,7 @@ pub(crate) struct Snapshots {
     queues: IndexVec<QueueIndex, QueueState>,
     /// Processes whose time may have come. Saving runs a kind's code, so it waits for the shard's own thread.
     candidates: Vec<ProcessIndex>,
-    released: Vec<Released>,
+    effects: VecDeque<Effect>,
 }
 
 impl Snapshots {
@@ -93,7 +99,7 @@ impl Snapshots {
             processes: std::iter::repeat_with(Default::default).take(processes).collect(),
             queues: std::iter::repeat_with(Default::default).take(queues).collect(),
             candidates: vec![],
-            released: vec![],
+            effects: VecDeque::new(),
         }
     }
 
@@ -103,8 +109,8 @@ impl Snapshots {
         self.checkpoint.is_active
     }
 
-    pub fn pop_released(&mut self) -> Option<Released> {
-        self.released.pop()
+    pub fn pop_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
     }
 
     /// Takes the leader's order.
@@ -157,13 +163,16 @@ impl Snapshots {
     fn clear(&mut self, is_pending: bool) {
         for (index, queue) in self.queues.iter_mut_enumerated() {
             if queue.duty != Duty::None {
-                self.released.push(Released::Queue(index));
+                self.effects.push_back(Effect::ReleaseQueue(index));
+            }
+            if queue.until.is_some() {
+                self.effects.push_back(Effect::SumReadsFrom(index, u64::MAX));
             }
             queue.clear();
         }
         for (index, process) in self.processes.iter_mut_enumerated() {
             if process.may_be_held() {
-                self.released.push(Released::Process(index));
+                self.effects.push_back(Effect::ReleaseProcess(index));
             }
             *process = ProcessState::new(is_pending);
         }
@@ -214,7 +223,10 @@ impl Snapshots {
         self.queues[queue].until = Some(position);
         self.save_tokens(cx, queue);
         let reader = cx.channels[queue].reader.expect("markers go to readers");
-        self.released.push(Released::Process(reader));
+        if self.processes[reader].is_pending {
+            self.effects.push_back(Effect::SumReadsFrom(queue, position));
+        }
+        self.effects.push_back(Effect::ReleaseProcess(reader));
         self.consider(reader);
     }
 
@@ -229,7 +241,11 @@ impl Snapshots {
     }
 
     fn tell(&self, cx: &mut Context, queue: QueueIndex, message: WaveMessage) {
-        cx.channels[queue].tell(ChannelMessage::Wave(self.checkpoint.number, message), cx.outbox);
+        let far = cx.channels[queue].far_place().expect("the channel has another end");
+        cx.outbox.held.hold(queue, far, ChannelMessage::Wave(self.checkpoint.number, message));
+        // A marker travels with the tokens around it. Every other message frees a process that is held.
+        let urgency = if matches!(message, WaveMessage::Marker(_)) { Urgency::Soon } else { Urgency::Now };
+        cx.outbox.held.schedule(cx.now, queue, urgency);
     }
 
     fn report_piece(

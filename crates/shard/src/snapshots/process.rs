@@ -3,7 +3,7 @@
 use kahn_protocol::checkpoint::{Cut, Piece, PortCut};
 
 use super::tokens::Duty;
-use super::{Context, Released, Snapshots};
+use super::{Context, Effect, Snapshots};
 use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::WaveMessage;
@@ -106,7 +106,7 @@ impl Snapshots {
     pub fn resume(&mut self, index: ProcessIndex) {
         self.processes[index].awaits_staging = false;
         self.consider(index);
-        self.released.push(Released::Process(index));
+        self.effects.push_back(Effect::ReleaseProcess(index));
     }
 
     /// Whether tokens that a process reads now may have to be saved first.
@@ -130,9 +130,11 @@ impl Snapshots {
         let input = |queue: QueueIndex| PortCut {
             position: channels.queue(queue).head(),
             grown_share: capacity.grown_share(channels, queue),
+            checksum: Some(channels.reader_checksum(queue)),
         };
         let output = |queue: QueueIndex| PortCut {
             position: channels.queue(queue).pushed(),
+            checksum: channels.writer_checksum(queue),
             grown_share: if channels[queue].reader.is_none() {
                 capacity.grown_share(channels, queue)
             } else {
@@ -165,6 +167,7 @@ impl Snapshots {
         }
         for queue in process.inputs() {
             let end = &channels[queue];
+            self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));
             if !end.is_channel() {
                 let offset = channels.queue(queue).head().saturating_mul(end.footprint.sizes.heaviest());
                 self.checkpoint.fed.push((process.id, offset));

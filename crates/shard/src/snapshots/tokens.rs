@@ -7,7 +7,7 @@ use kahn_process::engine::Queue;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::Notice;
 
-use super::{Context, Released, Snapshots};
+use super::{Context, Effect, Snapshots};
 use crate::index::QueueIndex;
 use crate::message::{Report, WaveMessage};
 use crate::staging::Waiter;
@@ -76,7 +76,7 @@ impl Snapshots {
     pub fn resume_saving(&mut self, cx: &mut Context, index: QueueIndex) {
         self.queues[index].awaits_staging = false;
         self.save_tokens(cx, index);
-        self.released.push(Released::Queue(index));
+        self.effects.push_back(Effect::ReleaseQueue(index));
     }
 
     pub(super) fn begin_saving(&mut self, cx: &mut Context, index: QueueIndex) {

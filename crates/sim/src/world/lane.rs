@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use kahn_core::io::Input;
@@ -30,8 +31,8 @@ pub(super) enum Mail {
 
 struct Hosted {
     shard: Box<Shard>,
-    /// A long firing, and when it returns.
-    firing: Option<(Box<Firing>, Time)>,
+    /// A long firing, and its span.
+    firing: Option<(Box<Firing>, Range<Time>)>,
     workers: Arc<[Contact]>,
     /// By the peer's index in the run. A run never takes a second connection to a peer.
     connections: BTreeMap<u32, usize>,
@@ -110,8 +111,8 @@ impl World<'_> {
         let inbox: Vec<Mail> = lane.inbox.drain(..waiting.unwrap_or(lane.inbox.len())).collect();
         let (clock, mut has_changed) = (LaneClock(Cell::new(now - born)), !inbox.is_empty());
         for hosted in shards.values_mut() {
-            if let Some((firing, _)) = hosted.firing.take_if(|(_, until)| *until <= now) {
-                hosted.shard.complete(clock.now(), *firing);
+            if let Some((firing, span)) = hosted.firing.take_if(|(_, span)| span.end <= now) {
+                hosted.shard.complete(clock.now(), *firing, span.end - span.start);
                 has_changed = true;
             }
         }
@@ -133,10 +134,11 @@ impl World<'_> {
                     Turn::Idle => {}
                     Turn::Busy => is_busy = true,
                     Turn::Fire(mut firing) => {
+                        let began = born + clock.0.get();
                         firing.fire();
                         let until = born + LaneClock(clock.0.clone()).now();
                         self.checkers.iter_mut().for_each(|checker| checker.note_firing(now..until));
-                        hosted.firing = Some((Box::new(firing), until));
+                        hosted.firing = Some((firing, began..until));
                         (free_at, last_firing) = (until.min(now + TAKE_OVER_AFTER), run);
                     }
                 }
@@ -150,7 +152,7 @@ impl World<'_> {
             next = next.checked_next_multiple_of(WATCH_PERIOD).unwrap_or(NEVER).min(free_at);
         }
         next =
-            shards.values().flat_map(|hosted| &hosted.firing).map(|(_, until)| *until).fold(next, Time::min);
+            shards.values().flat_map(|hosted| &hosted.firing).map(|(_, span)| span.end).fold(next, Time::min);
         let lane = &mut self.worker(index).lanes[thread];
         (lane.shards, lane.free_at, lane.last_firing, lane.busy_until) =
             (shards, free_at, last_firing, born + clock.now());

@@ -165,7 +165,7 @@ impl Run {
             }
             News::Hung(process) => {
                 let cause = format!("process `{}` on {} doesn't return", name(process), worker.address);
-                scope.record_stall(vec![name(process)], cause);
+                self.findings.note_hung(scope, process, name(process), cause);
             }
             News::StoreWait(wait) => {
                 let (process, cause) = self.store_waits.note(now, link, worker, wait)?;
@@ -188,9 +188,15 @@ impl Run {
             Notice::Failed(process, error) => {
                 return Some(Outcome::Failed(format!("process `{}` failed: {error}", name(process))));
             }
-            Notice::Diverged(sink) => {
-                let cause =
-                    format!("on replay, sink `{}` did not get the bytes that it has saved", name(sink));
+            Notice::Diverged(process) => {
+                let cause = match (graph.process(process).role, name(process)) {
+                    (kahn_process::Role::Sink, sink) => {
+                        format!("on replay, sink `{sink}` did not get the bytes that it has saved")
+                    }
+                    (_, writer) => format!(
+                        "on replay, process `{writer}` wrote other tokens than its reader had already read"
+                    ),
+                };
                 return Some(Outcome::Diverged(cause));
             }
             Notice::OutOfMemory => {

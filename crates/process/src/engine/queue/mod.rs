@@ -1,5 +1,6 @@
 //! The tokens of one channel that are held in one place.
 
+mod checksums;
 mod pages;
 mod sizes;
 
@@ -8,6 +9,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::checksums::checksum;
 pub use self::sizes::TokenSizes;
 use crate::engine::batch::PACK_BELOW;
 use crate::engine::{Batch, Run};
@@ -67,6 +69,9 @@ pub struct Queue {
     wanted: u64,
     page_bytes: usize,
     ending: Option<Ending>,
+    summed_from: u64,
+    read_checksum: u64,
+    dropped_checksum: u64,
     /// A writer stops its burst once the weight is above this.
     pub pause_above: u64,
 }
@@ -90,6 +95,9 @@ impl Queue {
             wanted: 0,
             page_bytes: 64,
             ending: None,
+            summed_from: u64::MAX,
+            read_checksum: 0,
+            dropped_checksum: 0,
             pause_above: u64::MAX,
         }
     }
@@ -170,7 +178,9 @@ impl Queue {
             Bytes::Shared(buffer) if buffer.len() >= PACK_BELOW && self.pushed >= self.head => {
                 self.push_whole(buffer);
             }
-            _ if self.pushed < self.head => self.pushed += 1,
+            _ if self.pushed < self.head => {
+                self.drop_pushed(Run::Packed { len: token.len(), count: 1, bytes: &token })
+            }
             _ => self.pack(token.len(), 1, &token),
         }
     }
@@ -180,7 +190,9 @@ impl Queue {
         for run in runs {
             let count = run.shape().1;
             let known = self.head.saturating_sub(self.pushed).min(count as u64) as usize;
-            self.pushed += known as u64;
+            if known > 0 {
+                self.drop_pushed(run.slice(0..known));
+            }
             match run.slice(known..count) {
                 _ if known == count => {}
                 Run::Packed { len, count, bytes } => self.pack(len, count, bytes),
@@ -265,7 +277,7 @@ impl Queue {
             self.taken_weight += count * self.weigh(len);
         }
         self.reading = cursor;
-        self.consume();
+        self.remove_taken();
         self.head = self.head.max(index);
     }
 
@@ -302,6 +314,14 @@ impl Queue {
     /// Removes the tokens that the read phase took.
     #[inline(always)]
     pub(crate) fn consume(&mut self) {
+        if self.head + self.taken > self.summed_from {
+            self.sum_taken();
+        }
+        self.remove_taken();
+    }
+
+    #[inline(always)]
+    fn remove_taken(&mut self) {
         self.head += self.taken;
         self.weight -= self.taken_weight;
         self.consumed_weight += self.taken_weight;

@@ -41,7 +41,7 @@ impl Queue {
         most: u64,
         edit: impl FnMut(&mut [u8]),
     ) -> Option<(usize, u64)> {
-        match self.segments.front()? {
+        match self.segments.front().filter(|_| self.summed_from == u64::MAX)? {
             Segment::Whole(_) => self.pass_long(to, edit),
             Segment::Page { .. } => self.pass_short(to, most, edit),
         }

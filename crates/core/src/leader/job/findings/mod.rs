@@ -118,6 +118,13 @@ impl Findings {
         self.admit(scope, EventKind::Stall { chain, cause, waits: vec![] });
     }
 
+    /// The job's status shows it until [`Finding::Resumed`] says that the process has returned.
+    pub fn note_hung(&mut self, scope: &mut Scope, process: ProcessId, name: String, cause: String) {
+        let since = scope.io.unix - kahn_protocol::limits::HUNG as f64 / 1e9;
+        self.open_stalls.begin(Stall { sink: process, since, cause: cause.clone() });
+        scope.record_stall(vec![name], cause);
+    }
+
     fn admit(&mut self, scope: &mut Scope, stall: EventKind) {
         if let Some(stall) = self.stalls.admit(scope.io.now, stall) {
             scope.record(stall);

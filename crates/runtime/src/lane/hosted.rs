@@ -1,0 +1,115 @@
+//! A shard on a lane: giving it its mail and its turns, and delivering what it says.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kahn_core::io::Input;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{Clock, NEVER, Time};
+use kahn_shard::{Firing, Message, Order, Shard, ShardSeed, Turn};
+
+use super::Lanes;
+use crate::peers::Connection;
+
+pub(crate) enum Mail {
+    Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
+    Order(RunId, Order),
+    Message(RunId, Message),
+    /// A long firing has returned, after this long.
+    Fired(RunId, Box<Firing>, Time),
+    Stop(RunId),
+}
+
+pub(super) struct Hosted {
+    run: RunId,
+    /// Until the lane's own thread has built the shard.
+    seed: Option<Box<ShardSeed>>,
+    pub shard: Option<Shard>,
+    /// One of its long firings has yet to return.
+    pub is_firing: bool,
+    workers: Arc<[Contact]>,
+    /// By index in `workers`.
+    connections: BTreeMap<u32, Arc<Connection>>,
+}
+
+impl Hosted {
+    pub fn new(run: RunId, seed: Box<ShardSeed>, workers: Arc<[Contact]>) -> Self {
+        Self { run, seed: Some(seed), shard: None, is_firing: false, workers, connections: BTreeMap::new() }
+    }
+
+    /// Runs kinds' code, so only the lane's own thread calls it. Returns when the next turn is due, and any long
+    /// firing that must now be done.
+    pub fn take_turn(
+        &mut self,
+        lanes: &Lanes,
+        mail: Vec<Mail>,
+        entering: impl Fn(u32),
+    ) -> (Time, Option<Box<Firing>>) {
+        if let Some(seed) = self.seed.take() {
+            let address = |worker: u32| self.workers[worker as usize].address.ip();
+            let own = address(seed.plan.seat.worker);
+            let shard = self.shard.insert(Shard::new(*seed, &lanes.registry, &entering));
+            shard.pack_tokens(|worker| address(worker) != own);
+        }
+        self.open(lanes, mail);
+        let Some(shard) = self.shard.as_mut().filter(|_| !self.is_firing) else {
+            return (self.attend(lanes, vec![]), None);
+        };
+        let turn = shard.run(&lanes.clock, entering);
+        let alarm = self.deliver(lanes);
+        match turn {
+            Turn::Idle => (alarm, None),
+            Turn::Busy => (0, None),
+            Turn::Fire(firing) => {
+                self.is_firing = true;
+                (alarm, Some(firing))
+            }
+        }
+    }
+
+    /// Does what any thread may do for a shard that has been built. Returns its next alarm.
+    pub fn attend(&mut self, lanes: &Lanes, mail: Vec<Mail>) -> Time {
+        self.open(lanes, mail);
+        if let Some(shard) = &mut self.shard {
+            shard.attend(&lanes.clock);
+        }
+        self.deliver(lanes)
+    }
+
+    fn open(&mut self, lanes: &Lanes, mail: Vec<Mail>) {
+        let (shard, now) = (self.shard.as_mut().expect("mail waits for its shard"), lanes.clock.now());
+        for mail in mail {
+            match mail {
+                Mail::Order(_, order) => shard.obey(now, order),
+                Mail::Message(_, message) => shard.receive(now, message),
+                Mail::Fired(_, firing, took) => {
+                    self.is_firing = false;
+                    shard.complete(now, *firing, took);
+                }
+                Mail::Start(..) | Mail::Stop(_) => unreachable!("the schedule starts and stops shards"),
+            }
+        }
+    }
+
+    /// Empties the outbox, with one write for each worker. Returns the shard's next alarm.
+    fn deliver(&mut self, lanes: &Lanes) -> Time {
+        let Self { run, shard: Some(shard), workers, connections, .. } = self else { return NEVER };
+        let (run, own, outbox) = (*run, shard.seat(), shard.outbox());
+        let mut messages = outbox.messages.drain(..).peekable();
+        while let Some(&(to, _)) = messages.peek() {
+            if to.worker == own.worker {
+                let messages = std::iter::from_fn(|| messages.next_if(|(seat, _)| *seat == to));
+                lanes.post(to.thread, messages.map(|(_, message)| Mail::Message(run, message)));
+            } else {
+                let messages = std::iter::from_fn(|| messages.next_if(|(seat, _)| seat.worker == to.worker));
+                let connect = || lanes.peers.connection(run, workers, to.worker);
+                let connection = connections.entry(to.worker).or_insert_with(connect);
+                lanes.peers.send(connection, run, messages.map(|(seat, message)| (seat.thread, message)));
+            }
+        }
+        drop(messages);
+        outbox.reports.drain(..).for_each(|report| lanes.inputs.give(Input::Report(run, own.thread, report)));
+        shard.next_alarm()
+    }
+}

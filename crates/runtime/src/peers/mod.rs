@@ -1,0 +1,208 @@
+//! Connections that carry shards' messages between workers.
+//!
+//! A worker sends on whichever connection it has to the other, and opens one if there is none. If both open
+//! one at once there are two, which does no harm. A task opens it, and from then on the lanes read and write it
+//! themselves. Credit bounds what waits here, so a receiver always drains its socket.
+
+mod connection;
+mod frames;
+mod sockets;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use kahn_core::io::Input;
+use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::limits;
+use kahn_protocol::plan::Contact;
+use kahn_shard::Message;
+use kahn_transport::{Credentials, Stream};
+use tokio::runtime::Handle;
+
+pub(crate) use self::connection::Connection;
+use self::sockets::{Ready, Sockets};
+use crate::inputs::Inputs;
+use crate::lane::{Lanes, lock};
+use crate::wire::{self, Greeting};
+
+const PATH_TIMEOUT: Duration = Duration::from_nanos(limits::PATH_TIMEOUT);
+const DIAL_TIMEOUT: Duration = Duration::from_nanos(limits::DIAL_TIMEOUT);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Connections {
+    by_key: HashMap<u64, Arc<Connection>>,
+    /// The one that new runs take.
+    by_peer: HashMap<WorkerId, Arc<Connection>>,
+    last_key: u64,
+}
+
+impl Connections {
+    fn add(&mut self, peer: WorkerId) -> Arc<Connection> {
+        self.last_key += 1;
+        let connection = Arc::new(Connection::new(self.last_key, peer));
+        self.by_key.insert(connection.key, connection.clone());
+        self.by_peer.insert(peer, connection.clone());
+        connection
+    }
+
+    fn remove(&mut self, connection: &Connection) {
+        self.by_key.remove(&connection.key);
+        if self.by_peer.get(&connection.peer).is_some_and(|known| known.key == connection.key) {
+            self.by_peer.remove(&connection.peer);
+        }
+    }
+}
+
+pub(crate) struct Peers {
+    id: WorkerId,
+    connections: Mutex<Connections>,
+    pub sockets: Sockets,
+    credentials: Credentials,
+    runtime: Handle,
+    inputs: Inputs,
+    lanes: Weak<Lanes>,
+}
+
+impl Peers {
+    pub fn new(id: WorkerId, credentials: Credentials, inputs: Inputs, lanes: Weak<Lanes>) -> Arc<Self> {
+        let (connections, runtime) = (Mutex::default(), Handle::current());
+        let sockets = Sockets::new().expect("a worker that starts can open two more files");
+        Arc::new(Self { id, connections, sockets, credentials, runtime, inputs, lanes })
+    }
+
+    /// The way to the worker with this index in a run. A run keeps the one that it first got: after a break
+    /// it must not carry on over a new connection, since messages may have been lost in between.
+    pub fn connection(self: &Arc<Self>, run: RunId, workers: &[Contact], index: u32) -> Arc<Connection> {
+        let (mut connections, to) = (lock(&self.connections), workers[index as usize]);
+        if let Some(open) = connections.by_peer.get(&to.id).filter(|open| open.enrol(run, index)) {
+            return open.clone();
+        }
+        let (peers, connection) = (self.clone(), connections.add(to.id));
+        connection.enrol(run, index);
+        let opening = connection.clone();
+        self.runtime.spawn(async move {
+            let stream = dial(peers.id, to, &peers.credentials, DIAL_TIMEOUT).await;
+            peers.open(&opening, stream);
+        });
+        connection
+    }
+
+    /// Takes a connection that another worker has opened.
+    pub async fn accept(&self, mut stream: Stream, from: WorkerId, to: WorkerId, patience: Duration) {
+        if wire::write(&mut stream, &self.id).await.is_ok() && to == self.id {
+            // The other may have opened it because the last one broke, which this side has yet to notice.
+            let connection = lock(&self.connections).add(from);
+            self.open(&connection, stream.set_patience(patience).map(|()| stream));
+        }
+    }
+
+    fn open(&self, connection: &Connection, stream: io::Result<Stream>) {
+        let opened = stream.and_then(Stream::into_polled).and_then(|stream| {
+            self.sockets.add(&stream, connection.key)?;
+            connection.open(stream, self.lanes.upgrade().expect("lanes last as long as their worker"));
+            // A lane may have been told of it too early, and the end of a stream takes a second read.
+            connection.serve().and_then(|()| connection.serve())
+        });
+        self.check(connection, opened);
+    }
+
+    pub fn send(&self, connection: &Connection, run: RunId, messages: impl Iterator<Item = (u32, Message)>) {
+        self.check(connection, connection.send(run, messages));
+    }
+
+    /// Serves the sockets that are ready now, unless another thread is polling them.
+    pub fn poll(&self) {
+        if !lock(&self.connections).by_key.is_empty()
+            && let Some(poller) = self.sockets.try_poller()
+        {
+            self.serve(poller.wait(Duration::ZERO));
+        }
+    }
+
+    pub fn serve(&self, ready: Ready) {
+        for key in ready.keys() {
+            let connection = lock(&self.connections).by_key.get(&key).cloned();
+            if let Some(connection) = connection {
+                self.check(&connection, connection.serve());
+            }
+        }
+    }
+
+    /// A connection that fails ends the runs that used it.
+    fn check(&self, connection: &Connection, outcome: io::Result<()>) {
+        if let Err(error) = outcome {
+            tracing::debug!("the connection with worker {:x} failed: {error}", connection.peer);
+            connection
+                .close()
+                .into_iter()
+                .for_each(|(run, peer)| self.inputs.give(Input::PeerLost(run, peer)));
+            lock(&self.connections).remove(connection);
+        }
+    }
+}
+
+/// No message is sent until the other has answered, so until then a failure loses nothing.
+async fn dial(
+    from: WorkerId,
+    to: Contact,
+    credentials: &Credentials,
+    timeout: Duration,
+) -> io::Result<Stream> {
+    let give_up_at = Instant::now() + timeout;
+    loop {
+        let attempt = async {
+            let greeting = Greeting::Shards { from, to: to.id, patience: PATH_TIMEOUT };
+            let mut stream = wire::connect(to, credentials, greeting).await?;
+            stream.set_patience(PATH_TIMEOUT)?;
+            let is_meant = wire::read::<WorkerId>(&mut stream).await? == to.id;
+            if is_meant { Ok(stream) } else { Err(io::Error::from(io::ErrorKind::ConnectionRefused)) }
+        };
+        match attempt.await {
+            Err(error) if error.kind() != io::ErrorKind::ConnectionRefused && Instant::now() < give_up_at => {
+                tokio::time::sleep(REDIAL_AFTER).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_transport::Listener;
+
+    use super::*;
+
+    /// Dials worker 7, at an address where connections are dropped for a while before a worker answers with this id.
+    async fn dial_past(outage: Duration, timeout: Duration, id: WorkerId) -> io::Result<()> {
+        let credentials = Credentials::generate();
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).await?;
+        let to = Contact { id: 7, address: listener.local_addr() };
+        let answering = async {
+            let began = Instant::now();
+            while began.elapsed() < outage {
+                wire::read_greeting(&mut listener.accept().await?).await?;
+            }
+            let mut stream = listener.accept().await?;
+            wire::read_greeting(&mut stream).await?;
+            wire::write(&mut stream, &id).await.map(|()| stream)
+        };
+        tokio::try_join!(dial(1, to, &credentials, timeout), answering).map(drop)
+    }
+
+    #[tokio::test]
+    async fn dialling_rides_out_an_outage_until_its_timeout() {
+        let outage = Duration::from_secs(2);
+        let (brief, patient) =
+            tokio::join!(dial_past(outage, outage / 8, 7), dial_past(outage, DIAL_TIMEOUT, 7));
+        assert!(brief.is_err() && patient.is_ok(), "{brief:?}, {patient:?}");
+    }
+
+    #[tokio::test]
+    async fn another_worker_at_the_address_is_a_refusal() {
+        let error = dial_past(Duration::ZERO, DIAL_TIMEOUT, 8).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+    }
+}

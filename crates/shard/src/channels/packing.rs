@@ -1,0 +1,80 @@
+//! Packing tokens where they leave the machine, with the codecs that their kinds declare.
+//!
+//! Queues and credit count the plain tokens, so nothing else in a shard can tell.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use kahn_process::engine::{Batch, Run, checksum, guarded};
+use kahn_process::{Buffer, Codec, Registry};
+
+use crate::message::Packed;
+
+/// One of a kind's codecs.
+#[derive(Clone, Copy)]
+pub(super) struct CodecId {
+    kind: &'static str,
+    index: u32,
+}
+
+/// Every codec that the build has.
+pub(super) struct Codecs {
+    by_kind: BTreeMap<&'static str, &'static [Codec]>,
+    scratch: Vec<u8>,
+}
+
+/// Scratch space is not in the budget, so no more than this is kept between tokens.
+const KEPT_SCRATCH_BYTES: usize = 64 << 10;
+
+impl Codecs {
+    pub fn new(registry: &Registry) -> Self {
+        let kinds = registry.iter().filter(|kind| !kind.codecs.is_empty());
+        Self { by_kind: kinds.map(|kind| (kind.name, kind.codecs)).collect(), scratch: vec![] }
+    }
+
+    pub fn find(&self, kind: &str, output: usize) -> Option<CodecId> {
+        let (&kind, codecs) = self.by_kind.get_key_value(kind)?;
+        Some(CodecId { kind, index: codecs.iter().position(|codec| codec.outputs.contains(&output))? as u32 })
+    }
+
+    /// Adds tokens, the first of which has this index, to a message.
+    pub fn pack(&mut self, id: CodecId, first: u64, batch: &Batch, packed: &mut Packed) -> Result<()> {
+        let (pack, scratch) = (self.by_kind[id.kind][id.index as usize].pack, &mut self.scratch);
+        (packed.codec, packed.kind) = (id.index, id.kind.into());
+        let packing = guarded(|| {
+            for (index, token) in (first..).zip(batch.tokens()) {
+                scratch.clear();
+                pack(token, scratch);
+                packed.batch.push_bytes(if scratch.len() < token.len() { scratch } else { token });
+                packed.lengths.push(token.len() as u32);
+                packed.checksum = packed.checksum.wrapping_add(checksum(index, token));
+            }
+            Ok(())
+        });
+        scratch.clear();
+        scratch.shrink_to(KEPT_SCRATCH_BYTES);
+        packing.context("its codec cannot pack a token")
+    }
+
+    /// The plain tokens, the first of which has this index.
+    pub fn unpack(&self, first: u64, packed: &Packed) -> Result<Batch> {
+        let codec = self.by_kind.get(&*packed.kind).and_then(|codecs| codecs.get(packed.codec as usize));
+        let unpacking = guarded(|| {
+            let (unpack, mut batch, mut sum) =
+                (codec.context("this build lacks it")?.unpack, Batch::default(), 0);
+            for ((index, bytes), &length) in (first..).zip(packed.batch.tokens()).zip(&packed.lengths) {
+                let mut token = Buffer::zeroed(length as usize);
+                if bytes.len() < token.len() {
+                    unpack(bytes, token.make_mut());
+                } else {
+                    token.make_mut().copy_from_slice(bytes);
+                }
+                sum = checksum(index, &token).wrapping_add(sum);
+                batch.push(Run::of(&token));
+            }
+            ensure!(sum == packed.checksum, "it gives other bytes than were packed");
+            Ok(batch)
+        });
+        unpacking.with_context(|| format!("the codec of kind `{}` cannot unpack its input", packed.kind))
+    }
+}

@@ -1,0 +1,127 @@
+//! The writer's end of a channel between shards: it sends what the reader has given credit for.
+
+use anyhow::Result;
+use kahn_protocol::plan::Place;
+use kahn_protocol::time::Time;
+
+use super::packing::CodecId;
+use super::{Channels, Far};
+use crate::flush::Urgency;
+use crate::index::QueueIndex;
+use crate::message::{ChannelMessage, Credit, Packed};
+use crate::outbox::Outbox;
+
+/// About the most weight in one message, so that no message holds up a connection or a thread for long.
+const MESSAGE_WEIGHT: u64 = 256 << 10;
+
+pub(crate) struct Outbound {
+    pub reader: Place,
+    /// `None` until the first has come, which says where the reader is.
+    pub(super) credit: Option<Credit>,
+    pub(super) window: u64,
+    pub(super) codec: Option<CodecId>,
+    sent_weight: u64,
+    ending_sent: bool,
+    /// Its window has held it up, or cut a write short, although the reader was keeping up.
+    is_short_of_window: bool,
+}
+
+impl Outbound {
+    pub(super) fn new(reader: Place) -> Self {
+        let (ending_sent, is_short_of_window) = (false, false);
+        Self { reader, credit: None, window: 0, codec: None, sent_weight: 0, ending_sent, is_short_of_window }
+    }
+}
+
+impl Channels {
+    fn outbound(&mut self, index: QueueIndex) -> &mut Outbound {
+        let Far::Reader(outbound) = &mut self.ends[index].far else { panic!("it is not a writer's end") };
+        outbound
+    }
+
+    /// Packs only the tokens that go to these workers.
+    pub fn pack_only_for(&mut self, is_elsewhere: impl Fn(u32) -> bool) {
+        for end in &mut self.ends {
+            if let Far::Reader(outbound) = &mut end.far {
+                outbound.codec.take_if(|_| !is_elsewhere(outbound.reader.seat.worker));
+            }
+        }
+    }
+
+    pub fn take_credit(&mut self, index: QueueIndex, credit: Credit) {
+        let outbound = self.outbound(index);
+        outbound.window = credit.window.max(outbound.window);
+        match outbound.credit.replace(credit) {
+            Some(before) => assert!(credit.weight_limit >= before.weight_limit, "credit is never taken back"),
+            None => self.replay_until(index, credit.received),
+        }
+    }
+
+    /// Lets more weight be in flight. The writer's worker must have the memory for it.
+    #[allow(dead_code)]
+    pub fn raise_window(&mut self, index: QueueIndex, window: u64, outbox: &mut Outbox) {
+        let outbound = self.outbound(index);
+        if window > outbound.window {
+            outbound.window = window;
+            self.tell(index, ChannelMessage::Window(window), outbox);
+        }
+    }
+
+    /// Whether a writer's end has been held up by its window, or made to write early, since the last call.
+    #[allow(dead_code)]
+    pub fn take_short_of_window(&mut self, index: QueueIndex) -> bool {
+        std::mem::take(&mut self.outbound(index).is_short_of_window)
+    }
+
+    /// Sends what the reader has given credit for, and then the ending. Returns whether any token left.
+    pub fn send_tokens(&mut self, now: Time, index: QueueIndex, outbox: &mut Outbox) -> Result<bool> {
+        let (end, queue) = (&mut self.ends[index], &mut self.queues[index]);
+        let Far::Reader(outbound) = &mut end.far else { panic!("it is not a writer's end") };
+        let Some(credit) = outbound.credit else { return Ok(false) };
+        let (held, sizes, mut held_weight) = (&mut outbox.held, end.footprint.sizes, 0);
+        let room = |outbound: &Outbound| credit.weight_limit.saturating_sub(outbound.sent_weight);
+        while queue
+            .first_weight()
+            .is_some_and(|next| next <= room(outbound) || queue.head() < credit.token_limit)
+        {
+            let (first, before) = (queue.head(), queue.weight());
+            let batch = queue.copy(first, u64::MAX, 1, room(outbound).min(MESSAGE_WEIGHT));
+            queue.drop_below(first + batch.len());
+            let weight = before - queue.weight();
+            outbound.sent_weight += weight;
+            if outbound.reader.seat.worker != self.seat.worker {
+                self.token_bytes += weight;
+            }
+            held_weight = held.add_weight(index, weight);
+            match (held.last_held(index).filter(|_| held_weight <= MESSAGE_WEIGHT), outbound.codec) {
+                (Some(ChannelMessage::Tokens(last)), None) => batch.runs().for_each(|run| last.push(run)),
+                (Some(ChannelMessage::Packed(last)), Some(codec)) => {
+                    self.codecs.pack(codec, first, &batch, last)?
+                }
+                (_, None) => held.hold(index, outbound.reader, ChannelMessage::Tokens(batch)),
+                (_, Some(codec)) => {
+                    let mut packed = Box::<Packed>::default();
+                    self.codecs.pack(codec, first, &batch, &mut packed)?;
+                    held.hold(index, outbound.reader, ChannelMessage::Packed(packed));
+                }
+            }
+        }
+        let (room, has_sent) = (room(outbound), held_weight > 0);
+        let is_out_of_credit = room < sizes.heaviest();
+        // The reader cannot give credit for what it has not seen.
+        let is_urgent = is_out_of_credit || 2 * held_weight >= credit.window.min(credit.share);
+        outbound.is_short_of_window |= is_urgent && credit.is_keeping_up;
+        if has_sent {
+            held.schedule(now, index, if is_urgent { Urgency::Now } else { Urgency::Soon });
+        }
+        // A burst may run on for as long as there is credit for what it writes.
+        let unusable = if sizes.uniform { room % sizes.heaviest() } else { sizes.heaviest() - 1 };
+        queue.pause_above = end.share + room.saturating_sub(unusable);
+        if let Some(ending) = queue.ending().filter(|_| queue.is_empty() && !end.closed)
+            && !std::mem::replace(&mut outbound.ending_sent, true)
+        {
+            self.tell(index, ChannelMessage::End(ending), outbox);
+        }
+        Ok(has_sent)
+    }
+}

@@ -1,0 +1,376 @@
+//! When a message for another shard leaves: the one rule that makes writes few and large.
+//!
+//! A write costs much the same whatever its size, so messages gather for each destination, in order. They all
+//! leave together as soon as any of these holds:
+//!
+//! 1. there are enough bytes;
+//! 2. one is urgent: a probe, or something that the other end may be blocked on;
+//! 3. one has waited as long as it may.
+//!
+//! A channel's message normally waits only while the shard has other work. But a channel that sends often is also
+//! made to wait while the shard is idle, so that a paced job gathers too. That is right only if more keeps coming.
+//! In a loop nothing does, since the next token depends on this one, and the channel then stops waiting.
+//!
+//! To the rest of the protocol a held message is already on its way, over a slow network.
+
+use std::collections::BTreeMap;
+
+use index_vec::IndexVec;
+use kahn_network::placement::Seat;
+use kahn_protocol::plan::Place;
+use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
+
+use crate::index::QueueIndex;
+use crate::message::{ChannelMessage, Message};
+
+const ENOUGH_BYTES: u64 = 256 << 10;
+/// The longest wait is this much for each destination in use. So however many there are, a shard makes about one
+/// small write in this time.
+const WAIT_PER_DESTINATION: Time = 2 * MILLISECOND;
+const LONGEST_WAIT: Time = 500 * MILLISECOND;
+/// A destination is in use if a message has waited for it in the last such period.
+const COUNT_PERIOD: Time = SECOND;
+/// After a vain wait a channel waits no more for this many times as long, and twice that after each further one.
+const BACKOFF: Time = 8;
+const MOST_DOUBLINGS: u32 = 8;
+
+/// How soon a channel's message must leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    Now,
+    /// When the channel's wait is over.
+    Soon,
+    /// Whenever another message goes the same way.
+    Never,
+}
+
+/// Another worker, or another thread of this one.
+struct Destination {
+    messages: Vec<(Seat, Message)>,
+    /// The channels that they are about.
+    queues: Vec<QueueIndex>,
+    bytes: u64,
+    due: Time,
+    /// A message waits only while the shard is busy.
+    leaves_when_idle: bool,
+    is_in_use: bool,
+}
+
+/// What one end of a channel has held, and how long it has learnt to wait.
+#[derive(Default)]
+struct Sender {
+    destination: usize,
+    /// The index of its last held message.
+    last_message: Option<usize>,
+    /// The weight of its held tokens.
+    weight: u64,
+    /// When the first of them began to wait.
+    held_since: Option<Time>,
+    sent_at: Option<Time>,
+    /// About the longest recent time between two of its sends.
+    gap: Time,
+    /// How long it waits even in an idle shard.
+    wait: Time,
+    vain_waits: u32,
+    retry_at: Time,
+}
+
+impl Sender {
+    fn note_send(&mut self, now: Time, longest_wait: Time) {
+        let gap = self.sent_at.replace(now).map_or(longest_wait, |before| (now - before).min(longest_wait));
+        if gap > 0 {
+            self.gap = gap.max(self.gap * 3 / 4);
+        }
+        if self.held_since.is_none() {
+            self.held_since = Some(now);
+            if self.wait == 0 && now >= self.retry_at && 2 * self.gap <= longest_wait {
+                self.wait = 3 * self.gap;
+            }
+            self.wait = self.wait.min(longest_wait);
+        }
+    }
+
+    /// A wait was vain if nothing came in half of its length.
+    fn note_flush(&mut self, now: Time) {
+        (self.last_message, self.weight) = (None, 0);
+        let (Some(since), Some(sent_at), 1..) = (self.held_since.take(), self.sent_at, self.wait) else {
+            return;
+        };
+        let ended = now.min(since + self.wait);
+        let backoff = (self.wait * BACKOFF) << self.vain_waits;
+        if 2 * ended.saturating_sub(sent_at) > self.wait {
+            self.retry_at = now + backoff;
+            (self.wait, self.vain_waits) = (0, MOST_DOUBLINGS.min(self.vain_waits + 1));
+        } else if 2 * (ended - since) > self.wait {
+            self.wait *= 2;
+            if now >= self.retry_at + backoff {
+                self.vain_waits = 0;
+            }
+        }
+    }
+}
+
+/// The messages that a shard holds.
+pub(crate) struct Flush {
+    seat: Seat,
+    destinations: Vec<Destination>,
+    by_seat: BTreeMap<Seat, usize>,
+    senders: IndexVec<QueueIndex, Sender>,
+    /// Destinations whose messages must leave now.
+    urgent: Vec<usize>,
+    /// No other destination is due before this.
+    next_due: Time,
+    any_leaves_when_idle: bool,
+    longest_wait: Time,
+    counted_at: Time,
+}
+
+impl Flush {
+    /// Takes the far end of each queue that has one.
+    pub fn new(seat: Seat, far_ends: impl Iterator<Item = Option<Place>>) -> Self {
+        let mut flush = Self {
+            seat,
+            destinations: vec![],
+            by_seat: BTreeMap::new(),
+            senders: IndexVec::new(),
+            urgent: vec![],
+            next_due: NEVER,
+            any_leaves_when_idle: false,
+            longest_wait: WAIT_PER_DESTINATION,
+            counted_at: 0,
+        };
+        for far in far_ends {
+            let destination = far.map_or(0, |far| flush.destination(far.seat));
+            flush.senders.push(Sender { destination, ..Sender::default() });
+        }
+        flush
+    }
+
+    fn destination(&mut self, seat: Seat) -> usize {
+        let seat = if seat.worker == self.seat.worker { seat } else { Seat { thread: 0, ..seat } };
+        *self.by_seat.entry(seat).or_insert_with(|| {
+            let (messages, queues) = (vec![], vec![]);
+            let (bytes, due, leaves_when_idle, is_in_use) = (0, NEVER, false, false);
+            self.destinations.push(Destination { messages, queues, bytes, due, leaves_when_idle, is_in_use });
+            self.destinations.len() - 1
+        })
+    }
+
+    /// Sends an urgent message that is about no channel.
+    pub fn send(&mut self, seat: Seat, message: Message) {
+        let destination = self.destination(seat);
+        self.destinations[destination].messages.push((seat, message));
+        self.set_due(destination, 0);
+    }
+
+    /// Holds a message for a channel's other end. [`Flush::schedule`] says for how long.
+    pub fn hold(&mut self, queue: QueueIndex, far: Place, message: ChannelMessage) {
+        let sender = &mut self.senders[queue];
+        let destination = &mut self.destinations[sender.destination];
+        if sender.last_message.replace(destination.messages.len()).is_none() {
+            destination.queues.push(queue);
+        }
+        destination.messages.push((far.seat, Message::Channel(far.index, message)));
+    }
+
+    /// A channel's last message if that is still held, so that the next can be merged into it.
+    pub fn last_held(&mut self, queue: QueueIndex) -> Option<&mut ChannelMessage> {
+        let sender = &self.senders[queue];
+        match &mut self.destinations[sender.destination].messages[sender.last_message?].1 {
+            Message::Channel(_, message) => Some(message),
+            Message::Detector(_) => unreachable!("a channel sends only its own messages"),
+        }
+    }
+
+    /// Counts tokens that a channel has added. Returns the weight of all that it has held.
+    pub fn add_weight(&mut self, queue: QueueIndex, weight: u64) -> u64 {
+        let sender = &mut self.senders[queue];
+        sender.weight += weight;
+        let (index, held) = (sender.destination, sender.weight);
+        self.destinations[index].bytes += weight;
+        if self.destinations[index].bytes >= ENOUGH_BYTES {
+            self.set_due(index, 0);
+        }
+        held
+    }
+
+    /// Says when what a channel has held must leave at the latest.
+    pub fn schedule(&mut self, now: Time, queue: QueueIndex, urgency: Urgency) {
+        let sender = &mut self.senders[queue];
+        let index = sender.destination;
+        match urgency {
+            Urgency::Now => self.hurry(queue),
+            Urgency::Never => {}
+            Urgency::Soon => {
+                sender.note_send(now, self.longest_wait);
+                let destination = &mut self.destinations[index];
+                destination.is_in_use = true;
+                destination.leaves_when_idle |= sender.wait == 0;
+                self.any_leaves_when_idle |= sender.wait == 0;
+                let wait = if sender.wait == 0 { self.longest_wait } else { sender.wait };
+                self.set_due(index, now + wait);
+            }
+        }
+    }
+
+    /// Sends at once whatever a channel has held.
+    pub fn hurry(&mut self, queue: QueueIndex) {
+        if self.senders[queue].last_message.is_some() {
+            self.set_due(self.senders[queue].destination, 0);
+        }
+    }
+
+    fn set_due(&mut self, index: usize, due: Time) {
+        let destination = &mut self.destinations[index];
+        if due < destination.due {
+            destination.due = due;
+            if due == 0 { self.urgent.push(index) } else { self.next_due = self.next_due.min(due) }
+        }
+    }
+
+    /// When [`Flush::release`] next has something to do in a busy shard.
+    pub fn next_due(&self) -> Time {
+        if self.urgent.is_empty() { self.next_due } else { 0 }
+    }
+
+    /// Lets go of every destination's messages that cannot wait for the next call, which is expected by `until`.
+    pub fn release(&mut self, now: Time, until: Time, is_idle: bool, out: &mut Vec<(Seat, Message)>) {
+        if self.next_due <= until || (is_idle && self.any_leaves_when_idle) {
+            self.next_due = NEVER;
+            self.any_leaves_when_idle &= !is_idle;
+            for index in 0..self.destinations.len() {
+                match self.destinations[index] {
+                    Destination { due, leaves_when_idle, .. }
+                        if due <= until || (is_idle && leaves_when_idle) =>
+                    {
+                        self.set_due(index, 0)
+                    }
+                    Destination { due, .. } => self.next_due = self.next_due.min(due),
+                }
+            }
+        }
+        for index in self.urgent.drain(..) {
+            let destination = &mut self.destinations[index];
+            (destination.bytes, destination.due, destination.leaves_when_idle) = (0, NEVER, false);
+            destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush(now));
+            out.append(&mut destination.messages);
+        }
+        if now >= self.counted_at + COUNT_PERIOD {
+            let in_use =
+                self.destinations.iter_mut().map(|destination| std::mem::take(&mut destination.is_in_use));
+            let in_use = in_use.filter(|&is_in_use| is_in_use).count().max(1) as Time;
+            (self.longest_wait, self.counted_at) = ((in_use * WAIT_PER_DESTINATION).min(LONGEST_WAIT), now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_protocol::time::MICROSECOND;
+
+    use super::*;
+
+    /// A shard with one channel to each of some workers, which is idle between sends.
+    struct Rig {
+        flush: Flush,
+        now: Time,
+        writes: u64,
+    }
+
+    fn place(worker: usize) -> Place {
+        Place { seat: Seat { worker: worker as u32 + 1, thread: 0 }, index: 0 }
+    }
+
+    impl Rig {
+        fn new(workers: usize) -> Self {
+            let flush = Flush::new(Seat::default(), (0..workers).map(|worker| Some(place(worker))));
+            Self { flush, now: SECOND, writes: 0 }
+        }
+
+        fn send_to_all(&mut self, weight: u64) {
+            for queue in self.flush.senders.indices() {
+                self.flush.hold(queue, place(queue.index()), ChannelMessage::Close);
+                self.flush.add_weight(queue, weight);
+                self.flush.schedule(self.now, queue, Urgency::Soon);
+            }
+            self.release();
+        }
+
+        fn release(&mut self) {
+            let mut out = vec![];
+            self.flush.release(self.now, self.now, true, &mut out);
+            self.writes += out.chunk_by(|a, b| a.0 == b.0).count() as u64;
+        }
+
+        fn idle_until(&mut self, time: Time) {
+            while self.flush.next_due() <= time {
+                self.now = self.flush.next_due();
+                self.release();
+            }
+            self.now = time;
+        }
+
+        fn holds_any(&self) -> bool {
+            self.flush.destinations.iter().any(|destination| !destination.messages.is_empty())
+        }
+    }
+
+    #[test]
+    fn a_paced_corner_turn_gathers_several_blocks_in_a_write() {
+        let mut rig = Rig::new(256);
+        for _ in 0..600 {
+            rig.send_to_all(20 << 10);
+            rig.idle_until(rig.now + 105 * MILLISECOND);
+        }
+        assert!(rig.writes < 600 * 256 / 4, "{} writes", rig.writes);
+        rig.idle_until(rig.now + LONGEST_WAIT);
+        assert!(!rig.holds_any());
+    }
+
+    #[test]
+    fn a_rare_token_never_waits() {
+        let mut rig = Rig::new(3);
+        for _ in 0..1000 {
+            rig.send_to_all(8);
+            assert!(!rig.holds_any());
+            rig.idle_until(rig.now + 10 * MILLISECOND);
+        }
+    }
+
+    #[test]
+    fn a_loop_loses_little_time_however_wide_it_is_and_however_many_tokens_go_round() {
+        const LAP: Time = 100 * MICROSECOND;
+        for (workers, tokens) in [(1, 1), (1, 20), (100, 1), (100, 3)] {
+            let mut rig = Rig::new(workers);
+            let (began, laps) = (rig.now, 20_000);
+            for _ in 0..laps {
+                for _ in 0..tokens {
+                    rig.idle_until(rig.now + LAP / tokens);
+                    rig.send_to_all(8);
+                }
+                while rig.holds_any() {
+                    rig.idle_until(rig.flush.next_due());
+                }
+            }
+            let slowdown = (rig.now - began) as f64 / (laps * LAP) as f64;
+            assert!(slowdown < 1.05, "{workers} workers and {tokens} tokens take {slowdown} times as long");
+        }
+    }
+
+    #[test]
+    fn an_urgent_message_takes_those_before_it_along_in_order() {
+        let (mut flush, mut out) = (Rig::new(2).flush, vec![]);
+        for queue in [0, 1] {
+            flush.hold(queue.into(), place(queue), ChannelMessage::Window(1));
+            flush.schedule(SECOND, queue.into(), Urgency::Soon);
+        }
+        flush.send(place(1).seat, Message::Channel(0, ChannelMessage::Close));
+        flush.release(SECOND, SECOND, false, &mut out);
+        assert!(out.iter().all(|(seat, _)| *seat == place(1).seat));
+        let messages: Vec<_> = out.into_iter().map(|(_, message)| message).collect();
+        assert!(matches!(
+            messages[..],
+            [Message::Channel(_, ChannelMessage::Window(_)), Message::Channel(_, ChannelMessage::Close)]
+        ));
+    }
+}

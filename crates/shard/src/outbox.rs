@@ -1,0 +1,42 @@
+//! What a shard has to say.
+
+use kahn_network::ProcessId;
+use kahn_network::placement::Seat;
+use kahn_protocol::directive::Notice;
+use kahn_protocol::time::Time;
+
+use crate::flush::Flush;
+use crate::message::{Message, Report};
+
+/// What a shard has to say, for its driver to deliver in order.
+pub struct Outbox {
+    /// To other shards. Those for one worker are together, and should go in one write.
+    pub messages: Vec<(Seat, Message)>,
+    /// To its worker.
+    pub reports: Vec<Report>,
+    /// Every message passes through here first.
+    pub(crate) held: Flush,
+}
+
+impl Outbox {
+    pub(crate) fn new(held: Flush) -> Self {
+        Self { messages: vec![], reports: vec![], held }
+    }
+
+    pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool) {
+        self.held.release(now, until, is_idle, &mut self.messages);
+    }
+
+    pub(crate) fn notify(&mut self, notice: Notice) {
+        self.reports.push(Report::Notice(notice));
+    }
+
+    /// Processes that end one after another share a notice.
+    pub(crate) fn report_over(&mut self, mut over: Vec<ProcessId>) {
+        match self.reports.last_mut() {
+            _ if over.is_empty() => {}
+            Some(Report::Notice(Notice::Over(earlier))) => earlier.append(&mut over),
+            _ => self.notify(Notice::Over(over)),
+        }
+    }
+}
