@@ -1,5 +1,6 @@
 """Promises that need one exact order of events, which random faults would seldom give."""
 
+from .backups import backups_and_moves_lose_nothing_unnoticed
 from .capture import capture_survives_a_machine
 from .crowd import wide_job_survives_faults
 from .damage import damage_is_never_data
@@ -9,6 +10,7 @@ from .power import directory_survives_power_cuts
 from .reports import memory_is_used_or_reported, output_is_prompt_or_explained
 from .rings import wide_deadlocks_end_in_time
 from .spools import spools_survive_any_two
+from .tls import documented_set_up_is_private
 
 TRIALS = {
     trial.__name__: trial
@@ -18,6 +20,8 @@ TRIALS = {
         ingest_outlasts_the_job,
         full_disk_damages_nothing,
         damage_is_never_data,
+        backups_and_moves_lose_nothing_unnoticed,
+        documented_set_up_is_private,
         leaving_and_stopping_lose_nothing,
         directory_survives_power_cuts,
         memory_is_used_or_reported,

@@ -88,11 +88,8 @@ def damage_is_never_data(kahn: str, hosts: Hosts, folder: Path) -> Findings:
         (path for path in site.store.rglob("*") if path.is_file()), key=lambda path: path.stat().st_mtime
     )
     newest = {path.parent: path for path in files}.values()
-    # A log can't know that its last record is gone, so of logs only the bytes are damaged.
     cases = [
-        (path, damage)
-        for path, damage in itertools.product(newest, DAMAGES)
-        if path.parent != site.store and (site.store / "objects" in path.parents or damage is not Path.unlink)
+        (path, damage) for path, damage in itertools.product(newest, DAMAGES) if path.parent != site.store
     ]
     yield Evidence(all(before.values()) and len(cases) >= 16, f"too little to damage: {before}, {cases}")
     with ThreadPoolExecutor(12) as pool:
