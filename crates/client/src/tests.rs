@@ -47,7 +47,7 @@ async fn save(leader: &mut Client, parts: &[&str]) -> Result<String> {
         to.advance(part.as_bytes());
         Segment { sink, from: saved.position, to }
     });
-    let saved = SavedObject { object: object.clone(), segments: segments.collect() };
+    let saved = SavedObject { object: object.clone(), start: 0, segments: segments.collect() };
     leader.store().put(&object, vec![parts.concat().into()]).await?;
     commit(leader, JobChange::InRun(0, RunChange::Save(saved))).await.map(|()| object)
 }

@@ -10,10 +10,14 @@ use kahn_protocol::ledger::{LogTail, RunId};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, Moment, NEVER, SECOND, Time};
 use kahn_shard::{Order, Report, ShardSeed};
+use serde::{Deserialize, Serialize};
 
 const RETRY_DELAY: Time = 200 * MILLISECOND;
 /// A quiet journal is an answer too, so that any request which lasts is the store's doing.
 pub const QUIET_AFTER: Time = SECOND;
+
+/// A larger object is worth a call of its own.
+pub const LARGEST_GATHERED: u64 = 1 << 20;
 
 /// Names a request to the store until it is answered.
 pub type Ticket = u64;
@@ -35,6 +39,9 @@ pub enum Link {
 pub enum Request {
     /// Answered by [`Reply::Done`] once it is durable.
     Put { name: String, chunks: Vec<Bytes> },
+    /// Answered by [`Reply::Stored`] once the bytes are durable. The object's name is `name`, or that of a request
+    /// gathered with this one, followed by a dot and more.
+    PutUnique { name: String, chunks: Vec<Bytes>, is_read_back: bool, gathering: Option<Gathering> },
     /// Answered by [`Reply::Bytes`] or [`Reply::Missing`].
     Get { name: String, range: Range<u64> },
     /// Answered by [`Reply::Names`].
@@ -43,6 +50,8 @@ pub enum Request {
     Delete { names: Vec<String> },
     /// Answered by [`Reply::Tail`].
     ReadLog { from: u64 },
+    /// Like [`Request::ReadLog`], but while there is no such record the answer is put off, for a time.
+    WatchLog { from: u64 },
     /// Answered by [`Reply::Appended`].
     Append { index: u64, record: Bytes },
     /// Answered by [`Reply::Done`].
@@ -54,11 +63,43 @@ pub enum Request {
     TrimJournal { folder: String, needed: BTreeMap<String, u64> },
 }
 
+/// How a small object may be put together with other workers'.
+#[derive(Clone, Debug)]
+pub struct Gathering {
+    /// The worker that does it.
+    pub by: Contact,
+    /// Only requests with the same group share an object, since they are deleted together.
+    pub group: String,
+    /// How long the first of them waits for others.
+    pub window: Time,
+}
+
+/// Where some bytes are in the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stored {
+    /// The object's name.
+    pub object: String,
+    /// Their offset in it.
+    pub start: u64,
+}
+
 impl Request {
+    /// Whether it is for the cluster's log.
+    pub fn is_for_log(&self) -> bool {
+        matches!(
+            self,
+            Self::ReadLog { .. } | Self::WatchLog { .. } | Self::Append { .. } | Self::Compact { .. }
+        )
+    }
+
+    fn is_put(&self) -> bool {
+        matches!(self, Self::Put { .. } | Self::PutUnique { .. })
+    }
+
     /// What the store is asked to do, in words.
     pub(crate) fn task(&self) -> String {
         match self {
-            Self::Put { name, .. } => format!("take {name}"),
+            Self::Put { name, .. } | Self::PutUnique { name, .. } => format!("take {name}"),
             Self::Get { name, .. } => format!("deliver {name}"),
             Self::ReadJournal { source, .. } => format!("deliver the journal of `{source}`"),
             _ => "answer".into(),
@@ -71,6 +112,8 @@ impl Request {
 pub enum Reply {
     /// It is done.
     Done,
+    /// The bytes are here.
+    Stored(Stored),
     /// The bytes asked for.
     Bytes(Bytes),
     /// There is no such object.
@@ -241,8 +284,7 @@ impl<P> Requests<P> {
     pub fn cancel(&mut self, io: &mut Io, is_unwanted: impl Fn(&P) -> bool) {
         self.open.retain(|&ticket, open| {
             open.is_wanted &= !is_unwanted(&open.purpose);
-            let is_kept =
-                open.is_wanted || (matches!(open.request, Request::Put { .. }) && open.retry_at == NEVER);
+            let is_kept = open.is_wanted || (open.request.is_put() && open.retry_at == NEVER);
             if !is_kept {
                 io.act(Action::Cancel(ticket));
             }

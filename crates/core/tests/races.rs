@@ -30,10 +30,6 @@ fn profile() -> Profile {
     }
 }
 
-fn is_for_log(request: &Request) -> bool {
-    matches!(request, Request::ReadLog { .. } | Request::Append { .. })
-}
-
 /// One node and its log. Its other requests wait for the test.
 struct Scene {
     node: Node,
@@ -75,7 +71,7 @@ impl Scene {
             }
             for (ticket, request) in self.unanswered.extract_if(.., |(_, request)| is_answered(request)) {
                 let reply = match request {
-                    Request::ReadLog { from } => Reply::Tail(LogTail {
+                    Request::ReadLog { from } | Request::WatchLog { from } => Reply::Tail(LogTail {
                         snapshot: None,
                         records: self.log[from as usize - 1..].to_vec(),
                     }),
@@ -135,14 +131,14 @@ fn a_removed_jobs_chapter_does_not_close_that_of_its_namesake() {
 #[test]
 fn a_removed_jobs_failure_does_not_fall_on_its_namesake() {
     let mut scene = Scene::new();
-    scene.run(is_for_log);
+    scene.run(Request::is_for_log);
     scene.commit(vec![submit("jobs/night-1")]);
-    scene.run(|request| matches!(request, Request::ReadLog { .. }));
+    scene.run(|request| matches!(request, Request::ReadLog { .. } | Request::WatchLog { .. }));
 
     let cancel = Change::Job(JOB.into(), JobChange::Cancel);
     scene.commit(vec![cancel, Change::Remove(JOB.into()), submit("jobs/night-2")]);
     scene.run(|request| matches!(request, Request::Get { .. }));
-    scene.run(is_for_log);
+    scene.run(Request::is_for_log);
 
     let job = scene.job();
     assert_eq!((job.state, job.cause), (JobState::Waiting, None));
@@ -153,7 +149,7 @@ fn a_removed_jobs_failure_does_not_fall_on_its_namesake() {
 #[test]
 fn a_leader_keeps_its_own_worker_when_its_greeting_comes_back() {
     let mut scene = Scene::new();
-    scene.run(is_for_log);
+    scene.run(Request::is_for_log);
     let (mut node, moment) = (scene.node, Moment { now: scene.now, unix: 0.0 });
     assert!(node.is_leader());
 

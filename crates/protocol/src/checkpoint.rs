@@ -1,6 +1,6 @@
 //! The stored form of a checkpoint.
 //!
-//! Each worker writes its pieces back to back into objects, and then a manifest that says where they are.
+//! Each worker writes its pieces back to back into objects. The last starts with a manifest that says where they are.
 //! Every piece and manifest starts with the format's version, and has a CRC-32 in the extent that names it.
 
 use std::ops::Range;
@@ -136,6 +136,17 @@ pub struct PieceEntry {
     pub tokens: Option<TokenSpan>,
     /// Where it is. A backlog that has not moved stays where an earlier checkpoint put it.
     pub extent: Extent,
+}
+
+/// Completes a manifest's lines. A piece that names no object is in the manifest's own, and its range counts from
+/// the manifest's end, because neither place is known until the object is stored.
+pub fn locate(entries: &mut [PieceEntry], manifest: &Extent) {
+    for Extent { object, range, .. } in entries.iter_mut().map(|entry| &mut entry.extent) {
+        if object.is_empty() {
+            object.clone_from(&manifest.object);
+            *range = manifest.range.end + range.start..manifest.range.end + range.end;
+        }
+    }
 }
 
 /// A value as it is stored.

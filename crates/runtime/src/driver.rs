@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use kahn_core::io::{Action, Input, Link, Request, Ticket};
+use kahn_core::io::{Action, Input, Link, Ticket};
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
@@ -14,6 +14,7 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
+use crate::gathering::Puts;
 use crate::inputs::Inputs;
 use crate::lane::{Lanes, Mail};
 use crate::links;
@@ -37,12 +38,13 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn new(
         store: Store,
+        puts: Arc<Puts>,
         bulk: Handle,
         inputs: Inputs,
         lanes: Arc<Lanes>,
         runs: watch::Sender<Runs>,
     ) -> Self {
-        let (credentials, storage) = (store.credentials(), Storage::new(store));
+        let (credentials, storage) = (store.credentials(), Storage::new(store, puts));
         let (links, requests) = Default::default();
         Self { storage, bulk, credentials, inputs, lanes, runs, links, requests, accepted: 0 }
     }
@@ -68,10 +70,7 @@ impl Driver {
         match action {
             Action::Request(ticket, request) => {
                 let (storage, inputs) = (self.storage.clone(), self.inputs.clone());
-                let is_log = matches!(
-                    request,
-                    Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. }
-                );
+                let is_log = request.is_for_log();
                 let task = if is_log { Handle::current() } else { self.bulk.clone() }.spawn(async move {
                     let result = storage.perform(request).await;
                     inputs.give(Input::Answer(ticket, result.map_err(|error| format!("{error:#}"))));

@@ -9,6 +9,7 @@
 mod ask;
 mod clock;
 mod driver;
+mod gathering;
 mod inputs;
 mod lane;
 mod links;

@@ -1,36 +1,43 @@
 //! Carrying out a node's requests to the store, the log and the journal.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use kahn_core::io::{QUIET_AFTER, Reply, Request};
 use kahn_ingest::Journal;
 use kahn_protocol::ledger::LogTail;
-use kahn_store::Store;
+use kahn_store::{Store, Tail};
+
+use crate::gathering::Puts;
 
 #[derive(Clone)]
 pub(crate) struct Storage {
     store: Store,
     journal: Journal,
+    puts: Arc<Puts>,
 }
 
 impl Storage {
-    pub fn new(store: Store) -> Self {
-        Self { journal: Journal::new(store.clone()), store }
+    pub fn new(store: Store, puts: Arc<Puts>) -> Self {
+        Self { journal: Journal::new(store.clone()), store, puts }
     }
 
     pub async fn perform(&self, request: Request) -> Result<Reply> {
         let (objects, log) = (self.journal.objects(), self.store.log());
         Ok(match request {
             Request::Put { name, chunks } => objects.put(&name, chunks).await.map(|()| Reply::Done)?,
+            Request::PutUnique { name, chunks, is_read_back, gathering } => {
+                Reply::Stored(self.puts.put(name, chunks, is_read_back, gathering).await?)
+            }
             Request::Get { name, range } => {
                 objects.get(&name, range).await?.map_or(Reply::Missing, Reply::Bytes)
             }
             Request::List { prefix } => Reply::Names(objects.list(&prefix).await?),
             Request::Delete { names } => objects.delete(names).await.map(|()| Reply::Done)?,
-            Request::ReadLog { from } => {
-                let tail = log.read(from).await?;
-                Reply::Tail(LogTail { snapshot: tail.snapshot, records: tail.records })
+            Request::ReadLog { from } => reply_with(log.read(from).await?),
+            Request::WatchLog { from } => {
+                reply_with(log.wait(from, Duration::from_nanos(QUIET_AFTER)).await?)
             }
             Request::Append { index, record } => Reply::Appended(log.append(index, record).await?),
             Request::Compact { index, snapshot } => {
@@ -53,4 +60,8 @@ impl Storage {
             }
         })
     }
+}
+
+fn reply_with(Tail { snapshot, records }: Tail) -> Reply {
+    Reply::Tail(LogTail { snapshot, records })
 }

@@ -22,6 +22,8 @@ pub(crate) enum Greeting {
     Control,
     /// Messages between shards. The worker that was reached answers with its id, and then either may send.
     Shards { from: WorkerId, to: WorkerId, patience: Duration },
+    /// Small objects for the worker that was reached to put in the store.
+    Offers,
 }
 
 pub(crate) async fn connect(

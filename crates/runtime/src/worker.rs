@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::clock::RealClock;
 use crate::driver::Driver;
+use crate::gathering::Puts;
 use crate::inputs::{Event, Inputs};
 use crate::lane::Lanes;
 use crate::peers::Peers;
@@ -94,7 +95,8 @@ async fn serve(
     };
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     let (runs, has_runs) = watch::channel(HashMap::new());
-    bulk.spawn(accept(listener, lanes.peers.clone(), inputs.clone()));
+    let puts = Arc::new(Puts::new(id, store.clone(), budget.clone()));
+    bulk.spawn(accept(listener, puts.clone(), lanes.peers.clone(), inputs.clone()));
 
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(terminations, inputs.clone()));
@@ -110,7 +112,7 @@ async fn serve(
         },
         clock.moment(),
     );
-    let mut driver = Driver::new(store.clone(), bulk.clone(), inputs, lanes, runs);
+    let mut driver = Driver::new(store.clone(), puts, bulk.clone(), inputs, lanes, runs);
     let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));
     loop {
         memory::tidy();
@@ -145,7 +147,7 @@ async fn drain_when_terminated(mut signals: Signal, inputs: Inputs) {
     inputs.send(Event::Exit);
 }
 
-async fn accept(listener: Listener, peers: Arc<Peers>, inputs: Inputs) {
+async fn accept(listener: Listener, puts: Arc<Puts>, peers: Arc<Peers>, inputs: Inputs) {
     loop {
         let mut stream = match listener.accept().await {
             Ok(stream) => stream,
@@ -155,9 +157,10 @@ async fn accept(listener: Listener, peers: Arc<Peers>, inputs: Inputs) {
                 continue;
             }
         };
-        let (peers, inputs) = (peers.clone(), inputs.clone());
+        let (puts, peers, inputs) = (puts.clone(), peers.clone(), inputs.clone());
         tokio::spawn(async move {
             match wire::read_greeting(&mut stream).await {
+                Ok(Greeting::Offers) => _ = puts.gatherer.serve(stream).await,
                 Ok(Greeting::Control) => inputs.send(Event::Accepted(stream)),
                 Ok(Greeting::Shards { from, to, patience }) => peers.accept(stream, from, to, patience).await,
                 Err(error) => tracing::info!("a connection was dropped: {error}"),

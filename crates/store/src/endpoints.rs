@@ -24,14 +24,14 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 const GREETING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Bounds the load that second opinions add to gateways that are all merely slow.
-const MOST_GATEWAYS_AT_ONCE: usize = 5;
+const MOST_GATEWAYS_AT_ONCE: usize = 6;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     /// Calls stay with the server that answered last. During an election every member drops requests
     /// without a word, so a waiting call keeps asking them in turn.
     ConsensusMember,
-    /// Calls take turns among the servers. A late call is made again, each time after twice as long. If all fail,
+    /// Calls take turns among the servers. A late call is made again, at gaps that double every other time. If all fail,
     /// the first is asked once more, since its pooled connection may have closed.
     Gateway,
 }
@@ -126,7 +126,7 @@ impl<Server> Endpoints<Server> {
                 Some(answered) = running.next() => answered,
                 () = sleep_until(deadline) => break,
                 () = sleep(delay) => {
-                    (overdue, delay) = (true, if is_gateway { 2 * delay } else { delay });
+                    (overdue, delay) = (true, if is_gateway && asked % 2 == 0 { 2 * delay } else { delay });
                     continue;
                 }
             };

@@ -13,10 +13,12 @@ pub struct Latency {
 }
 
 impl Latency {
+    /// Starts from one measurement, or a guess.
     pub fn new(first: Duration) -> Self {
         Self { mean: first, deviation: first / 2 }
     }
 
+    /// Takes another in.
     pub fn note(&mut self, taken: Duration) {
         self.deviation = (3 * self.deviation + self.mean.abs_diff(taken)) / 4;
         self.mean = (7 * self.mean + taken) / 8;

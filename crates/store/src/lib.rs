@@ -48,7 +48,8 @@ mod tls;
 
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};
+pub use latency::Latency;
 pub use log::{Log, Tail};
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;
-pub use store::Store;
+pub use store::{ReadBack, Store};

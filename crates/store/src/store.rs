@@ -16,6 +16,15 @@ use crate::settings::Settings;
 use crate::site::Site;
 use crate::{Error, InitOptions, Log, Result};
 
+/// When an object may be needed. Making sure that it can be read at once takes a second call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ReadBack {
+    /// A job may have to wait for it.
+    Soon,
+    /// It can do without being read for two minutes, should a server fail just after taking it.
+    Later,
+}
+
 /// A cluster's objects, log and keys. Clones share their connections.
 #[derive(Clone)]
 pub struct Store(pub(crate) Arc<Parts>);
@@ -58,11 +67,11 @@ impl Store {
         self.0.objects.put(name, chunks).await
     }
 
-    /// Like [`Store::put`], but cheaper, for a caller that records the name which it returns. That is `name`,
-    /// a dot and a random number. After a fault of the server the object may take two minutes to become readable.
-    pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>) -> Result<String> {
+    /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
+    /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
+    pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
         self.0.guard.may_write()?;
-        self.0.objects.put_unique(name, chunks).await
+        self.0.objects.put_unique(name, chunks, read_back).await
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.

@@ -7,14 +7,15 @@ use kahn_network::ProcessId;
 use kahn_protocol::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
 use kahn_protocol::limits::{HEARTBEAT, IDLE_HEARTBEAT, LEADER_DOUBT, STALL};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, Time};
+use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 
 use crate::io::{Io, Link, Reply, Request, Requests, Ticket};
 use crate::latency::Latency;
 
-/// The least time between appends, and between looks for what clients have appended.
+/// The least time between appends.
 const APPEND_GAP: Time = 5 * MILLISECOND;
-const READ_GAP: Time = 25 * MILLISECOND;
+/// An append finds what clients have appended. If none follows within this, the log is watched.
+const WATCH_AFTER: Time = 25 * MILLISECOND;
 /// Changes that nothing waits for are gathered for four times what the log takes to answer, up to this.
 const LONGEST_GAP: Time = 100 * MILLISECOND;
 /// A longer record would go to the object store, whose stalls would then look like the leader's death.
@@ -91,6 +92,7 @@ impl Commits {
 enum Purpose {
     Append(Record, Vec<(RunId, OnCommit)>),
     Read,
+    Watch,
     Compact,
     Chapter(String, JobChange),
 }
@@ -177,7 +179,9 @@ impl Log {
             return retry_at;
         }
         let gap = (4 * self.latency.mean()).clamp(APPEND_GAP, LONGEST_GAP);
-        let read_at = self.read_at + READ_GAP.max(2 * gap);
+        let is_watch = |purpose: &Purpose| matches!(purpose, Purpose::Watch);
+        let is_watching = self.requests.pending().any(|(purpose, ..)| is_watch(purpose));
+        let watch_at = if is_watching { NEVER } else { self.read_at + WATCH_AFTER.max(2 * gap) };
         let append_at = self.appended_at
             + match &self.commits {
                 Commits { is_urgent: true, .. } => APPEND_GAP,
@@ -193,11 +197,15 @@ impl Log {
             self.bytes_since_compaction += bytes.len();
             self.requests.ask(io, Request::Append { index, record: bytes }, Purpose::Append(record, actions));
             self.appended_at = io.now;
-        } else if self.state == State::MustRead || io.now >= read_at {
+        } else if self.state == State::MustRead {
             self.requests.ask(io, Request::ReadLog { from: index }, Purpose::Read);
+        } else if io.now >= watch_at {
+            self.requests.ask(io, Request::WatchLog { from: index }, Purpose::Watch);
+            return append_at.min(retry_at);
         } else {
-            return append_at.min(read_at).min(retry_at);
+            return append_at.min(watch_at).min(retry_at);
         }
+        self.requests.cancel(io, is_watch);
         self.state = State::Busy(io.now);
         retry_at
     }
@@ -231,7 +239,8 @@ impl Log {
                 (self.state, self.appended_at) =
                     (State::MustRead, self.appended_at.saturating_sub(APPEND_GAP));
             }
-            (Purpose::Read, Reply::Tail(tail)) => {
+            (Purpose::Read | Purpose::Watch, Reply::Tail(tail)) => {
+                self.read_at = io.now;
                 if let Err(error) = self.ledger.catch_up(&tail) {
                     tracing::error!("{error:#}");
                     self.state = State::Broken;

@@ -3,6 +3,7 @@
 
 mod access;
 mod outbox;
+mod pacing;
 mod pack;
 mod restore;
 mod upload;
@@ -235,7 +236,7 @@ impl Worker {
         }
         let Some(run) = self.runs.get_mut(&id) else { return };
         match (purpose, reply, &mut run.phase) {
-            (Purpose::Upload(sent), ..) => run.uploads.confirm(&sent),
+            (Purpose::Upload(sent), reply, _) => run.uploads.confirm(&sent, reply),
             (Purpose::Fetch(fetch), reply, Phase::Restoring(restore)) => {
                 if let Err(error) = restore.deliver(io, id, &self.budget, fetch, reply) {
                     run.outbox.push(News::Unreadable(format!("{error:#}")));

@@ -15,19 +15,17 @@ use kahn_protocol::ledger::{
     Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
 use kahn_protocol::plan::WorkerPlan;
-use kahn_protocol::time::{MILLISECOND, NEVER, Time};
+use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
+use super::pacing::Pacing;
 use super::pack::Pack;
 use super::{Purpose, RunRequests};
-use crate::io::{Io, Request};
+use crate::io::{Io, Reply, Request, Stored};
 
 const LARGEST_OBJECT: u64 = 16 << 20;
+/// Of objects that are not full. So many full ones fit in the memory that is set aside for them.
 const MOST_IN_FLIGHT: usize = 4;
-/// A store takes only about 100 puts a second, whatever the number of workers. But output must be on its way
-/// within a second.
-const GAP_PER_WORKER: Time = 10 * MILLISECOND;
-const LONGEST_GAP: Time = 750 * MILLISECOND;
 
 /// An object on its way to the store.
 pub(super) struct Sent {
@@ -38,6 +36,7 @@ pub(super) struct Sent {
 struct Upload {
     number: u64,
     is_durable: bool,
+    /// Until it is durable, this has no place in the store.
     news: Option<News>,
 }
 
@@ -60,13 +59,12 @@ pub(super) struct Uploads {
     run: RunId,
     worker: u32,
     shards: usize,
-    /// An object is sent once it is this large, and output also once this long has passed since the last.
+    /// An object is sent once it is this large, and output also when it is due.
     object_bytes: u64,
-    output_gap: Time,
+    pacing: Pacing,
     output: BTreeMap<ProcessId, (Segment, Pack)>,
     output_charged: u64,
     ended: Vec<(ProcessId, SinkPosition, Ending)>,
-    output_due: Time,
     wave: Option<Wave>,
     /// The saved tokens of the last part that was finished, and of the last that was committed.
     finished: (u64, Vec<PieceEntry>),
@@ -83,11 +81,10 @@ impl Uploads {
             worker: plan.index,
             shards: plan.shards.len(),
             object_bytes: (staging_limit / MOST_IN_FLIGHT as u64).min(LARGEST_OBJECT),
-            output_gap: (plan.workers.len().max(2) as Time * GAP_PER_WORKER).min(LONGEST_GAP),
+            pacing: Pacing::new(&plan.workers, plan.index),
             output: BTreeMap::new(),
             output_charged: 0,
             ended: vec![],
-            output_due: 0,
             wave: None,
             finished: (0, vec![]),
             committed: BTreeMap::new(),
@@ -144,9 +141,8 @@ impl Uploads {
         piece: &Piece,
         staged: Staged,
     ) {
-        let object = self.checkpoint_object();
         if let Some(wave) = self.wave(wave) {
-            let extent = wave.write(object, piece.encode());
+            let extent = wave.write(piece.encode());
             wave.pack.charge(staged);
             wave.entries.push(PieceEntry { process, tokens, extent });
         }
@@ -168,17 +164,37 @@ impl Uploads {
         }
     }
 
-    pub fn confirm(&mut self, sent: &Sent) {
-        self.in_order
-            .iter_mut()
-            .filter(|upload| upload.number == sent.number)
-            .for_each(|upload| upload.is_durable = true);
+    pub fn confirm(&mut self, sent: &Sent, reply: Reply) {
+        let Some(upload) = self.in_order.iter_mut().find(|upload| upload.number == sent.number) else {
+            return;
+        };
+        upload.is_durable = true;
+        match (&mut upload.news, reply) {
+            (Some(News::Output(Some(output), _)), Reply::Stored(Stored { object, start })) => {
+                (output.object, output.start) = (object, start);
+            }
+            (Some(News::Part(part)), Reply::Stored(Stored { object, start })) => {
+                let manifest = &mut part.manifest;
+                (manifest.object, manifest.range) = (object, start..start + manifest.range.end);
+                checkpoint::locate(&mut part.pieces, manifest);
+                let extents = part.pieces.iter().map(|entry| &entry.extent).chain([&*manifest]);
+                let objects = BTreeSet::from_iter(extents.map(|extent| &extent.object));
+                part.objects = objects.into_iter().cloned().collect();
+            }
+            (None, Reply::Done) => {}
+            _ => unreachable!("a reply fits its request"),
+        }
     }
 
     /// What the leader may now be told.
     pub fn take_news(&mut self) -> impl Iterator<Item = News> {
-        std::iter::from_fn(|| self.in_order.pop_front_if(|upload| upload.is_durable))
-            .filter_map(|upload| upload.news)
+        let durable = std::iter::from_fn(|| self.in_order.pop_front_if(|upload| upload.is_durable));
+        durable.filter_map(|upload| upload.news).inspect(|news| {
+            if let News::Part(part) = news {
+                let tokens = part.pieces.iter().filter(|entry| entry.tokens.is_some());
+                self.finished = (part.wave, tokens.cloned().collect());
+            }
+        })
     }
 
     /// The sinks whose output is on its way.
@@ -199,17 +215,23 @@ impl Uploads {
         let is_wave_done = self.wave.as_ref().is_some_and(|wave| wave.unfinished_shards == 0);
         let is_wave_due = is_wave_done || self.wave.as_ref().is_some_and(|wave| is_full(wave.pack.charged));
         let has_output = !self.output.is_empty() || !self.ended.is_empty();
-        // Output that doesn't fill an object waits for the last, so a slow store gets fewer puts and not more.
-        let is_output = |upload: &Upload| !upload.is_durable && matches!(upload.news, Some(News::Output(..)));
-        let may_send = in_flight < MOST_IN_FLIGHT && !self.in_order.iter().any(is_output);
-        let is_time = may_send && (io.now >= self.output_due || !self.ended.is_empty());
-        if has_output && (is_wave_done || is_time || is_full(self.output_charged)) {
+        let is_output =
+            |upload: &&Upload| !upload.is_durable && matches!(upload.news, Some(News::Output(..)));
+        let outputs_in_flight = self.in_order.iter().filter(is_output).count();
+        let due = match in_flight {
+            MOST_IN_FLIGHT.. => NEVER,
+            _ if !self.ended.is_empty() && outputs_in_flight == 0 => io.now,
+            _ => self.pacing.due(outputs_in_flight),
+        };
+        if has_output && (is_wave_done || io.now >= due || is_full(self.output_charged)) {
             self.send_output(io, run, requests);
         }
-        if is_wave_due {
+        if is_wave_done {
+            self.send_part(io, run, requests);
+        } else if is_wave_due {
             self.send_pieces(io, run, requests);
         }
-        if self.output.is_empty() || !may_send { NEVER } else { self.output_due }
+        if self.output.is_empty() && self.ended.is_empty() { NEVER } else { due }
     }
 
     fn send_output(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
@@ -218,43 +240,51 @@ impl Uploads {
             segments.push(segment);
             pack.append(bytes);
         }
-        (self.output_charged, self.output_due) = (0, io.now + self.output_gap);
-        let object = output_object(&self.output_folder, self.worker, io.number());
-        let output = (!segments.is_empty()).then(|| SavedObject { object: object.clone(), segments });
+        self.output_charged = 0;
+        self.pacing.note_sent(io);
+        let output =
+            (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments });
         let news = News::Output(output, std::mem::take(&mut self.ended));
-        self.put(io, run, requests, (object, pack), Some(news));
+        let name = output_object(&self.output_folder, self.worker, io.number());
+        let gathering = self.pacing.gather_output(self.output_folder.clone(), pack.len);
+        let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering };
+        self.put(io, run, requests, pack, request, Some(news));
     }
 
+    /// These keep the name that they are given, so that the manifest need not wait for them.
     fn send_pieces(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
-        let object = self.checkpoint_object();
         let Some(wave) = &mut self.wave else { return };
-        let news = (wave.unfinished_shards == 0).then(|| {
-            let manifest = wave.write(object.clone(), vec![checkpoint::encode(&wave.entries)]);
-            let extents = wave.entries.iter().map(|entry| &entry.extent).chain([&manifest]);
-            let objects =
-                BTreeSet::from_iter(extents.map(|extent| &extent.object)).into_iter().cloned().collect();
-            self.finished =
-                (wave.number, wave.entries.iter().filter(|entry| entry.tokens.is_some()).cloned().collect());
-            News::Part(Part {
-                wave: wave.number,
-                manifest,
-                pieces: std::mem::take(&mut wave.entries),
-                objects,
-                bytes: wave.bytes,
-                fed: std::mem::take(&mut wave.fed),
-            })
-        });
+        let name = format!(
+            "{}/checkpoints/{}-{}-{}-{}",
+            self.folder, self.run, wave.number, self.worker, wave.objects
+        );
+        for entry in wave.entries.iter_mut().filter(|entry| entry.extent.object.is_empty()) {
+            entry.extent.object = name.clone();
+        }
         wave.objects += 1;
         let pack = std::mem::take(&mut wave.pack);
-        if news.is_some() {
-            self.wave = None;
-        }
-        self.put(io, run, requests, (object, pack), news);
+        self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks }, None);
     }
 
-    fn checkpoint_object(&self) -> String {
-        let (wave, object) = self.wave.as_ref().map_or((0, 0), |wave| (wave.number, wave.objects));
-        format!("{}/checkpoints/{}-{wave}-{}-{object}", self.folder, self.run, self.worker)
+    /// Sends the manifest, followed by the pieces that have not gone yet.
+    fn send_part(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
+        let Some(wave) = self.wave.take() else { return };
+        let (list, mut pack) = (checkpoint::encode(&wave.entries), Pack::default());
+        let part = Part {
+            wave: wave.number,
+            manifest: Extent::whole(String::new(), &list),
+            pieces: wave.entries,
+            objects: vec![],
+            bytes: wave.bytes + list.len() as u64,
+            fed: wave.fed,
+        };
+        pack.push(list);
+        pack.append(wave.pack);
+        let group = format!("{}/checkpoints/{}-{}", self.folder, self.run, wave.number);
+        let name = format!("{group}-{}-{}", self.worker, wave.objects);
+        let gathering = self.pacing.gather_part(group, pack.len);
+        let request = |chunks| Request::PutUnique { name, chunks, is_read_back: true, gathering };
+        self.put(io, run, requests, pack, request, Some(News::Part(part)));
     }
 
     fn put(
@@ -262,29 +292,27 @@ impl Uploads {
         io: &mut Io,
         run: RunId,
         requests: &mut RunRequests,
-        (name, pack): (String, Pack),
+        pack: Pack,
+        request: impl FnOnce(Vec<Bytes>) -> Request,
         news: Option<News>,
     ) {
         let (number, (chunks, charges)) = (io.number(), pack.finish());
         self.in_order.push_back(Upload { number, is_durable: chunks.is_empty(), news });
         if !chunks.is_empty() {
-            requests.ask(
-                io,
-                Request::Put { name, chunks },
-                (run, Purpose::Upload(Sent { number, _charges: charges })),
-            );
+            requests.ask(io, request(chunks), (run, Purpose::Upload(Sent { number, _charges: charges })));
         }
     }
 }
 
 impl Wave {
-    fn write(&mut self, object: String, chunks: Vec<Bytes>) -> Extent {
+    /// The extent has no object until its pack is sent.
+    fn write(&mut self, chunks: Vec<Bytes>) -> Extent {
         let (start, mut crc) = (self.pack.len, crc32fast::Hasher::new());
         for chunk in chunks {
             crc.update(&chunk);
             self.pack.push(chunk);
         }
         self.bytes += self.pack.len - start;
-        Extent { object, range: start..self.pack.len, crc: crc.finalize() }
+        Extent { object: String::new(), range: start..self.pack.len, crc: crc.finalize() }
     }
 }

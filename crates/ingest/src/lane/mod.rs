@@ -9,7 +9,6 @@ mod writing;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
 
 use self::contents::{Batch, Contents};
@@ -19,8 +18,6 @@ use crate::Journal;
 use crate::replica::Replica;
 use crate::spool::Spools;
 use crate::troubles::Troubles;
-
-const DELETES_AT_ONCE: usize = 16;
 
 pub struct Lane {
     store: Store,
@@ -71,8 +68,7 @@ impl Lane {
         let mut names = self.store.list(&self.name).await?;
         let first_kept = format!("{}/{}", self.name, ObjectId::first_name(horizon));
         names.retain(|name| *name < first_kept);
-        let delete = |name: String| async move { self.store.delete(&name).await };
-        stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+        self.store.delete_all(&names).await?;
         *self.collected.lock().expect("no holder panics") = horizon;
         Ok(())
     }

@@ -7,14 +7,11 @@ use std::ops::Range;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::protocol::{Reply, Request};
 use super::roster::is_checkpoints;
 use crate::Journal;
 use crate::wire::LONGEST_PAYLOAD;
-
-const DELETES_AT_ONCE: usize = 8;
 
 /// The calls of a [`Store`](kahn_store::Store), with the objects in `FOLDER/checkpoints/` on the spools that
 /// take checkpoints, if there are enough of them.
@@ -105,7 +102,6 @@ impl Objects<'_> {
         if !objects.is_empty() {
             self.0.spools.ask_all(&Request::Delete(objects)).await?;
         }
-        let delete = |name: String| async move { self.0.store.delete(&name).await };
-        Ok(stream::iter(names).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect().await?)
+        Ok(self.0.store.delete_all(&names).await?)
     }
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
-use kahn_client::ledger::{self, Change, JobChange, Record};
+use kahn_client::ledger::{self, Change, Record};
 use kahn_client::{bad_input, opening_error};
 use kahn_network::ByteSize;
 use kahn_process::Registry;
@@ -44,7 +44,7 @@ pub struct Init {
 /// A record that keeps later runs clear of the numbers, and so of the objects, of those that the log has lost.
 fn record_of_restore() -> Result<Record> {
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
-    let change = Change::Job(String::new(), JobChange::Begin(now.as_millis() as u64));
+    let change = Change::Restore(now.as_millis() as u64);
     Ok(Record { author: 0, time: now.as_secs_f64(), changes: vec![change] })
 }
 

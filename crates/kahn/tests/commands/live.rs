@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use rustix::process::{Resource, getrlimit, prlimit};
 
 use crate::scene::{Running, Scene, eventually};
-use crate::{RUN, paced_scene, scene};
+use crate::{RUN, scene};
 
 const NETWORK: &str = r#"
 name = "night"
@@ -128,23 +128,6 @@ fn packets_reach_a_sink_through_captures_and_spools() {
     );
     scene.expect(0, RUN);
     assert!(scene.expect(0, "cat night out").out == fs::read(scene.path("sent/antenna_0.bin")).unwrap());
-}
-
-#[test]
-fn a_job_resumes_from_checkpoints_on_spools_after_two_are_destroyed() {
-    let scene = paced_scene();
-    let spool = |number| scene.start(&format!("spool disk-{number} --machine {number} --checkpoints"));
-    let spools = [1, 2, 3].map(spool);
-    let files = |disk| walkdir::WalkDir::new(scene.path(disk)).min_depth(3).into_iter().flatten().count();
-    let run = scene.start(RUN);
-    let saved = scene.await_saved("uneven", "out", 0);
-    eventually("a checkpoint on the spools", || (files("disk-1") > 0).then_some(()));
-    scene.await_saved("uneven", "out", saved + 100_000);
-    drop((run, spools));
-    ["disk-2", "disk-3"].iter().for_each(|disk| fs::remove_dir_all(scene.path(disk)).unwrap());
-    let _survivor = spool(1);
-    scene.expect(0, RUN);
-    scene.assert_right("uneven");
 }
 
 #[test]

@@ -111,6 +111,10 @@ impl Ledger {
                 }
                 Change::Remove(_) => {}
                 Change::Emptied(folder) => drop(self.removed.remove(folder)),
+                Change::Restore(run) => {
+                    self.last_run = self.last_run.max(*run);
+                    self.jobs.values_mut().for_each(|job| job.strays.clear());
+                }
                 Change::Job(name, change) => {
                     if let JobChange::Begin(run) = change {
                         self.last_run = self.last_run.max(*run);

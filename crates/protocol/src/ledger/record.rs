@@ -39,6 +39,8 @@ pub enum Change {
     Emptied(String),
     /// A change to the job with this name.
     Job(String, JobChange),
+    /// The log is from a backup. Later runs have higher numbers than this, and output that it has forgotten is kept.
+    Restore(RunId),
 }
 
 /// A change to a job.
@@ -332,11 +334,14 @@ impl SinkPosition {
     }
 }
 
-/// An object that holds output, back to back from its start.
+/// An object that holds output, back to back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedObject {
     /// Its name.
     pub object: String,
+    /// Where this output starts in it. The rest is other workers'.
+    #[serde(default)]
+    pub start: u64,
     /// At most one for each sink.
     pub segments: Vec<Segment>,
 }
@@ -344,7 +349,7 @@ pub struct SavedObject {
 impl SavedObject {
     /// The segments, each with its bytes' place in the object.
     pub fn ranges(&self) -> impl Iterator<Item = (&Segment, Range<u64>)> {
-        self.segments.iter().scan(0, |end, segment| {
+        self.segments.iter().scan(self.start, |end, segment| {
             let start = std::mem::replace(end, *end + segment.to.bytes - segment.from.bytes);
             Some((segment, start..*end))
         })

@@ -14,7 +14,8 @@ use super::RunId;
 pub struct Strays {
     /// The checkpoints whose folders may hold some.
     pub waves: Vec<u64>,
-    /// By worker, the number of its last saved object. A worker's objects are committed in order.
+    /// By worker, the number of its last saved object. A worker's objects are committed in order. One that
+    /// is shared counts as saved once anybody's output in it is.
     last_saved: BTreeMap<u32, u64>,
 }
 
@@ -57,5 +58,5 @@ pub fn output_object(folder: &str, worker: u32, number: u64) -> String {
 
 fn maker(object: &str) -> Option<(u32, u64)> {
     let (worker, number) = object.rsplit_once('/')?.1.split_once('-')?;
-    Some((worker.parse().ok()?, number.parse().ok()?))
+    Some((worker.parse().ok()?, number.split('.').next()?.parse().ok()?))
 }

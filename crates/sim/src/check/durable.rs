@@ -27,7 +27,10 @@ fn read(objects: &Objects, extent: &Extent) -> Bytes {
 }
 
 fn read_manifest(objects: &Objects, extent: &Extent) -> Vec<PieceEntry> {
-    postcard::from_bytes(&read(objects, extent)[1..]).expect("a manifest follows its version")
+    let mut entries: Vec<_> =
+        postcard::from_bytes(&read(objects, extent)[1..]).expect("a manifest follows its version");
+    kahn_protocol::checkpoint::locate(&mut entries, extent);
+    entries
 }
 
 impl Checker<'_> {

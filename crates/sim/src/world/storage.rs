@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::BitOr;
 
 use bytes::Bytes;
-use kahn_core::io::{Input, QUIET_AFTER, Reply, Request, Ticket};
+use kahn_core::io::{Input, QUIET_AFTER, Reply, Request, Stored, Ticket};
 use kahn_protocol::ledger::{self, Ledger, LogTail};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -15,6 +15,10 @@ use crate::spread;
 
 pub(super) struct Storage {
     pub objects: BTreeMap<String, Bytes>,
+    /// By gatherer and group: the object that takes more bytes, and until when.
+    gathered: BTreeMap<(u64, String), (String, Time)>,
+    /// The requests that wait for the next record.
+    watches: Vec<(usize, Ticket, u64)>,
     /// The log is trimmed up to this index.
     snapshot: (u64, Bytes),
     records: Vec<Bytes>,
@@ -25,7 +29,14 @@ pub(super) struct Storage {
 impl Storage {
     pub fn new(index: u64) -> Self {
         let snapshot = (index, ledger::encode(&Ledger { index, ..Ledger::default() }));
-        Self { objects: BTreeMap::new(), snapshot, records: vec![], journal_starts: BTreeMap::new() }
+        Self {
+            objects: BTreeMap::new(),
+            gathered: BTreeMap::new(),
+            watches: vec![],
+            snapshot,
+            records: vec![],
+            journal_starts: BTreeMap::new(),
+        }
     }
 }
 
@@ -38,11 +49,12 @@ impl World<'_> {
     /// Sends a request on its way. One that fails may take effect before its sender is told, after, or never.
     pub(super) fn request(&mut self, worker: usize, ticket: Ticket, request: Request) {
         self.worker(worker).tickets.insert(ticket);
-        let is_for_log =
-            matches!(request, Request::ReadLog { .. } | Request::Append { .. } | Request::Compact { .. });
+        let is_for_log = request.is_for_log();
         let machine = self.worker(worker).machine;
         let reachable_at = self.mishaps.storage_reachable_at(machine, is_for_log).max(self.now);
-        if let Request::Put { name, .. } | Request::ReadJournal { folder: name, .. } = &request
+        if let Request::Put { name, .. }
+        | Request::PutUnique { name, .. }
+        | Request::ReadJournal { folder: name, .. } = &request
             && self.mishaps.is_store_alone
             && name.starts_with("jobs/")
             && !name.contains("/chapters/")
@@ -102,6 +114,11 @@ impl World<'_> {
                     }
                 }
             }
+            Request::WatchLog { from }
+                if from > self.storage.snapshot.0 + self.storage.records.len() as u64 =>
+            {
+                return self.storage.watches.extend(ticket.map(|ticket| (worker, ticket, from)));
+            }
             request => Ok(self.carry_out_on_storage(worker, request)),
         };
         if let Some(ticket) = ticket {
@@ -111,7 +128,7 @@ impl World<'_> {
     }
 
     fn carry_out_on_storage(&mut self, worker: usize, request: Request) -> Reply {
-        let Storage { objects, snapshot, records, journal_starts } = &mut self.storage;
+        let Storage { objects, gathered, snapshot, records, journal_starts, .. } = &mut self.storage;
         let position = |index: u64| index.checked_sub(snapshot.0 + 1).map(|position| position as usize);
         match request {
             Request::Put { name, chunks } => {
@@ -121,6 +138,20 @@ impl World<'_> {
                     "the object {name} is overwritten"
                 );
                 objects.insert(name, bytes);
+            }
+            // An object that grows stands for one that is put whole, a little later.
+            Request::PutUnique { name, chunks, gathering, .. } => {
+                let mut object = format!("{name}.{:x}", self.random.u64(..));
+                gathered.retain(|_, (_, until)| self.now <= *until);
+                if let Some(gathering) = gathering {
+                    let open = gathered.entry((gathering.by.id, gathering.group));
+                    object = open.or_insert((object, self.now + gathering.window)).0.clone();
+                }
+                let bytes = objects.entry(object.clone()).or_default();
+                let start = bytes.len() as u64;
+                *bytes = [std::slice::from_ref(bytes), &chunks].concat().concat().into();
+                self.tally.add("puts that share an object", (start > 0).into());
+                return Reply::Stored(Stored { object, start });
             }
             Request::Get { name, range } => {
                 let range = range.start as usize..range.end as usize;
@@ -139,7 +170,7 @@ impl World<'_> {
                     objects.remove(&name);
                 }
             }
-            Request::ReadLog { from } => {
+            Request::ReadLog { from } | Request::WatchLog { from } => {
                 let records = records[position(from).unwrap_or(0)..].to_vec();
                 return Reply::Tail(LogTail {
                     snapshot: position(from).is_none().then(|| snapshot.clone()),
@@ -178,6 +209,11 @@ impl World<'_> {
     pub(super) fn append(&mut self, record: Bytes) -> bool {
         self.note_in_digest(crc32fast::hash(&record).into());
         self.storage.records.push(record.clone());
+        for (worker, ticket, from) in std::mem::take(&mut self.storage.watches) {
+            if self.workers[worker].as_ref().is_some_and(|worker| worker.tickets.contains(&ticket)) {
+                self.request(worker, ticket, Request::ReadLog { from });
+            }
+        }
         trace!(self.trace, self.now, "LOG {:.2000}", String::from_utf8_lossy(&record));
         let read = |checker: &mut Checker| checker.read_record(self.now, &record, &self.storage.objects);
         self.checkers.iter_mut().map(read).fold(false, BitOr::bitor)

@@ -25,7 +25,7 @@ use crate::guard::{Guard, went_back};
 use crate::{Error, Result};
 
 /// How often a log that cannot be watched is read.
-const POLL: Duration = Duration::from_millis(10);
+const POLL: Duration = Duration::from_millis(20);
 
 /// Durable records, numbered from 1 without gaps, whose oldest can be folded into a snapshot.
 #[derive(Clone)]

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::errors::passing;
 use super::{Objects, timeouts};
 use crate::error::Kind;
-use crate::{Error, Result, files, s3};
+use crate::{Error, ReadBack, Result, files, s3};
 
 /// Large objects are seldom read soon, and pages that are used again cost less than new ones.
 const UNCACHED_BYTES: usize = 1 << 20;
@@ -42,7 +42,7 @@ impl Objects {
     }
 
     /// Returns the name that the object got: `name`, a dot, and a random number.
-    pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>) -> Result<String> {
+    pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
         let fresh_name = || format!("{name}.{:08x}", fastrand::u32(..));
         if self.directory.is_some() {
             let name = fresh_name();
@@ -56,7 +56,13 @@ impl Objects {
             let (name, payload, options) = (fresh_name(), payload.clone(), options.clone());
             let (key, _) = self.locate(&name).expect("its start is a valid name");
             tried.lock().expect("no holder panics").push((name.clone(), key.clone()));
-            async move { ObjectStore::put_opts(server, &key, payload, options).await.map(|_| name) }
+            async move {
+                ObjectStore::put_opts(server, &key, payload, options).await?;
+                if read_back == ReadBack::Soon {
+                    confirm_readable(server, &key).await?;
+                }
+                Ok(name)
+            }
         };
         let winner = self.call(&place, timeouts, attempt).await?;
         let tried = tried.into_inner().expect("no holder panics");
@@ -73,7 +79,7 @@ impl Objects {
 
     async fn put_copy(&self, path: &Path, place: &str, chunks: Vec<Bytes>, is_unused: bool) -> Result<()> {
         let payload = PutPayload::from_iter(chunks);
-        let timeouts = timeouts("put and confirm", payload.content_length() as u64);
+        let timeouts = timeouts("put", payload.content_length() as u64);
         if let Some(file) = self.local_path(path) {
             self.call(place, timeouts, |server| server.put(path, payload.clone())).await?;
             if payload.content_length() >= UNCACHED_BYTES {

@@ -118,16 +118,16 @@ async fn a_late_call_is_overtaken_soon_however_many_were_before() {
     assert_eq!(timed_call(&servers, &[20]).await, (1, 20));
     for _ in 0..10 {
         assert_eq!(timed_call(&servers, &[25_000, 20]).await, (2, 270));
-        assert_eq!(timed_call(&servers, &[25_000, 25_000, 25_000, 20]).await, (4, 1770));
+        assert_eq!(timed_call(&servers, &[25_000, 25_000, 25_000, 20]).await, (4, 1020));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_is_slow_throughout_soon_gets_each_call_once() {
-    for (slow, attempts_then) in [(5000, 1), (60_000, 2)] {
+    for (slow, attempts_then) in [(5000, 1), (60_000, 3)] {
         let servers = Endpoints::new(vec![(); 4], Role::Gateway);
         timed_call(&servers, &[20]).await;
-        assert_eq!(timed_call(&servers, &[slow]).await.0, 5);
+        assert_eq!(timed_call(&servers, &[slow]).await.0, 6);
         assert_eq!(timed_call(&servers, &[slow]).await.0, attempts_then);
     }
 }

@@ -44,8 +44,8 @@ async fn objects_come_back_whole_and_in_part(fixture: Fixture) {
 
 async fn a_unique_put_never_takes_a_used_name(fixture: Fixture) {
     let store = &fixture.store;
-    let first = store.put_unique("jobs/x/1-2", vec!["first".into()]).await.unwrap();
-    let second = store.put_unique("jobs/x/1-2", vec!["second".into()]).await.unwrap();
+    let first = store.put_unique("jobs/x/1-2", vec!["first".into()], crate::ReadBack::Soon).await.unwrap();
+    let second = store.put_unique("jobs/x/1-2", vec!["second".into()], crate::ReadBack::Later).await.unwrap();
     assert!(first.starts_with("jobs/x/1-2."));
     assert_eq!([store.get(&first).await.unwrap(), store.get(&second).await.unwrap()], ["first", "second"]);
 }

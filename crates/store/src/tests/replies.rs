@@ -98,7 +98,8 @@ async fn a_put_names_its_bucket_and_checksum_and_outlasts_a_server_that_is_slow_
         client.write_all(b"HTTP/1.1 200 OK\r\netag: \"1\"\r\ncontent-length: 0\r\n\r\n").await.unwrap();
         (String::from_utf8_lossy(&request[..head]).into_owned(), client)
     };
-    let (name, (head, _client)) = tokio::join!(bucket.put_unique("a", vec![vec![0; LENGTH].into()]), serve);
+    let (name, (head, _client)) =
+        tokio::join!(bucket.put_unique("a", vec![vec![0; LENGTH].into()], crate::ReadBack::Later), serve);
     assert!(head.starts_with(&format!("PUT /bucket/{} ", name.unwrap())), "{head}");
     assert!(head.contains("content-md5: LHq4Wokyg+mMkx6VEa3Rgg==\r\n"), "{head}");
 }

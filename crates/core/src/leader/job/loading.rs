@@ -104,8 +104,8 @@ impl Loader {
         let Some(bytes) = self.reads.take_answer(scope.io, ticket, result) else { return Ok(None) };
         let memory = self.memory.take().expect("memory is reserved before reading");
         let graph = if scope.job.submission.graph.is_none() || self.must_resolve {
-            Network::from_json(str::from_utf8(&bytes?)?)?.resolve(&scope.own.registry)?
-        } else if let Some(graph) = bytes.ok().and_then(|bytes| graph::decode(&bytes)) {
+            Network::from_json(str::from_utf8(&bytes?.1)?)?.resolve(&scope.own.registry)?
+        } else if let Some(graph) = bytes.ok().and_then(|(_, bytes)| graph::decode(&bytes)) {
             graph
         } else {
             scope.members.leading.remove(scope.name);

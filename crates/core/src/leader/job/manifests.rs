@@ -102,9 +102,10 @@ impl Manifests {
             {
                 scope.commit(RunChange::Checkpoint(merged));
             }
-        } else if let Some(bytes) = self.reads.take_answer(scope.io, ticket, result) {
-            let bytes = bytes?;
-            let (entries, layout) = checkpoint::decode::<Vec<PieceEntry>>(&bytes)?;
+        } else if let Some(read) = self.reads.take_answer(scope.io, ticket, result) {
+            let (extent, bytes) = read?;
+            let (mut entries, layout) = checkpoint::decode::<Vec<PieceEntry>>(&bytes)?;
+            checkpoint::locate(&mut entries, &extent);
             self.known.1.extend(entries);
             if !layout.is_empty() {
                 self.layout = Some(postcard::from_bytes(layout)?);

@@ -34,10 +34,10 @@ impl Reads {
         io: &Io,
         ticket: Ticket,
         result: Result<Reply, String>,
-    ) -> Option<Result<Bytes>> {
+    ) -> Option<Result<(Extent, Bytes)>> {
         let verified = |(extent, reply): (Extent, Reply)| {
             let Reply::Bytes(bytes) = reply else { bail!("the object {} is missing", extent.object) };
-            extent.verify(&bytes).map(|()| bytes)
+            extent.verify(&bytes).map(|()| (extent, bytes))
         };
         self.0.answer(io, ticket, result).map(verified)
     }

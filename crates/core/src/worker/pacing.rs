@@ -1,0 +1,57 @@
+//! When a worker sends output that doesn't fill an object, and who gathers its small objects with others'.
+
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+
+use crate::io::{Gathering, Io, LARGEST_GATHERED};
+
+/// Each is a line in the log, so a job's workers share this rate.
+const OUTPUTS_PER_SECOND: Time = 100;
+/// Output must be on its way within a second, its gatherer's window included.
+const LONGEST_GAP: Time = 750 * MILLISECOND;
+/// More would make a gatherer's share of the traffic a burden to its own processes.
+const WORKERS_PER_GATHERER: usize = 50;
+
+pub(super) struct Pacing {
+    gap: Time,
+    gatherer: Option<Contact>,
+    next: Time,
+}
+
+impl Pacing {
+    pub fn new(workers: &[Contact], index: u32) -> Self {
+        // Neighbours tend to have like sinks, so they are dealt to different gatherers.
+        let gatherers = workers.len().div_ceil(WORKERS_PER_GATHERER);
+        Self {
+            gap: (workers.len().max(2) as Time * SECOND / OUTPUTS_PER_SECOND).min(LONGEST_GAP),
+            gatherer: (workers.len() > 1).then(|| workers[workers.len() - 1 - index as usize % gatherers]),
+            next: 0,
+        }
+    }
+
+    /// Each put under way after the first adds a gap, so a slow store gets fewer and not more.
+    pub fn due(&self, in_flight: usize) -> Time {
+        self.next + in_flight.saturating_sub(1) as Time * self.gap
+    }
+
+    /// The next is due at a multiple of the gap by the date, so that all workers' output reaches its gatherer at
+    /// once. If their dates differ, it is only gathered less well.
+    pub fn note_sent(&mut self, io: &Io) {
+        let wait = self.gap - (io.unix * SECOND as f64) as Time % self.gap;
+        // A timer may fire just before the date reaches the multiple.
+        self.next = io.now + if wait < self.gap / 8 { wait + self.gap } else { wait };
+    }
+
+    pub fn gather_output(&self, group: String, bytes: u64) -> Option<Gathering> {
+        self.gather(group, bytes, self.gap / 8)
+    }
+
+    /// A checkpoint's parts come further apart, and nobody reads them soon.
+    pub fn gather_part(&self, group: String, bytes: u64) -> Option<Gathering> {
+        self.gather(group, bytes, self.gap / 2)
+    }
+
+    fn gather(&self, group: String, bytes: u64, window: Time) -> Option<Gathering> {
+        self.gatherer.filter(|_| bytes <= LARGEST_GATHERED).map(|by| Gathering { by, group, window })
+    }
+}

@@ -1,0 +1,134 @@
+//! Offering bytes to another worker's gatherer, and doing without one that fails or is late.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use kahn_core::io::Stored;
+use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::plan::Contact;
+use kahn_store::Latency;
+use kahn_transport::{Credentials, Stream};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, timeout};
+
+use super::{Answer, Offer};
+use crate::wire::{self, Greeting};
+
+/// It leaves the gatherer time to overtake its own slow put.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// Longer than a put may take.
+const GIVE_UP: Duration = Duration::from_secs(60);
+/// How long a gatherer that failed gets no offer.
+const SUSPICION: Duration = Duration::from_secs(10);
+const FORGET_AFTER: Duration = Duration::from_secs(300);
+
+pub(super) struct Offers {
+    credentials: Credentials,
+    gatherers: Mutex<HashMap<WorkerId, Arc<Remote>>>,
+}
+
+/// What is known of one gatherer.
+struct Remote(Mutex<Standing>);
+
+struct Standing {
+    idle: Vec<Stream>,
+    /// Of its answers, less their windows.
+    latency: Latency,
+    suspect_until: Instant,
+    used_at: Instant,
+}
+
+impl Offers {
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, gatherers: Mutex::default() }
+    }
+
+    /// `alone` is begun only if the gatherer fails or is late. Then the first to succeed counts.
+    pub async fn make(
+        &self,
+        to: Contact,
+        offer: Offer,
+        chunks: Vec<Bytes>,
+        alone: impl Future<Output = Result<Stored>>,
+    ) -> Result<Stored> {
+        let remote = self.remote(to.id);
+        if Instant::now() < remote.standing().suspect_until {
+            return alone.await;
+        }
+        let limit = offer.window + remote.standing().latency.limit().max(LEAST_WAIT);
+        // It outlives this call, since its outcome tells whether the gatherer is back.
+        let gathered = tokio::spawn(remote.clone().offer(to, self.credentials.clone(), offer, chunks));
+        let mut gathered = pin!(async { gathered.await.ok().flatten() });
+        match timeout(limit, &mut gathered).await {
+            Ok(Some(stored)) => Ok(stored),
+            Ok(None) => alone.await,
+            Err(_) => {
+                remote.standing().suspect_until = Instant::now() + GIVE_UP;
+                tokio::select! {
+                    Some(stored) = gathered => Ok(stored),
+                    stored = alone => stored,
+                }
+            }
+        }
+    }
+
+    fn remote(&self, id: WorkerId) -> Arc<Remote> {
+        let (mut gatherers, now) = (self.gatherers.lock().expect("no holder panics"), Instant::now());
+        gatherers.retain(|_, remote| now < remote.standing().used_at + FORGET_AFTER);
+        let remote = gatherers.entry(id).or_insert_with(|| {
+            let latency = Latency::new(LEAST_WAIT / 2);
+            Arc::new(Remote(Mutex::new(Standing { idle: vec![], latency, suspect_until: now, used_at: now })))
+        });
+        remote.standing().used_at = now;
+        remote.clone()
+    }
+}
+
+impl Remote {
+    async fn offer(
+        self: Arc<Self>,
+        to: Contact,
+        credentials: Credentials,
+        offer: Offer,
+        chunks: Vec<Bytes>,
+    ) -> Option<Stored> {
+        let (asked_at, idle) = (Instant::now(), self.standing().idle.pop());
+        let exchange = async {
+            let mut stream = match idle {
+                Some(stream) => stream,
+                None => wire::connect(to, &credentials, Greeting::Offers).await?,
+            };
+            let mut frame = vec![];
+            wire::encode(&mut frame, &offer);
+            // One write, as packets cost more than a copy.
+            chunks.into_iter().for_each(|chunk| frame.extend_from_slice(&chunk));
+            stream.write_all(&std::mem::take(&mut frame)).await?;
+            stream.flush().await?;
+            let stored = wire::read::<Answer>(&mut stream).await?.map_err(anyhow::Error::msg)?;
+            anyhow::Ok((stream, stored))
+        };
+        let outcome = timeout(GIVE_UP, exchange).await.unwrap_or_else(|late| Err(late.into()));
+        let (mut standing, now) = (self.standing(), Instant::now());
+        match outcome {
+            Ok((stream, stored)) => {
+                standing.idle.push(stream);
+                standing.latency.note((now - asked_at).saturating_sub(offer.window));
+                standing.suspect_until = now;
+                Some(stored)
+            }
+            Err(error) => {
+                tracing::debug!("worker {} gathers no objects: {error:#}", to.address);
+                (standing.idle, standing.suspect_until) = (vec![], now + SUSPICION);
+                None
+            }
+        }
+    }
+
+    fn standing(&self) -> MutexGuard<'_, Standing> {
+        self.0.lock().expect("no holder panics")
+    }
+}
