@@ -24,3 +24,10 @@ Once a second such a queue gains up to three times its share, until its slack is
 limits the rate, that traffic is its share over the lap, so it rises for any lap under three seconds, and stops when the rate does. All of it
 comes from the discretionary part of the budget, shared in proportion to the wishes, so the half that backlogs are promised is untouched.
 Slack is not saved in checkpoints, and is the first thing that a queue gives up.
+
+## Windows
+
+A channel between shards is also limited by its window, for which the writer's worker pays. The writer cannot tell a short window from a slow
+reader: credit is issued when the queue has drained by half, so a reader that is far behind also looks as if it kept up. So the writer doubles a
+window that has held it up, the reader's share follows only if the reader is waiting for input, and the writer doubles again only once it has.
+Behind a slow reader that wastes one step.

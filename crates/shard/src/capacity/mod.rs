@@ -7,17 +7,17 @@ mod slack;
 
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
-use kahn_protocol::budget::{Account, Budget, Claim};
+use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use self::growth::{Need, Room};
 use self::slack::Meter;
 use crate::channels::{Channels, Far};
-use crate::index::{ProcessIndex, QueueIndex};
+use crate::index::QueueIndex;
 use crate::message::Report;
 use crate::outbox::Outbox;
-use crate::processes::{Processes, Wait};
+use crate::processes::Processes;
 
 /// A grown queue is reviewed this often, and half as often after each time that shrinking it was a mistake.
 const DECAY_PERIOD: Time = 10 * SECOND;
@@ -304,27 +304,48 @@ impl Capacity {
             let (peak, grant) = (channels.take_peak(index), &mut self.grants[index]);
             grant.meter.read(channels.queue(index).written_weight(), elapsed);
             grant.peak = grant.peak.max(peak);
-            let end = &channels[index];
-            if grant.stated == 0 && slack::is_underused(idle, elapsed) && is_tight(index, channels, processes)
+            if let Some(wish) = slack::wish(index, channels, processes, grant.meter, grant.slack)
+                && grant.stated == 0
+                && slack::is_underused(idle, elapsed)
             {
                 grant.was_tight = true;
-                wishes
-                    .push((index, grant.meter.wish(end.share, grant.slack, end.footprint.sizes.heaviest())));
+                wishes.push((index, wish));
             }
             self.decay(now, channels, index);
         }
         // Half is left for the worker's other shards, and for the next review.
         slack::share_out(&mut wishes, self.budget().room_for(Claim::Unclaimed) / 2);
-        raised.extend(wishes.into_iter().filter_map(|(index, more)| self.add_slack(channels, index, more)));
+        wishes.retain(|&(index, more)| self.add_slack(channels, index, more));
+        raised.extend(wishes.into_iter().map(|(index, _)| index));
         raised
     }
 
-    fn add_slack(&mut self, channels: &mut Channels, index: QueueIndex, more: u64) -> Option<QueueIndex> {
-        let share = channels[index].share + more;
-        let is_added = more > 0
-            && !self.budget().is_short()
-            && self.set_share(channels, index, share, Some(Claim::Unclaimed));
-        is_added.then(|| self.grants[index].slack += more).map(|()| index)
+    /// Returns whether the queue's share has risen.
+    fn add_slack(&mut self, channels: &mut Channels, index: QueueIndex, more: u64) -> bool {
+        if more == 0 || self.budget().is_short() {
+            return false;
+        }
+        if matches!(channels[index].far, Far::Reader(_)) {
+            self.widen_window(channels, index, more);
+            return false;
+        }
+        let is_added = self.set_share(channels, index, channels[index].share + more, Some(Claim::Unclaimed));
+        self.grants[index].slack += if is_added { more } else { 0 };
+        is_added
+    }
+
+    /// Tokens in flight wait in the writer's memory for its socket. A window never shrinks, so some of the
+    /// discretionary part is left for queues.
+    fn widen_window(&mut self, channels: &mut Channels, index: QueueIndex, more: u64) {
+        let (end, budget) = (&channels[index], self.budget());
+        let window = end.window().expect("the reader has given credit");
+        let cost = end.footprint.memory(window + more) - end.footprint.memory(window);
+        if budget.room_for(Claim::Unclaimed) > discretionary(budget.limit()) / 4
+            && self.account.try_claim(cost, Claim::Unclaimed)
+        {
+            self.account.note_granted(0, cost);
+            channels.raise_window(index, window + more);
+        }
     }
 
     /// Shrinks a grown queue that has stayed nearly empty, or that is full only because its writer is the
@@ -352,17 +373,4 @@ impl Grant {
     fn watch_from(&mut self, now: Time) {
         (self.reviewed_at, self.peak, self.was_tight) = (now, 0, false);
     }
-}
-
-/// Whether a queue is full while its reader waits for another.
-fn is_tight(index: QueueIndex, channels: &Channels, processes: &Processes) -> bool {
-    let end = &channels[index];
-    let is_full = match end.far {
-        // Credit goes back in lumps, so the writer may be waiting long before the queue is full.
-        Far::Writer(_) => 2 * channels.queue(index).weight() > end.share,
-        _ => channels.is_overfull(index),
-    };
-    let waits_elsewhere =
-        |reader: ProcessIndex| matches!(processes[reader].wait, Wait::Read(awaited) if awaited != index);
-    end.on_cycle && !end.closed && is_full && end.reader.is_some_and(waits_elsewhere)
 }

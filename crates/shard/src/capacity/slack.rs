@@ -3,8 +3,15 @@
 //! A cycle of queues carries its spare capacity once in each lap, so one that has only just enough is slow. Such a
 //! queue is *tight*: it fills up while its reader waits for some other input, on a thread with nothing to do. Behind
 //! plain backpressure the reader is busy or waits to write, so those queues get no slack.
+//!
+//! A channel between shards is also held back by its window. The writer widens that, and the reader's share follows
+//! if the reader is waiting for input. Until it has, the window is widened no further.
 
 use kahn_protocol::time::{SECOND, Time};
+
+use crate::channels::{Channels, Far};
+use crate::index::QueueIndex;
+use crate::processes::{Processes, Wait};
 
 /// A queue gets room for no more than this much of its traffic, which covers a lap on the slowest network tried.
 const HORIZON: Time = 3 * SECOND;
@@ -35,9 +42,36 @@ impl Meter {
     }
 
     /// How much more to give a tight queue that has `slack` in its `share`.
-    pub fn wish(self, share: u64, slack: u64, token: u64) -> u64 {
+    fn rise(self, share: u64, slack: u64, token: u64) -> u64 {
         self.in_horizon.saturating_sub(slack).min(share.max(token).saturating_mul(STEEPEST_RISE - 1))
     }
+}
+
+/// If a queue holds its job back, how much more slack or window it could use.
+pub(super) fn wish(
+    index: QueueIndex,
+    channels: &mut Channels,
+    processes: &Processes,
+    meter: Meter,
+    slack: u64,
+) -> Option<u64> {
+    if matches!(channels[index].far, Far::Reader(_)) {
+        let (is_short, end) = (channels.take_short_of_window(index), &channels[index]);
+        let window = end.window().filter(|&window| is_short && end.far_share() >= window)?;
+        return Some(meter.in_horizon.saturating_sub(window).min(window));
+    }
+    let end = &channels[index];
+    let Wait::Read(awaited) = processes[end.reader.filter(|_| !end.closed)?].wait else { return None };
+    let is_full = match end.far {
+        // Credit goes back in lumps, so the writer may be waiting long before the queue is full.
+        Far::Writer(_) => 2 * channels.queue(index).weight() > end.share,
+        _ => channels.is_overfull(index),
+    };
+    let rise = meter.rise(end.share, slack, end.footprint.sizes.heaviest());
+    if end.on_cycle && is_full && awaited != index {
+        return Some(rise);
+    }
+    end.window().filter(|&window| window > end.share).map(|window| rise.min(window - end.share))
 }
 
 /// Whether a thread had time to spare.
@@ -67,7 +101,7 @@ mod tests {
             rates.push(top_rate.min((share as f64 / lap) as u64));
             written += rates[rates.len() - 1];
             meter.read(written, SECOND);
-            slack += meter.wish(share, slack, 1024);
+            slack += meter.rise(share, slack, 1024);
         }
         assert_eq!((rates[4], slack), (top_rate, 3 * top_rate));
     }

@@ -5,6 +5,7 @@ use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::plan::Place;
 use kahn_protocol::time::Time;
 
+use super::sending::Outbound;
 use super::{Channels, Far};
 use crate::flush::Urgency;
 use crate::index::QueueIndex;
@@ -98,9 +99,16 @@ impl Channels {
             if end.closed || queue.ending().is_some() {
                 continue;
             }
-            let Far::Writer(inbound) = &mut end.far else {
-                self.ask_journal(index, outbox);
-                continue;
+            let inbound = match &mut end.far {
+                Far::Writer(inbound) => inbound,
+                &mut Far::Reader(Outbound { window, .. }) => {
+                    self.tell(index, ChannelMessage::Window(window), outbox);
+                    continue;
+                }
+                _ => {
+                    self.ask_journal(index, outbox);
+                    continue;
+                }
             };
             if outbox.held.last_held(index).is_none() {
                 inbound.sent = inbound.issued;

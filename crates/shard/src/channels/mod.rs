@@ -122,7 +122,6 @@ impl End {
 
     /// The most weight that may be in flight, if the channel goes between shards. A writer's end knows it from
     /// the first credit on.
-    #[allow(dead_code)]
     pub fn window(&self) -> Option<u64> {
         match &self.far {
             Far::Writer(inbound) => Some(inbound.window),

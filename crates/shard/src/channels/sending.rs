@@ -57,18 +57,15 @@ impl Channels {
         }
     }
 
-    /// Lets more weight be in flight. The writer's worker must have the memory for it.
-    #[allow(dead_code)]
-    pub fn raise_window(&mut self, index: QueueIndex, window: u64, outbox: &mut Outbox) {
-        let outbound = self.outbound(index);
-        if window > outbound.window {
-            outbound.window = window;
-            self.tell(index, ChannelMessage::Window(window), outbox);
-        }
+    /// Lets more weight be in flight. The writer's worker must have the memory for it. The reader is told when
+    /// credit is next issued.
+    pub fn raise_window(&mut self, index: QueueIndex, window: u64) {
+        let before = std::mem::replace(&mut self.outbound(index).window, window);
+        assert!(window > before, "a window only rises");
+        self.owed_credit.push(index);
     }
 
     /// Whether a writer's end has been held up by its window, or made to write early, since the last call.
-    #[allow(dead_code)]
     pub fn take_short_of_window(&mut self, index: QueueIndex) -> bool {
         std::mem::take(&mut self.outbound(index).is_short_of_window)
     }
