@@ -3,6 +3,8 @@
 Figures are from one 32-core virtual machine with one ext4 disk, while other work kept its load at 60 to 120.
 Nothing was measured between machines. Options that are marked as argued were not built.
 
+Spools have since given way to [holders on the workers](holders.md), and the clock described here to [another](antennas-clock.md).
+
 ## Who commits
 
 Input must go on with no worker up, so a feeder commits for itself, by appending to a linearizable log.

@@ -19,6 +19,8 @@ const SPREAD: Duration = Duration::from_millis(900);
 const RECENT: Duration = Duration::from_millis(500);
 /// When every antenna is silent, the clock stands for this long and then runs on by itself.
 const COAST_AFTER: Duration = Duration::from_secs(2);
+/// It stands again after this long, so that an array which is off for days fills no disk with gaps.
+const COAST_FOR: Duration = Duration::from_secs(3600);
 const DATE_WITHIN: Duration = Duration::from_secs(2);
 const MOST_RIVALS: usize = 4;
 
@@ -220,7 +222,8 @@ impl Clock {
 
     /// Unknown until the antennas have been heard for a moment.
     pub fn time(&self, now: Duration) -> Option<u64> {
-        Some(self.believed.as_ref()?.running(self.rate, now.saturating_sub(COAST_AFTER)))
+        let believed = self.believed.as_ref()?;
+        Some(believed.running(self.rate, now.saturating_sub(COAST_AFTER).min(believed.heard_at + COAST_FOR)))
     }
 
     /// The earliest frame of the time that was first believed.

@@ -217,7 +217,7 @@ impl<W: World> Holder<W> {
         let held = state.shelves.values().filter(|shelf| shelf.over.is_some() || is_held(shelf)).count();
         HolderStatus {
             capacity_bytes: capacity - space::reserve(capacity),
-            kept_bytes: state.space.kept_bytes(state.plan.keep),
+            kept_bytes: state.space.kept_bytes(capacity, state.plan.keep),
             bytes_per_second: held as u64 * state.block_bytes() * 1000 / BLOCK_TIME.as_millis() as u64,
             stations: state.shelves.iter().map(|(&station, shelf)| (station, status(shelf))).collect(),
         }

@@ -75,7 +75,7 @@ pub struct Holder<W> {
 }
 
 impl<W: World> Holder<W> {
-    /// `found` is what the disk has. Drafts that wait for the disk may take `memory` bytes.
+    /// `found` is what the disk has. Drafts that wait for the disk may take `memory` bytes, and so may its index.
     pub fn new(
         world: W,
         address: SocketAddr,
@@ -83,7 +83,7 @@ impl<W: World> Holder<W> {
         plan: Plan,
         found: impl IntoIterator<Item = (Label, Place)>,
     ) -> Self {
-        let mut state = State { plan: plan.clone(), shelves: BTreeMap::new(), space: Space::default() };
+        let mut state = State { plan: plan.clone(), shelves: BTreeMap::new(), space: Space::new(memory) };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         let (me, started) = (Member { address, process: world.random() }, Instant::now());
         let (wants_sync, has_new_station) = Default::default();

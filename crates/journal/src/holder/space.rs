@@ -21,11 +21,14 @@ const SEALS_WAIT: Duration = Duration::from_millis(15);
 const UNFIT_FOR: Duration = Duration::from_secs(10);
 /// About what an entry takes beyond its bytes.
 const ENTRY_BYTES: u64 = 64;
+/// About what an entry takes in memory.
+const INDEX_BYTES: u64 = 72;
 const MOST_RESERVED_BYTES: u64 = 1 << 30;
 
 #[derive(Default)]
 struct Segment {
     bytes: u64,
+    entries: u64,
     newest: Block,
 }
 
@@ -34,6 +37,8 @@ struct Segment {
 pub struct Space {
     segments: BTreeMap<u32, Segment>,
     written_bytes: u64,
+    entries: u64,
+    most_entries: u64,
     pub unwritten_bytes: u64,
     queue: Vec<(Label, Bytes)>,
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
@@ -41,6 +46,20 @@ pub struct Space {
 }
 
 impl Space {
+    /// The index of the entries may take this much memory.
+    pub fn new(memory: u64) -> Self {
+        Self { most_entries: (memory / INDEX_BYTES).max(1), ..Self::default() }
+    }
+
+    /// How much of the capacity some entries use up. A full index counts as a full disk.
+    fn share(&self, capacity: u64, bytes: u64, entries: u64) -> u64 {
+        bytes.max((capacity as f64 * entries as f64 / self.most_entries as f64) as u64)
+    }
+
+    fn free_bytes(&self, capacity: u64) -> u64 {
+        capacity.saturating_sub(self.share(capacity, self.written_bytes + self.unwritten_bytes, self.entries))
+    }
+
     pub fn push(&mut self, label: Label, bytes: Bytes) {
         self.unwritten_bytes += bytes.len() as u64;
         self.queue.push((label, bytes));
@@ -48,15 +67,20 @@ impl Space {
 
     /// Whether there is room without the reserve, which is kept for the blocks that a job needs next.
     pub fn has_room(&self, capacity: u64) -> bool {
-        self.written_bytes + self.unwritten_bytes + reserve(capacity) <= capacity
+        self.free_bytes(capacity) >= reserve(capacity)
     }
 
     pub fn is_fit(&self) -> bool {
         self.failed_at.is_none_or(|at| at.elapsed() > UNFIT_FOR)
     }
 
-    pub fn kept_bytes(&self, keep: Block) -> u64 {
-        self.segments.values().filter(|segment| segment.is_kept(keep)).map(|segment| segment.bytes).sum()
+    pub fn kept_bytes(&self, capacity: u64, keep: Block) -> u64 {
+        let kept = || self.segments.values().filter(|segment| segment.is_kept(keep));
+        self.share(
+            capacity,
+            kept().map(|segment| segment.bytes).sum(),
+            kept().map(|segment| segment.entries).sum(),
+        )
     }
 }
 
@@ -76,6 +100,8 @@ impl State {
         let (segment, bytes) =
             (self.space.segments.entry(place.segment).or_default(), ENTRY_BYTES + u64::from(place.length));
         (segment.bytes, segment.newest) = (segment.bytes + bytes, segment.newest.max(label.block));
+        segment.entries += 1;
+        self.space.entries += 1;
         self.space.written_bytes += bytes;
         self.shelves.entry(label.station).or_default().add_written(label, place);
     }
@@ -135,10 +161,11 @@ impl<W: World> Holder<W> {
         loop {
             let number = {
                 let State { space, shelves, plan } = &mut *self.lock();
-                let is_short = !space.has_room(capacity - reserve(capacity));
+                let is_short = space.free_bytes(capacity) < 2 * reserve(capacity);
                 let mut spent = space.segments.extract_if(.., |_, segment| !segment.is_kept(plan.keep));
                 let Some((number, segment)) = is_short.then(|| spent.next()).flatten() else { return };
                 space.written_bytes -= segment.bytes;
+                space.entries -= segment.entries;
                 shelves.values_mut().for_each(|shelf| shelf.free(number, segment.newest));
                 number
             };

@@ -78,7 +78,9 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
     for draft in drafts {
         let key = (process, draft.station, draft.over - 1);
         let gaps = draft.content.as_ref().map(|content| content.digest.gaps.clone());
-        sim.lock().machines[machine].dropped_draft = false;
+        // Frames of a block that the machine drafted before it restarted have come too late.
+        let is_late = gaps.is_some() && sim.lock().machines[machine].has_written(key.1, key.2);
+        sim.lock().machines[machine].dropped_draft = is_late;
         holder.hear(draft);
         let mut state = sim.lock();
         if !state.machines[machine].dropped_draft {
@@ -173,36 +175,39 @@ fn a_seed_replays() {
     (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
 }
 
+/// The search for a seed that catches a bug starts at the one that did last.
 macro_rules! is_caught {
-    ($($test:ident: $bug:ident,)*) => {$(
+    ($($test:ident: $bug:ident $seed:literal,)*) => {$(
         #[test]
         fn $test() {
             PLANTED.set(Some(Bug::$bug));
-            let caught = (0..3000).find_map(|seed| Some((seed, run(seed).err()?)));
-            println!("{:?}: {:?}", Bug::$bug, caught.expect("some seed catches it"));
+            let caught = ($seed..$seed + 3000).find_map(|seed| Some((seed, run(seed).err()?)));
+            let (seed, broken) = caught.expect("some seed catches it");
+            println!("{:?}: seed {seed}, {broken:?}", PLANTED.take());
+            run(seed).expect("the seed breaks nothing without the bug");
         }
     )*};
 }
 
 is_caught! {
-    an_owner_that_asks_only_itself: AskAll,
-    an_owner_that_trusts_only_its_own_clock: AllClocks,
-    a_holder_that_compares_no_checksum: Checksum,
-    holders_that_do_not_sync: SyncAll,
-    records_that_are_not_synced: SyncRecord,
-    one_place_for_all_epochs: KeepEpochsApart,
-    a_release_before_all_have_synced: AllThree,
-    a_restarted_process_that_stays_in_its_epoch: Named,
-    a_listing_without_a_fence: Fence,
-    a_tail_beyond_a_hole: FirstHole,
-    a_tail_that_is_not_copied: CopyTail,
-    an_append_that_ignores_a_race: Compare,
-    believing_a_restarted_holder: Witness,
-    waiting_for_destroyed_holders: GiveUp,
-    ignoring_the_mark: Mark,
-    reading_any_epoch: EpochFromLog,
-    a_replaced_holder_that_deletes: KeepOnLeaving,
-    freeing_what_is_kept: NoOverwrite,
-    a_disk_without_a_reserve: Reserve,
-    history_that_is_not_copied: Recopy,
+    an_owner_that_asks_only_itself: AskAll 0,
+    an_owner_that_trusts_only_its_own_clock: AllClocks 2,
+    a_holder_that_compares_no_checksum: Checksum 0,
+    holders_that_do_not_sync: SyncAll 0,
+    records_that_are_not_synced: SyncRecord 0,
+    one_place_for_all_epochs: KeepEpochsApart 1107,
+    a_release_before_all_have_synced: AllThree 8,
+    a_restarted_process_that_stays_in_its_epoch: Named 0,
+    a_listing_without_a_fence: Fence 46,
+    a_tail_beyond_a_hole: FirstHole 2,
+    a_tail_that_is_not_copied: CopyTail 57,
+    an_append_that_ignores_a_race: Compare 6,
+    believing_a_restarted_holder: Witness 14,
+    waiting_for_destroyed_holders: GiveUp 0,
+    ignoring_the_mark: Mark 139,
+    reading_any_epoch: EpochFromLog 63,
+    a_replaced_holder_that_deletes: KeepOnLeaving 1,
+    freeing_what_is_kept: NoOverwrite 3,
+    a_disk_without_a_reserve: Reserve 3,
+    history_that_is_not_copied: Recopy 20,
 }

@@ -52,6 +52,14 @@ pub struct Machine {
     pub dropped_draft: bool,
 }
 
+impl Machine {
+    pub fn has_written(&self, station: Station, block: Block) -> bool {
+        let is_it =
+            |it: &Stored| (it.label.station, it.label.block) == (station, block) && !it.bytes.is_empty();
+        self.disk.values().rev().take(64).any(is_it)
+    }
+}
+
 /// A moment at which a fault does the most harm.
 pub type Trigger = fn(&Sim, usize);
 
@@ -120,7 +128,7 @@ impl Sim {
         let node =
             Node { sim: self.clone(), index, capacity: machine.capacity, first_draw: Some(process).into() };
         drop(state);
-        let holder = Arc::new(Holder::new(node, address(index), 1 << 20, plan, found));
+        let holder = Arc::new(Holder::new(node, address(index), 1 << 24, plan, found));
         let running = holder.clone();
         let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
         let machine = &mut self.lock().machines[index];

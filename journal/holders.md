@@ -1,0 +1,61 @@
+# Holding antennas' samples on the workers
+
+The array is 1,200 antennas at 5 MB/s, which cannot resend. With captures and spools that took over a thousand daemons, each byte crossed the
+network once more than it had to, and 120 antennas collapsed on 40 workers. Now each antenna sends to three workers, which write what they hear. In the
+usual case no sample crosses the network again until the pipeline sends it.
+
+The rules come from a model that was checked beforehand. This records where the code departs from it, and why. Options marked as argued were not built.
+
+## The shape
+
+| choice | alternatives (argued) |
+| --- | --- |
+| **The rules are `async` functions over one trait** for the network, the log and the disk | A state machine with an enum of actions, as in `core`. A change of epoch is six dependent steps with retries, which is 60 lines as a function. The simulation runs it on a paused clock, and a seed replays exactly |
+| **Each antenna has its own holders and its own log** | One epoch for a machine's three antennas needs a third of the messages. But those are about 230 small ones a second for a machine that takes 45 MB/s, and a dead machine's nine antennas can now go to nine spares. One log for all would have 400 machines race for 1,200 appends at dusk |
+| **A block is a tenth of a second** | The pipeline's 512 KiB would save no copy, since a job starts on a second and the journal outlives jobs. At a low rate it would last seconds |
+| **A listener writes whole drafts, named by their checksum**, and a seal only names one | Writing frames and then sealed blocks doubles the disk's traffic. Writing only sealed blocks loses what is heard while a holder is being replaced. Here a block is written once unless it needs repair, and "never rewritten" holds by construction |
+| **The owner works in rounds**: ask all three, join, wait for three syncs | A sliding window would overlap rounds. But a round takes up to 8 blocks, so a slow disk only makes batches larger, and the window needs no code |
+| **A long silence is one epoch** | Sealing twelve hours of gap after a day's power cut would take 54,000 rounds |
+
+A draft waits up to 0.2 s for its seal, and a seal 15 ms for other owners' seals, so one sync mostly covers a machine's block. Frames that were heard
+in the last half second before all three lose power are therefore lost. They were never released, and the outage is a gap anyway.
+
+## Departures from the model
+
+- **The tail needs no trim point.** Each seal says how far its epoch had been released, and the tail is the first hole after the highest such number. So each disk frees
+  at its own pace. Only the blocks between the two are copied.
+- **The mark is what checkpoints have used**, which the log already had, and not what each save has. Logging 1,200 positions with every save would cost more than the saves. Output that was
+  saved after the last checkpoint is guarded by the check of replayed output, which fails the job if it differs. This matters only when all three holders have restarted and all three disks are bad.
+- **No run is ended by a change in doubt.** A source never reads a block twice in one run, and a source on a holder has died with it.
+- **A full disk always takes a tail**, so the owner need not stop at a reach, and blocks are sealed at once. With two listeners that is what makes the third copy.
+- **A listener that knows no time after 3 s has no say in gaps.** Otherwise one that hears nothing would stall its antennas for good.
+
+## The simulation
+
+Each seed has 3 to 6 machines and two antennas with 2 or 3 listeners. Frames are lost, late or different, some clocks are fast, and the antennas fall silent for 16 s. Two storms
+restart machines, cut power with torn writes, cut links, slow disks, and destroy two machines or give them old disks, some of it just after a seal, a fence or an append. A fifth of the
+seeds have disks that fill, and a fifth harm any number of machines. A job checks that no block changes, that kept blocks can be read again, that no drafted frame is a gap, and that reading goes on.
+
+2,000 seeds break nothing. Of the model's 25 planted bugs, 21 apply, as 20 switches, and each is caught:
+
+| first seed that catches it | bugs |
+| --- | --- |
+| under 10 | `AskAll`, `AllClocks`, `Checksum`, `SyncAll`, `SyncRecord`, `AllThree`, `NamedHolder` with `NamedOwner`, `FirstHole`, `Compare`, `GiveUp`, `KeepOnLeaving`, `NoOverwrite`, `Reserve` |
+| under 100 | `Witness`, `Recopy`, `Fence`, `CopyTail`, `EpochFromLog` |
+| 139, and 1,107 | `Mark`, `KeepEpochsApart` |
+
+`Frozen` cannot be planted, since a version is named by its checksum, and `Window`, `Reach` and `EndRun` are gone for the reasons above.
+
+It found two real bugs in the first 200 seeds:
+
+- A torn write kept a seal and lost its samples. The holder listed the block, nobody could supply it, and a block that had never been released was lost for good. A seal now counts only with its samples.
+- A holder restarted between being chosen and being asked what it had heard. Its new life answered for the old one, and the epoch skipped a block that the old one had.
+
+It missed `GiveUp` at first, because destroyed machines always came back empty after 12 s. Now the job must first catch up without them.
+
+One check was wrong: a machine that restarted within a block drafted that block twice, and the second draft's frames counted as heard in time. They had come after that machine had closed the block.
+
+## Found by arithmetic
+
+The clock runs on through silence, so that a dead array gives gaps and not a stall. Over a day that is 7.8 million records on a machine with nine antennas, which fill memory long before the disk. The clock now
+stands again after an hour, and the index has a budget of its own.
