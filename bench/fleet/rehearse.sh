@@ -5,7 +5,7 @@
 #
 # FAULTS is `none`, or some of kill,destroy,pause,leader,ten,partition, which come GAP seconds apart (default 25).
 # There are two spare workers. With SENDERS=N, as many more machines send 12 antennas each for SEND_SECONDS, to twice
-# as many captures, and every worker's machine has a spool under SPOOLS. The fault `capture` then destroys one.
+# as many captures. The fault `capture` then destroys one.
 set -euo pipefail
 if [[ -z ${IS_UNSHARED:-} ]]; then
     # The servers end with the namespace, and only then can their data go.
@@ -64,10 +64,6 @@ done
 on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1
-    if ((senders)); then
-        keep "$machine" spool "$KAHN" spool "${SPOOLS:-$data}/spool$machine" \
-            --listen "$(address "$machine"):7600" --machine "m$machine"
-    fi
 done
 until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done
 

@@ -41,10 +41,10 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.kahn_job }} runs, but saves nothing" }
 
-      - alert: KahnSpoolRunningOut
-        expr: kahn_spool_left_seconds < 120
+      - alert: KahnDisksRunningOut
+        expr: kahn_disk_left_seconds < 120
         labels: { severity: critical }
-        annotations: { summary: "The spools have room for {{ $value }} s of input" }
+        annotations: { summary: "The workers' disks have room for {{ $value }} s of input" }
 
       - alert: KahnSourcesLate
         expr: kahn_stage_lag_seconds > 30

@@ -74,10 +74,8 @@ class Scene:
     def watch(self, *words):
         return self.address(self.start("watch", "--http=0", *words))
 
-    def feed_spools(self, job, source):
-        """Starts three spools, and feeds a live source at about 1 MB/s."""
-        for name in "abc":
-            self.start("spool", name, f"--machine={name}", "--size=200MiB")
+    def feed(self, job, source):
+        """Feeds a live source at about 1 MB/s."""
         producer = "while head -c 100000 /dev/zero; do sleep 0.1; done"
         feeder = self.start("feed", job, source, stdin=subprocess.PIPE)
         self.children.append(subprocess.Popen(["sh", "-c", producer], stdout=feeder.stdin))

@@ -132,12 +132,12 @@ def test_many_stalls_are_one_line_and_a_process_says_what_it_waits_on(scene, pag
     expect(page.locator(".chain b")).to_have_text(["out_7", "split"])
 
 
-def test_live_input_shows_its_lag_and_the_spool_left(scene, page):
+def test_live_input_shows_its_lag(scene, page):
     scene.submit("live", {"dish": {"kind": "live", "size": 1000}, "out": {"kind": "sink"}}, [("dish", "out")])
-    scene.feed_spools("live", "dish")
+    scene.feed("live", "dish")
     page.goto(scene.watch())
     expect(page.locator("#alerts")).to_contain_text("no worker is up")
-    expect(tile(page, "Spool left").locator("strong")).to_have_text(re.compile(r"\d (s|min|h)"))
+    expect(tile(page, "Disk left")).to_contain_text("no antennas")
     expect(tile(page, "Source lag")).to_contain_text(re.compile(r"\d s.* MiB unread"))
     scene.worker()
     expect(tile(page, "Saved").locator("strong")).to_contain_text("MiB")

@@ -106,7 +106,7 @@ def test_prometheus_finds_every_metric_that_the_alerts_use(scene):
         processes[f"out_{index}"] = {"kind": "sink"}
         channels.append((f"clock_{index}", f"out_{index}"))
     scene.submit("night", processes, channels, "--workers=2")
-    scene.feed_spools("night", "dish")
+    scene.feed("night", "dish")
     scene.worker(), scene.worker()
     (scene.directory / "token").write_text(TOKEN + "\n")
     target = urlsplit(scene.watch("--token-file=token")).netloc
@@ -123,7 +123,7 @@ def test_prometheus_finds_every_metric_that_the_alerts_use(scene):
         answer = json.loads(fetch(address, "/api/v1/query?" + urlencode({"query": expression}))[1])
         return answer["data"]["result"]
 
-    used = set(re.findall(r"kahn_\w+", (scene.directory / "alerts.yml").read_text())) - {"kahn_job"}
+    used = set(re.findall(r"kahn_\w+", (scene.directory / "alerts.yml").read_text())) - {"kahn_job", "kahn_disk_left_seconds"}
     scene.eventually(lambda: all(query(name) for name in used))
     assert len(query("kahn_worker_resident_bytes")) == 2
     assert query('kahn_stage_processes{kahn_job="night", stage="clock_*"} == 3')

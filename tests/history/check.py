@@ -34,7 +34,7 @@ def recorder_for(options: argparse.Namespace, store: str) -> Recorder:
 def local(options: argparse.Namespace) -> int:
     """Run a cluster in network namespaces, inject faults, record and judge. Needs root and nftables."""
     hosts.isolate()
-    layout = Layout(options.workers, options.minio, options.disks, options.spools, options.clocks)
+    layout = Layout(options.workers, options.minio, options.disks, options.clocks)
     cluster = Cluster(options.kahn, options.folder, layout)
     recorder = recorder_for(options, cluster.store)
     with ThreadPoolExecutor() as pool:
@@ -44,7 +44,7 @@ def local(options: argparse.Namespace) -> int:
     for worker in cluster.workers:
         worker.kill()
     recorder.read_everything()
-    for server in cluster.etcd + cluster.minio + cluster.spools:
+    for server in cluster.etcd + cluster.minio:
         server.kill()
     for disk in cluster.disks.values():
         disk.cut_power()
@@ -103,7 +103,6 @@ def main() -> int:
                 "--minio", type=int, default=0, choices=[0, 1, 4], help="servers, beside etcd; 0: a directory"
             )
             add("--disks", action="store_true", help="put those on loop devices, and cut their power too")
-            add("--spools", action="store_true", help="give each worker's host a spool on a loop device")
             add("--clocks", action="store_true", help="make workers' clocks jump, with libfaketime")
             add("--faults", nargs="+", default=[], help="only these kinds, from historian/faults.py")
         if action is trial:

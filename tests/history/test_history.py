@@ -17,13 +17,10 @@ RUNS = {
     "etcd_and_s3": "--seed 2 --minio 1 --faults kill_all isolate_leader kill_etcd kill_store cut_store",
     "four_minio_on_disks": "--seed 3 --minio 4 --disks "
     "--faults power_cut_all power_cut_minio power_cut_etcd destroy_minio",
-    "spools_clocks_and_garbage": "--seed 4 --spools --clocks "
-    "--faults destroy_two_spools old_spool_disks power_cut_workers clock_ahead leader_clock_back garbage",
+    "clocks_and_garbage": "--seed 4 --clocks --faults kill_all clock_ahead leader_clock_back garbage",
 }
 NEED_LOOP_DEVICES = {
     "four_minio_on_disks",
-    "spools_clocks_and_garbage",
-    "spools_survive_any_two",
     "directory_survives_power_cuts",
 }
 

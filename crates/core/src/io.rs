@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kahn_network::ProcessId;
+use kahn_process::engine::Batch;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::{LogTail, RunId};
 use kahn_protocol::plan::Contact;
@@ -124,10 +125,32 @@ pub enum Reply {
     Tail(LogTail),
     /// Whether this record now has that index.
     Appended(bool),
-    /// Bytes of a live source, and whether they are its last.
-    Fed(Bytes, bool),
+    /// Tokens of a live source, and whether they are its last.
+    Fed(Batch, bool),
     /// The journal answers, and does not have the bytes yet.
     Quiet,
+}
+
+impl Reply {
+    /// Cuts a live source's bytes into tokens. The driver does this, so that the node's thread copies nothing.
+    pub fn fed(pieces: &[Bytes], token_bytes: u64, is_last: bool) -> Self {
+        let (size, mut batch, mut straddling) = (token_bytes as usize, Batch::default(), Vec::new());
+        for piece in pieces {
+            let (end, rest) = piece.split_at(((size - straddling.len()) % size).min(piece.len()));
+            straddling.extend_from_slice(end);
+            if straddling.len() == size {
+                batch.push_bytes(&straddling);
+                straddling.clear();
+            }
+            let mut tokens = rest.chunks_exact(size);
+            tokens.by_ref().for_each(|token| batch.push_bytes(token));
+            straddling.extend_from_slice(tokens.remainder());
+        }
+        if is_last && !straddling.is_empty() {
+            batch.push_bytes(&straddling);
+        }
+        Self::Fed(batch, is_last)
+    }
 }
 
 /// Something for the driver to do.

@@ -1,13 +1,10 @@
-//! Feeds a journal at an antenna station's pace and then flat out, and reads it back. Then writes checkpoints.
+//! Feeds a journal at an antenna station's pace and then flat out, and reads it back.
 //!
-//! `journal_speed STORE [FOLDER]` uses the spools if they are up. They keep only the objects of jobs that
-//! exist, so then give the folder of one that has been submitted, such as `jobs/night-0123456789abcdef`.
+//! `journal_speed STORE [FOLDER]`
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_ingest::{Feed, Journal};
 use kahn_store::Store;
 use tokio::io::AsyncWriteExt;
@@ -42,26 +39,9 @@ async fn main() -> Result<()> {
         offset += bytes.len() as u64;
     }
     println!("read at {:.0} MB/s", total as f64 / 1e6 / start.elapsed().as_secs_f64());
-    checkpoint(&journal, &folder).await?;
     journal
         .trim(&folder, |name| if [&paced, &source].iter().any(|ours| *ours == name) { total } else { 0 })
         .await
-}
-
-/// Writes small parts one at a time, and large ones four at a time, as a worker does.
-async fn checkpoint(journal: &Journal, folder: &str) -> Result<()> {
-    let folder = format!("{folder}/checkpoints");
-    for (bytes, count, at_once) in [(100_000, 100, 1), (16_000_000, 32, 4)] {
-        let names: Vec<_> = (0..count).map(|wave| format!("{folder}/0-{wave}-{bytes}-0")).collect();
-        let (part, start) = (Bytes::from(vec![7; bytes]), Instant::now());
-        let puts = stream::iter(&names).map(|name| journal.objects().put(name, vec![part.clone()]));
-        puts.buffer_unordered(at_once).try_collect::<()>().await?;
-        let each = start.elapsed() / count;
-        let rate = bytes as f64 / 1e6 / each.as_secs_f64();
-        println!("checkpoint parts of {bytes} bytes: one every {each:.1?}, {rate:.0} MB/s");
-        journal.objects().delete(names).await?;
-    }
-    Ok(())
 }
 
 /// Returns how long after it was due each write was acknowledged.

@@ -16,7 +16,6 @@ use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Content, Lane, Piece, Progress, Writer};
 use crate::losses::LossTally;
 use crate::replica::Replica;
-use crate::spool::{Objects, SpoolStatus, Spools};
 use crate::troubles::{Trouble, Troubles};
 
 /// Keeps records, and what a reader holds of them, small.
@@ -32,7 +31,6 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Journal {
     pub(crate) store: Store,
-    pub(crate) spools: Arc<Spools>,
     pub(crate) troubles: Troubles,
     pub(crate) losses: LossTally,
     array: Array,
@@ -44,7 +42,6 @@ impl Journal {
     /// Does no I/O.
     pub fn new(store: Store) -> Self {
         Self {
-            spools: Arc::new(Spools::new(store.clone())),
             array: Array::new(store.clone()),
             store,
             troubles: Troubles::default(),
@@ -112,8 +109,8 @@ impl Journal {
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
     /// of them, and whether they reach the stream's end. An offset less than `least` past that end counts as the end.
     ///
-    /// An offset gives the same bytes to every reader, or an error, which is never final: a server or
-    /// a spool may come back with them. The call may be cancelled and repeated.
+    /// An offset gives the same bytes to every reader, or an error, which is never final: a server
+    /// may come back with them. The call may be cancelled and repeated.
     pub async fn read(
         &self,
         folder: &str,
@@ -215,16 +212,6 @@ impl Journal {
         };
         let trims: Vec<_> = lanes.into_iter().map(trim).collect();
         stream::iter(trims).buffer_unordered(TRIMS_AT_ONCE).try_collect().await
-    }
-
-    /// The store's other objects, through the same connections to the spools.
-    pub fn objects(&self) -> Objects<'_> {
-        Objects(self)
-    }
-
-    /// Asks the cluster's spools, if it has any, for their room.
-    pub async fn spool_status(&self) -> Result<Option<SpoolStatus>> {
-        self.spools.status().await
     }
 
     /// The sources' seats. Those that have none yet share new lanes.

@@ -40,7 +40,7 @@ pub use feed::Feed;
 pub use journal::Journal;
 pub use lane::Progress;
 pub use losses::{LossTally, Losses};
-pub use spool::{Objects, Spool, SpoolStatus};
+pub use spool::{Imported, import_spool};
 use troubles::Complaints;
 pub use troubles::Trouble;
 

@@ -5,19 +5,19 @@ use std::fmt;
 
 use kahn_client::Client;
 use kahn_client::ledger::Job;
-use kahn_ingest::{Journal, Progress, SpoolStatus};
+use kahn_ingest::{DiskStatus, Journal, Progress};
 use kahn_network::{ByteSize, stage_of};
 use serde::Serialize;
 
 use crate::terminal::table;
 
-/// A job's live sources, and the spools behind them.
+/// A job's live sources, and the workers' disks behind them.
 #[derive(Default, Serialize)]
 pub struct JournalStatus {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     live_sources: BTreeMap<String, Progress>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    spools: Option<SpoolStatus>,
+    disks: Option<DiskStatus>,
 }
 
 impl JournalStatus {
@@ -32,10 +32,10 @@ impl JournalStatus {
         if sources.is_empty() {
             return Self::default();
         }
-        match tokio::try_join!(journal.progress(&job.submission.folder), journal.spool_status()) {
-            Ok((mut live_sources, spools)) => {
+        match tokio::try_join!(journal.progress(&job.submission.folder), journal.array().disk_status()) {
+            Ok((mut live_sources, disks)) => {
                 sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
-                Self { live_sources, spools }
+                Self { live_sources, disks: disks.map(|disks| disks.naming_job(client.ledger())) }
             }
             Err(error) => {
                 tracing::warn!("cannot read the journal: {error:#}");
@@ -69,11 +69,17 @@ impl fmt::Display for JournalStatus {
             ]
         });
         write!(formatter, "\n{}", table(["LIVE SOURCE", "DURABLE", "GAPS", "KEPT", "ENDED"], rows))?;
-        let Some(SpoolStatus { up, down, used_bytes, free_bytes, seconds_left }) = self.spools else {
-            return Ok(());
-        };
-        let (used, free) = (ByteSize(used_bytes), ByteSize(free_bytes));
-        let left = seconds_left.map(|seconds| format!(", enough for {seconds} s")).unwrap_or_default();
-        writeln!(formatter, "\nspools   {up} of {} up; {used} used, {free} free{left}", up + down)
+        if let Some(DiskStatus { up, down, kept_bytes, free_bytes, seconds_left, kept_for, .. }) = &self.disks
+        {
+            let (kept, free) = (ByteSize(*kept_bytes), ByteSize(*free_bytes));
+            let keeper = kept_for.as_ref().map(|job| format!(" for job `{job}`")).unwrap_or_default();
+            let left = seconds_left.map(|seconds| format!(", enough for {seconds} s")).unwrap_or_default();
+            writeln!(
+                formatter,
+                "\ndisks    {up} of {} up; {kept} kept{keeper}, {free} free{left}",
+                up + down
+            )?;
+        }
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use kahn_core::io::{Action, Input, Link, Ticket};
+use kahn_ingest::Journal;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
@@ -38,13 +39,14 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn new(
         store: Store,
+        journal: Journal,
         puts: Arc<Puts>,
         bulk: Handle,
         inputs: Inputs,
         lanes: Arc<Lanes>,
         runs: watch::Sender<Runs>,
     ) -> Self {
-        let (credentials, storage) = (store.credentials(), Storage::new(store, puts));
+        let (credentials, storage) = (store.credentials(), Storage::new(store, journal, puts));
         let (links, requests) = Default::default();
         Self { storage, bulk, credentials, inputs, lanes, runs, links, requests, accepted: 0 }
     }

@@ -19,22 +19,23 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn new(store: Store, puts: Arc<Puts>) -> Self {
-        Self { journal: Journal::new(store.clone()), store, puts }
+    pub fn new(store: Store, journal: Journal, puts: Arc<Puts>) -> Self {
+        Self { journal, store, puts }
     }
 
     pub async fn perform(&self, request: Request) -> Result<Reply> {
-        let (objects, log) = (self.journal.objects(), self.store.log());
+        let (objects, log) = (&self.store, self.store.log());
         Ok(match request {
             Request::Put { name, chunks } => objects.put(&name, chunks).await.map(|()| Reply::Done)?,
             Request::PutUnique { name, chunks, is_read_back, gathering } => {
                 Reply::Stored(self.puts.put(name, chunks, is_read_back, gathering).await?)
             }
-            Request::Get { name, range } => {
-                objects.get(&name, range).await?.map_or(Reply::Missing, Reply::Bytes)
-            }
+            Request::Get { name, range } => match objects.get_range(&name, range).await {
+                Err(error) if error.is_not_found() || error.is_corrupt() => Reply::Missing,
+                found => Reply::Bytes(found?),
+            },
             Request::List { prefix } => Reply::Names(objects.list(&prefix).await?),
-            Request::Delete { names } => objects.delete(names).await.map(|()| Reply::Done)?,
+            Request::Delete { names } => objects.delete_all(&names).await.map(|()| Reply::Done)?,
             Request::ReadLog { from } => reply_with(log.read(from).await?),
             Request::WatchLog { from } => {
                 reply_with(log.wait(from, Duration::from_nanos(QUIET_AFTER)).await?)
@@ -44,12 +45,10 @@ impl Storage {
                 log.compact(index, snapshot).await.map(|()| Reply::Done)?
             }
             Request::ReadJournal { folder, source, offset, least, most } => {
-                let (length, patience) = (offset + least, Duration::from_nanos(QUIET_AFTER));
-                if !self.journal.reaches_within(&folder, &source, length, patience).await? {
-                    return Ok(Reply::Quiet);
-                }
-                let (bytes, is_last) = self.journal.read(&folder, &source, offset, least, most).await?;
-                Reply::Fed(bytes, is_last)
+                let patience = Duration::from_nanos(QUIET_AFTER);
+                let read =
+                    self.journal.read_within(&folder, &source, offset, (least, most), patience).await?;
+                read.map_or(Reply::Quiet, |(pieces, is_last)| Reply::fed(&pieces, least, is_last))
             }
             Request::TrimJournal { folder, needed } => {
                 // The next checkpoint tries again, and a job's end need not wait for it.

@@ -36,7 +36,7 @@ pub(crate) async fn connect(
     Ok(stream)
 }
 
-pub(crate) async fn read_greeting(stream: &mut Stream) -> io::Result<Greeting> {
+pub(crate) async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Greeting> {
     match read(stream).await? {
         (PROTOCOL, greeting) => Ok(greeting),
         (other, _) => Err(io::Error::other(format!("it speaks protocol {other}, and this build {PROTOCOL}"))),

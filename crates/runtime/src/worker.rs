@@ -9,11 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kahn_core::io::{Action, Input};
 use kahn_core::{Node, NodeConfig};
+use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::plan::Contact;
 use kahn_store::{Patience, Store};
 use kahn_transport::Listener;
+use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
@@ -42,6 +44,8 @@ pub struct WorkerConfig {
     pub threads: u32,
     /// The most that its resident size may reach.
     pub memory: u64,
+    /// Where it holds antennas' samples, if it does.
+    pub disk: Option<DiskSettings>,
     /// If it is to run one job and no other, that job's folder.
     pub only_job: Option<String>,
 }
@@ -49,7 +53,8 @@ pub struct WorkerConfig {
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
 /// should then exit.
 pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
-    let budget = Arc::new(Budget::for_worker(config.memory, config.threads));
+    let set_aside = config.disk.as_ref().map_or(0, |_| Service::memory(config.memory));
+    let budget = Arc::new(Budget::for_worker(config.memory - set_aside, config.threads));
     memory::configure(config.memory, budget.clone());
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
@@ -87,6 +92,11 @@ async fn serve(
     let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
+    let (journal, addresses) = (Journal::new(store.clone()), (listener.local_addr(), contact.address));
+    let holder = match config.disk.clone() {
+        Some(disk) => Some(Service::start(&journal, disk, addresses, Service::memory(config.memory)).await?),
+        None => None,
+    };
 
     let ((inputs, mut events), clock) = (Inputs::channel(), RealClock::start());
     let peers = |lanes| {
@@ -96,7 +106,7 @@ async fn serve(
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     let (runs, has_runs) = watch::channel(HashMap::new());
     let puts = Arc::new(Puts::new(id, store.clone(), budget.clone()));
-    bulk.spawn(accept(listener, puts.clone(), lanes.peers.clone(), inputs.clone()));
+    bulk.spawn(accept(listener, holder, puts.clone(), lanes.peers.clone(), inputs.clone()));
 
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(terminations, inputs.clone()));
@@ -112,7 +122,7 @@ async fn serve(
         },
         clock.moment(),
     );
-    let mut driver = Driver::new(store.clone(), puts, bulk.clone(), inputs, lanes, runs);
+    let mut driver = Driver::new(store.clone(), journal, puts, bulk.clone(), inputs, lanes, runs);
     let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));
     loop {
         memory::tidy();
@@ -147,7 +157,13 @@ async fn drain_when_terminated(mut signals: Signal, inputs: Inputs) {
     inputs.send(Event::Exit);
 }
 
-async fn accept(listener: Listener, puts: Arc<Puts>, peers: Arc<Peers>, inputs: Inputs) {
+async fn accept(
+    listener: Listener,
+    holder: Option<Service>,
+    puts: Arc<Puts>,
+    peers: Arc<Peers>,
+    inputs: Inputs,
+) {
     loop {
         let mut stream = match listener.accept().await {
             Ok(stream) => stream,
@@ -158,8 +174,14 @@ async fn accept(listener: Listener, puts: Arc<Puts>, peers: Arc<Peers>, inputs: 
             }
         };
         let (puts, peers, inputs) = (puts.clone(), peers.clone(), inputs.clone());
+        let holder = holder.clone();
         tokio::spawn(async move {
-            match wire::read_greeting(&mut stream).await {
+            let Ok(start) = stream.read_u32_le().await else { return };
+            if start == HOLDER_GREETING {
+                return holder.map_or((), |holder| holder.accept(stream));
+            }
+            let greeting = wire::read_greeting(&mut (&start.to_le_bytes()[..]).chain(&mut stream)).await;
+            match greeting {
                 Ok(Greeting::Offers) => _ = puts.gatherer.serve(stream).await,
                 Ok(Greeting::Control) => inputs.send(Event::Accepted(stream)),
                 Ok(Greeting::Shards { from, to, patience }) => peers.accept(stream, from, to, patience).await,

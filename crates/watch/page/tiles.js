@@ -21,7 +21,7 @@ export function showTiles(cluster, job) {
       spark: spark(trend, "source_rate"),
     }),
     tile("Source lag", { ...lag(job, isRunning), spark: spark(trend, "lag_seconds", 1) }),
-    tile("Spool left", spool(cluster.spools)),
+    tile("Disk left", disk(cluster.disks)),
     tile("Queued", {
       value: bytes(queues.length ? sum(queues.map((usage) => usage.queued_bytes)) : null),
       note: queues.length ? `in queues of ${bytes(sum(queues.map((usage) => usage.capacity_bytes)))}` : "",
@@ -67,9 +67,9 @@ function lag(job, isRunning) {
   return { value: duration(seconds), level, note: `${bytes(unread_bytes)} unread${gaps}` };
 }
 
-function spool(spools) {
-  if (!spools) return { value: "–", note: "no spools" };
-  const { up, down, free_bytes, seconds_left } = spools;
+function disk(disks) {
+  if (!disks) return { value: "–", note: "no antennas" };
+  const { up, down, free_bytes, seconds_left } = disks;
   const left = seconds_left ?? Infinity;
   return {
     value: seconds_left == null ? bytes(free_bytes) : duration(seconds_left),

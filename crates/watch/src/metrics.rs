@@ -74,16 +74,16 @@ impl Metrics {
                 });
             }
         }
-        let Some(spools) = cluster.spools else { return };
+        let Some(disks) = &cluster.disks else { return };
         series!(self, [], {
-            "kahn_spools_up", "Spools that answer": spools.up;
-            "kahn_spools_down", "Spools that do not": spools.down;
-            "kahn_spool_used_bytes", "What the spools hold, counting every copy": spools.used_bytes;
-            "kahn_spool_free_bytes", "What more they can take": spools.free_bytes;
+            "kahn_disks_up", "Workers in the map of antennas that answer": disks.up;
+            "kahn_disks_down", "Those that do not": disks.down;
+            "kahn_disk_kept_bytes", "What jobs keep on their disks, counting every copy": disks.kept_bytes;
+            "kahn_disk_free_bytes", "What more they can keep": disks.free_bytes;
         });
-        if let Some(seconds) = spools.seconds_left {
+        if let Some(seconds) = disks.seconds_left {
             series!(self, [], {
-                "kahn_spool_left_seconds", "How long that lasts if the pipeline stands still": seconds;
+                "kahn_disk_left_seconds", "How long the fullest lasts if the pipeline stands still": seconds;
             });
         }
     }

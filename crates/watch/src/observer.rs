@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use kahn_client::{Client, NO_WORKER};
-use kahn_ingest::{Journal, SpoolStatus};
+use kahn_ingest::{DiskStatus, Journal};
 use kahn_protocol::ledger::JobState;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::usage::Usage;
@@ -35,7 +35,7 @@ pub struct Cluster {
     /// The jobs that have not stopped come first, and then the newest.
     pub jobs: Vec<JobSummary>,
     pub workers: Vec<Worker>,
-    pub spools: Option<SpoolStatus>,
+    pub disks: Option<DiskStatus>,
     #[serde(skip)]
     pub leader: Option<Contact>,
     #[serde(skip)]
@@ -129,7 +129,8 @@ impl Observer {
         let leader = if store_trouble.is_some() { self.client.ledger().leader } else { self.client.leader() };
         let overview =
             async { kahn_runtime::overview(self.client.store(), leader.context(NO_WORKER)?).await };
-        let (overview, spools) = tokio::join!(promptly(overview), promptly(self.journal.spool_status()));
+        let (overview, disks) =
+            tokio::join!(promptly(overview), promptly(self.journal.array().disk_status()));
         let (workers, usage, leader_trouble) = match overview {
             Ok(overview) => (overview.workers, overview.jobs, None),
             Err(error) => (vec![], BTreeMap::new(), Some(format!("{error:#}"))),
@@ -149,7 +150,7 @@ impl Observer {
             leader_trouble,
             jobs,
             workers: self.worker_rates.update(workers),
-            spools: spools.ok().flatten(),
+            disks: disks.ok().flatten().map(|disks| disks.naming_job(self.client.ledger())),
             leader,
             usage,
         }

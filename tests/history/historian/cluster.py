@@ -16,7 +16,7 @@ from .hosts import Hosts
 from .record import Writer
 
 WORKER_MEMORY = 256 * 2**20
-WORKER_PORT, SPOOL_PORT = 7400, 7600
+WORKER_PORT = 7400
 
 
 class Server:
@@ -62,7 +62,6 @@ class Layout:
     # With no MinIO servers, the store is a directory.
     minio: int
     disks: bool
-    spools: bool
     clocks: bool
 
 
@@ -75,7 +74,6 @@ class Cluster:
         self.minio: list[Server] = []
         self.disks: dict[str, Disk] = {}
         self.clocks: dict[str, Clock] = {}
-        self.spools: list[Server] = []
         self.store = "s3://kahn/history" if layout.minio else str(self.data / "store")
         if layout.minio:
             hosts = [self.hosts.add(number) for number in (101, 102, 103, *range(111, 111 + layout.minio))]
@@ -90,11 +88,6 @@ class Cluster:
             if layout.clocks:
                 self.clocks[host] = Clock(self.hosts.logs / f"{host}.clock")
                 self.hosts.environments[host] = self.clocks[host].environment
-            if layout.spools:
-                self.disks[host] = Disk(self.data / host)
-                line = [kahn, "spool", str(self.data / host / "spool"), "--store", self.store]
-                line += ["--machine", host]
-                self.spools.append(Server(self.hosts, host, [*line, "--listen", f"{host}:{SPOOL_PORT}"]))
         self.workers = [Worker(self.hosts, host, kahn, self.store, self.record) for host in hosts]
 
     def start_etcd(self, hosts: list[str]) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from random import Random
 
 from . import garbage
-from .cluster import SPOOL_PORT, WORKER_PORT, Cluster, Server
+from .cluster import WORKER_PORT, Cluster, Server
 from .disk import Disk
 from .hosts import CLIENT
 from .limits import RESUME_SECONDS
@@ -54,7 +54,6 @@ class Injector:
     ) -> list[str]:
         """The hosts fall silent, closing no connection, and come back with only what they had synced."""
         hosts = hosts_of(servers)
-        servers = [*servers, *(spool for spool in self.cluster.spools if spool.host in hosts)]
         self.hosts.drop(hosts, self.everyone)
         self.recorder.kill_feeders()
         for server in servers:
@@ -117,7 +116,6 @@ class Injector:
     def send_garbage(self, seconds: float) -> list[str]:
         """It counts as touching no host, so every job must go on."""
         ports = [(worker.host, WORKER_PORT) for worker in self.workers]
-        ports += [(spool.host, SPOOL_PORT) for spool in self.cluster.spools]
         garbage.send(ports, seconds, Random(self.dice.random()))
         return []
 
@@ -147,13 +145,6 @@ class Injector:
                 "clock_back": lambda seconds: self.jump_clocks(self.some(2), seconds, -1),
                 "leader_clock_ahead": lambda seconds: self.jump_clocks(self.leader(), seconds, 1),
                 "leader_clock_back": lambda seconds: self.jump_clocks(self.leader(), seconds, -1),
-            }
-        if self.cluster.spools:
-            # Always the same two, so that no object can lose a third copy before it has been copied again.
-            faults |= {
-                "destroy_two_spools": lambda seconds: self.power_cut(self.workers[:2], seconds, Disk.format),
-                "old_spool_disks": lambda seconds: self.power_cut(self.workers[:2], seconds, Disk.restore),
-                "power_cut_workers": lambda seconds: self.power_cut(self.workers, seconds),
             }
         if self.store:
             faults |= {

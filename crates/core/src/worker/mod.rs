@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kahn_network::ProcessId;
-use kahn_process::engine::Batch;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::budget::{Account, Budget};
 use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
@@ -242,11 +241,7 @@ impl Worker {
                     run.outbox.push(News::Unreadable(format!("{error:#}")));
                 }
             }
-            (Purpose::Journal(thread, hunger), Reply::Fed(bytes, is_last), _) => {
-                let size = hunger.token_bytes as usize;
-                let whole = if is_last { bytes.len() } else { bytes.len() / size * size };
-                let mut batch = Batch::default();
-                bytes[..whole].chunks(size).for_each(|token| batch.push_bytes(token));
+            (Purpose::Journal(thread, hunger), Reply::Fed(batch, is_last), _) => {
                 io.act(Action::Order(id, thread, Order::Fed(hunger.end, batch, is_last)));
             }
             (Purpose::Journal(thread, hunger), Reply::Quiet, _) => {

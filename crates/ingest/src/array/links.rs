@@ -73,7 +73,7 @@ impl Cluster for Links {
             let mut stream = kahn_transport::connect(to, &self.store.credentials()).await?;
             stream.write_u32_le(HOLDER_GREETING).await.map(|()| stream)
         };
-        let (reply, _, stream) = wire::call(self.take_idle(to), connect, &request, &[]).await?;
+        let (reply, stream) = wire::call(self.take_idle(to), connect, &request).await?;
         self.idle.lock().expect("no holder panics").entry(to).or_default().push((Instant::now(), stream));
         Ok(reply)
     }

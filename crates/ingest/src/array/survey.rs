@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use kahn_journal::{Block, Cluster, HolderStatus, Reply, Request, Station, StationStatus};
+use kahn_protocol::ledger::Ledger;
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -30,10 +31,19 @@ pub struct DiskStatus {
     pub free_bytes: u64,
     /// How long the first to fill would last if jobs stood still, while antennas are heard.
     pub seconds_left: Option<u64>,
-    /// The folder of the job that keeps the oldest samples.
+    /// The job that keeps the oldest samples: its folder, until [`DiskStatus::naming_job`].
     pub kept_for: Option<String>,
     /// The Unix second from which every antenna is still held.
     pub held_from: Option<u64>,
+}
+
+impl DiskStatus {
+    /// Puts the name of the job in place of its folder.
+    pub fn naming_job(self, ledger: &Ledger) -> Self {
+        let keeper =
+            ledger.jobs.iter().find(|(_, job)| Some(&job.submission.folder) == self.kept_for.as_ref());
+        Self { kept_for: keeper.map(|(name, _)| name.clone()), ..self }
+    }
 }
 
 impl Array {

@@ -54,9 +54,9 @@ pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<
         let held = received.stream(question.station);
         let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
         let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
-        Ok((first_frames(frames), Vec::new()))
+        Ok(first_frames(frames))
     };
-    wire::serve(listener, move |question, _| std::future::ready(find(question))).await
+    wire::serve(listener, find).await
 }
 
 pub struct Peer {
@@ -76,9 +76,9 @@ impl Peer {
 
     async fn ask(&mut self, station: u16, missing: Vec<Range<u64>>) -> Option<Answer> {
         let question = Question { folder: self.folder.clone(), station, missing };
-        let call = wire::call(self.idle.take(), connect(self.address, &self.credentials), &question, &[]);
+        let call = wire::call(self.idle.take(), connect(self.address, &self.credentials), &question);
         match timeout(ANSWER_WITHIN, call).await.context("it doesn't answer").flatten() {
-            Ok((answer, _, stream)) => {
+            Ok((answer, stream)) => {
                 (self.idle, self.failing) = (Some(stream), None);
                 Some(answer)
             }

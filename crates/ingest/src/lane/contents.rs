@@ -74,7 +74,7 @@ pub struct Stored {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
     pub object: ObjectId,
-    /// The spools that took the object. With none it is in the store.
+    /// The spools on which an earlier version kept the object. It is in the store once one has been imported.
     pub holders: Vec<u64>,
     /// In order of source, then of offset.
     pub parts: Vec<Part>,

@@ -16,12 +16,10 @@ pub use self::contents::{Fingerprint, ObjectId, Progress, beyond};
 pub use self::writing::{Content, Piece, Writer};
 use crate::Journal;
 use crate::replica::Replica;
-use crate::spool::Spools;
 use crate::troubles::Troubles;
 
 pub struct Lane {
     store: Store,
-    spools: Arc<Spools>,
     pub troubles: Troubles,
     /// The name of its log, and the folder of its objects.
     name: String,
@@ -34,11 +32,10 @@ pub struct Lane {
 
 impl Lane {
     pub async fn open(journal: &Journal, name: String) -> Result<Arc<Self>> {
-        let Journal { store, spools, troubles, .. } = journal;
+        let Journal { store, troubles, .. } = journal;
         let contents = Replica::open(store.named_log(&name).await?).await?;
         Ok(Arc::new(Self {
             store: store.clone(),
-            spools: spools.clone(),
             troubles: troubles.clone(),
             name,
             contents,

@@ -117,22 +117,11 @@ impl Lane {
                 bytes.chunks(CHECKED_BYTES as usize).zip(&stored.checksums[first_block as usize..]);
             bytes.len() as u64 == to - from && blocks.all(|(block, &sum)| crc32fast::hash(block) == sum)
         };
-        let spooled = match holders[..] {
-            [] => None,
-            _ => {
-                self.spools.get((&self.name, &object.to_string()), &holders, range.clone(), is_intact).await?
-            }
-        };
-        let bytes = match spooled {
-            Some(bytes) => bytes,
-            // Spools also hand the store what too few of them can hold.
-            None => {
-                let bytes = self.store.look_for_range(&name, range).await;
-                let bytes = bytes.context("no copy of them is within reach")?;
-                ensure!(is_intact(&bytes), "the journal's object {name} is corrupt");
-                bytes
-            }
-        };
+        let bytes = self.store.look_for_range(&name, range).await.context(match holders[..] {
+            [] => "no copy of them is within reach",
+            _ => "they were kept on spools, which `kahn spool DIR` copies to the store",
+        })?;
+        ensure!(is_intact(&bytes), "the journal's object {name} is corrupt");
         Ok(bytes.slice((start - stored.offset - from) as usize..).slice(..length))
     }
 }

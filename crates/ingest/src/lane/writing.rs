@@ -70,23 +70,19 @@ impl Writer {
             };
             staged.batch.parts.push(Part { source, offsets: offset..offset + length, stored });
         }
-        self.upload(&mut staged).await?;
+        self.upload(&staged).await?;
         Ok(staged)
     }
 
-    async fn upload(&self, Staged { batch, chunks, .. }: &mut Staged) -> Result<()> {
+    async fn upload(&self, Staged { batch, chunks, .. }: &Staged) -> Result<()> {
         if chunks.is_empty() {
             return Ok(());
         }
-        let (lane, object, chunks) = (&*self.lane, batch.object, &*chunks);
-        let put = || async move {
-            let holders = lane.spools.put(&lane.name, &object.to_string(), chunks).await?;
-            if holders.is_empty() {
-                lane.store.put(&lane.object_name(object), chunks.clone()).await?;
-            }
-            Ok(holders)
-        };
-        batch.holders = lane.troubles.persist(put).await?;
+        let name = self.lane.object_name(batch.object);
+        self.lane
+            .troubles
+            .persist(|| async { Ok(self.lane.store.put(&name, chunks.clone()).await?) })
+            .await?;
         Ok(())
     }
 

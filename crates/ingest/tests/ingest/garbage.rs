@@ -1,4 +1,4 @@
-//! Members that speak nonsense to a spool or a capture, as another version might. Strangers never get this far.
+//! Members that speak nonsense to a capture, as another version might. Strangers never get this far.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -23,12 +23,12 @@ pub async fn fuzz(site: &Site, address: SocketAddr, opening: &[u8]) -> usize {
                 _ => message.push(random.u8(..6)),
             }
         }
-        let mut lengths = [message.len() as u32, 0];
+        let mut length = message.len() as u32;
         if random.u8(..10) == 0 {
-            lengths[random.usize(..2)] = random.u32(..) >> random.u32(..32);
+            length = random.u32(..) >> random.u32(..32);
         }
         let mut stream = connect(address, &site.store.credentials()).await.unwrap();
-        stream.write_all(&[lengths.map(u32::to_be_bytes).as_flattened(), &message].concat()).await.unwrap();
+        stream.write_all(&[&length.to_be_bytes()[..], &message].concat()).await.unwrap();
         _ = stream.shutdown().await;
         let mut reply = Vec::new();
         _ = timeout(Duration::from_secs(30), stream.read_to_end(&mut reply)).await.expect("it hangs up");

@@ -3,7 +3,6 @@
 mod capture;
 mod garbage;
 mod journal;
-mod spool;
 
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 

@@ -75,7 +75,7 @@ pub enum Command {
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
     Capture(live::Capture),
-    /// Lend this machine's disk to the journal of live input
+    /// Copy an earlier version's spool to the store
     Spool(live::Spool),
     /// Imitate antennas that send VDIF over UDP
     AntennaSim(live::AntennaSim),

@@ -1,12 +1,14 @@
 //! `init` and `worker`: the commands that make a cluster.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::ledger::{self, Change, Record};
 use kahn_client::{bad_input, opening_error};
+use kahn_ingest::DiskSettings;
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
@@ -98,6 +100,12 @@ pub struct Worker {
     size: WorkerSize,
     #[command(flatten)]
     http: Http,
+    /// A directory on this machine's own disk, to hold the samples of antennas that send to the --listen address
+    #[arg(long, value_name = "DIR")]
+    disk: Option<PathBuf>,
+    /// The most that the directory may take [default: four fifths of what is free]
+    #[arg(long, value_name = "SIZE", requires = "disk")]
+    disk_size: Option<ByteSize>,
     /// Die with this process, which started the worker
     #[arg(long, value_name = "PID", hide = true)]
     parent: Option<i32>,
@@ -121,6 +129,9 @@ impl Worker {
             listen: self.listen,
             threads,
             memory: self.size.memory,
+            disk: self
+                .disk
+                .map(|directory| DiskSettings { directory, size: self.disk_size.map(|size| size.0) }),
             only_job: self.only_job,
         };
         run_worker(config, registry)

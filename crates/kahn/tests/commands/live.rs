@@ -108,10 +108,8 @@ fn the_journal_is_trimmed_while_the_job_runs() {
 }
 
 #[test]
-fn packets_reach_a_sink_through_captures_and_spools() {
+fn packets_reach_a_sink_through_captures() {
     let scene = submitted();
-    let _spools = [1, 2, 3].map(|number| scene.start(&format!("spool disk-{number} --machine {number}")));
-    eventually("the spools", || (scene.status("night")["spools"]["up"] == 3).then_some(()));
     let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let [a, b] = free.map(|socket| socket.local_addr().unwrap());
     let streams = "--stations 0 --sample-rate 100000 --seconds 2";
@@ -123,9 +121,7 @@ fn packets_reach_a_sink_through_captures_and_spools() {
     for capture in captures {
         capture.expect(0);
     }
-    assert!(
-        progress(&scene, "gap_bytes") > 0 && scene.status("night")["spools"]["used_bytes"].as_u64() > Some(0)
-    );
+    assert!(progress(&scene, "gap_bytes") > 0);
     scene.expect(0, RUN);
     assert!(scene.expect(0, "cat night out").out == fs::read(scene.path("sent/antenna_0.bin")).unwrap());
 }

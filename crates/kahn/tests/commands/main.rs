@@ -2,6 +2,7 @@
 
 mod endings;
 mod gate;
+mod holders;
 mod live;
 mod memory;
 mod moving;

@@ -2,15 +2,20 @@
 
 use std::process::Command;
 
+use crate::scene::Scene;
 use crate::{RUN, scene};
+
+fn unpack(scene: &Scene, name: &str) {
+    let archive = format!("{}/tests/commands/stored/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(
+        Command::new("tar").args(["xzf", &archive]).current_dir(scene.path("")).status().unwrap().success()
+    );
+}
 
 #[test]
 fn an_old_stores_jobs_export_whole_and_resume_from_their_checkpoints() {
     let scene = scene(include_str!("stored/network.toml"));
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/stored/4945f33.tar.gz");
-    assert!(
-        Command::new("tar").args(["xzf", archive]).current_dir(scene.path("")).status().unwrap().success()
-    );
+    unpack(&scene, "4945f33");
     scene.expect(0, "reference network.toml right");
     scene.assert_right("finished");
     assert!(!scene.events("finished", "grow").is_empty());
@@ -22,4 +27,20 @@ fn an_old_stores_jobs_export_whole_and_resume_from_their_checkpoints() {
     scene.expect(0, RUN);
     scene.assert_right("halfway");
     scene.assert_right("finished");
+}
+
+/// The job was fed 3,000 bytes of `a` and then 2,000 of `b` while three spools were up, of which two are left.
+#[test]
+fn input_on_an_old_spool_is_imported() {
+    let scene = scene("");
+    unpack(&scene, "spools-82c55b8");
+    let _worker = scene.start("worker --threads 1");
+    scene.await_stall("night", "kahn spool DIR");
+    let mut files = walkdir::WalkDir::new(scene.path("spool-1/folders")).min_depth(2).into_iter();
+    std::fs::write(files.next().unwrap().unwrap().path(), "damaged").unwrap();
+    scene.expect(2, "spool kahn-store").complains_of(&["not a spool"]);
+    scene.expect(1, "spool spool-1").complains_of(&["damaged"]);
+    scene.expect(0, "spool spool-2");
+    scene.expect(0, "wait night");
+    assert_eq!(scene.expect(0, "cat night out").text(), "a".repeat(3000) + &"b".repeat(2000));
 }

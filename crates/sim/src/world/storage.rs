@@ -109,9 +109,11 @@ impl World<'_> {
                     .is_some_and(|&start| offset < start)
                 {
                     true => Err("that part of the journal is trimmed".into()),
-                    false => {
-                        Ok(Reply::Fed(feed.bytes[range.clone()].to_vec().into(), range.end as u64 == total))
-                    }
+                    false => Ok(Reply::fed(
+                        &[feed.bytes[range.clone()].to_vec().into()],
+                        least,
+                        range.end as u64 == total,
+                    )),
                 }
             }
             Request::WatchLog { from }

@@ -9,13 +9,11 @@ from .leaving import leaving_and_stopping_lose_nothing
 from .power import directory_survives_power_cuts
 from .reports import memory_is_used_or_reported, output_is_prompt_or_explained
 from .rings import wide_deadlocks_end_in_time
-from .spools import spools_survive_any_two
 from .tls import documented_set_up_is_private
 
 TRIALS = {
     trial.__name__: trial
     for trial in (
-        spools_survive_any_two,
         capture_survives_a_machine,
         ingest_outlasts_the_job,
         full_disk_damages_nothing,

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::TryFutureExt;
 use kahn_disk::Disk;
 use kahn_journal::{Holder, Place};
 use kahn_transport::Stream;
@@ -86,8 +85,7 @@ impl Service {
     pub fn accept(&self, stream: Stream) {
         let holder = self.holder.clone();
         self.runtime.spawn(async move {
-            let answer = |request, _| holder.answer(request).map_ok(|reply| (reply, Vec::new()));
-            wire::answer_calls(stream.into_this_runtime()?, answer).await
+            wire::answer_calls(stream.into_this_runtime()?, |request| holder.answer(request)).await
         });
     }
 }

@@ -1,0 +1,221 @@
+//! Antennas that the workers listen to themselves.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::time::{Duration, SystemTime};
+
+use kahn_client::Client;
+use kahn_ingest::{AntennaMap, Binding, Journal, Route};
+use rustix::process::Signal;
+
+use crate::scene::{Running, Scene, eventually, signal};
+
+const STATIONS: u16 = 2;
+/// Slow enough that no socket overflows on a busy machine.
+const RATE: u32 = 200_000;
+const SECOND: usize = 2 * RATE as usize;
+const TOKEN_BYTES: u64 = 65_536;
+
+const NETWORK: &str = r#"
+lockstep = true
+channels = [{ from = "antenna_0", to = "out_0" }, { from = "antenna_1", to = "out_1" }]
+
+[processes]
+antenna_0 = { kind = "live", size = 65536 }
+antenna_1 = { kind = "live", size = 65536 }
+out_0 = { kind = "sink" }
+out_1 = { kind = "sink" }
+"#;
+
+struct Night {
+    scene: Scene,
+    addresses: Vec<SocketAddr>,
+    workers: Vec<Option<Running>>,
+    flags: &'static str,
+    listeners: usize,
+}
+
+fn free_address() -> SocketAddr {
+    let addresses = (0..100).map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, fastrand::u16(10_000..30_000))));
+    addresses.into_iter().find(|at| TcpListener::bind(at).is_ok() && UdpSocket::bind(at).is_ok()).unwrap()
+}
+
+fn unix_second() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+impl Night {
+    /// Returns once every worker follows the map.
+    fn new(workers: usize, listeners: usize, flags: &'static str) -> Self {
+        let (scene, addresses) = (crate::scene(""), Vec::from_iter((0..workers).map(|_| free_address())));
+        scene.expect(0, "init");
+        let mut night =
+            Self { scene, addresses, workers: (0..workers).map(|_| None).collect(), flags, listeners };
+        let (listeners, spares) = night.addresses.split_at(listeners);
+        let route =
+            Route { listeners: listeners.into(), group: None, senders: vec![Ipv4Addr::LOCALHOST.into()] };
+        let map = AntennaMap {
+            sample_rate: RATE,
+            sideband: Default::default(),
+            lateness: Duration::from_secs(1),
+            routes: (0..STATIONS).map(|station| (station, route.clone())).collect(),
+            spares: spares.into(),
+        };
+        night.with_journal(async |_, journal| journal.array().set_map(map).await.unwrap());
+        (0..workers).for_each(|worker| night.start(worker));
+        let up =
+            async |_: &Client, journal: &Journal| journal.array().disk_status().await.unwrap().unwrap().up;
+        eventually("the workers", || (night.with_journal(up) == workers).then_some(()));
+        night
+    }
+
+    fn with_journal<T>(&self, work: impl AsyncFnOnce(&Client, &Journal) -> T) -> T {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let client = Client::open(self.scene.path("kahn-store").to_str().unwrap()).await.unwrap();
+            work(&client, &Journal::new(client.store().clone())).await
+        })
+    }
+
+    fn start(&mut self, worker: usize) {
+        let (at, flags) = (self.addresses[worker], self.flags);
+        let words = format!("worker --threads 1 --listen {at} --disk disk-{worker} {flags}");
+        self.workers[worker] = Some(self.scene.start(&words));
+    }
+
+    fn destroy(&mut self, worker: usize) {
+        self.workers[worker] = None;
+        fs::remove_dir_all(self.scene.path(format!("disk-{worker}"))).unwrap();
+    }
+
+    fn submit(&self, name: &str, start: u64, seconds: Option<usize>) {
+        self.scene.write_network(&format!("name = '{name}'{NETWORK}"));
+        self.scene.expect(0, "submit network.toml");
+        let stations = (0..STATIONS).map(|station| (format!("antenna_{station}"), station)).collect();
+        let length = seconds.map(|seconds| (seconds * SECOND) as u64);
+        let binding = Binding { start, sample_rate: RATE, length, token_bytes: TOKEN_BYTES, stations };
+        self.with_journal(async |client, journal| {
+            journal.bind(&client.job(name).unwrap().submission.folder, binding).await.unwrap()
+        });
+    }
+
+    fn send(&self, seconds: usize, flags: &str) -> Running {
+        let to = Vec::from_iter(self.addresses[..self.listeners].iter().map(SocketAddr::to_string)).join(",");
+        let streams = format!("--stations 0-1 --sample-rate {RATE} --seconds {seconds}");
+        self.scene.start(&format!("antenna-sim --to {to} {streams} --record sent {flags}"))
+    }
+
+    fn await_second(&self, job: &str, second: usize) {
+        self.scene.await_saved(job, "out_0", (second * SECOND) as u64);
+    }
+
+    /// What a station sent, and what the job saved from the second in which that began.
+    fn sent_and_saved(&self, job: &str, station: u16) -> (Vec<u8>, Vec<u8>) {
+        let sent = fs::read(self.scene.path(format!("sent/antenna_{station}.bin"))).unwrap();
+        let mut saved = self.scene.expect(0, &format!("cat {job} out_{station}")).out;
+        saved.drain(..saved.iter().position(|&byte| byte != 0).unwrap() / SECOND * SECOND);
+        (sent, saved)
+    }
+
+    /// Stops the job once the antennas have ended, and checks that it saved all that they sent.
+    fn assert_whole(&self, job: &str, antennas: Running, start: u64) {
+        antennas.expect(0);
+        self.await_second(job, (unix_second() + 1 - start) as usize);
+        self.scene.expect(0, &format!("stop {job}"));
+        for station in 0..STATIONS {
+            let (sent, saved) = self.sent_and_saved(job, station);
+            let differs = sent.iter().zip(&saved).position(|(sent, saved)| sent != saved);
+            assert_eq!((differs, saved.len() >= sent.len()), (None, true), "station {station}");
+        }
+    }
+}
+
+#[test]
+fn lossy_listeners_make_up_for_each_other_and_a_later_job_reads_the_same() {
+    let (night, start) = (Night::new(3, 3, ""), unix_second());
+    night.submit("night", start, None);
+    night
+        .scene
+        .expect(2, "capture night --listen 127.0.0.1:0 --senders 127.0.0.1 --stations 0")
+        .complains_of(&["workers listen"]);
+    night.assert_whole("night", night.send(4, "--loss 0.3 --repeat 0.05 --reorder 0.05"), start);
+    let status = night.scene.status("night");
+    assert!(
+        status["live_sources"]["antenna_0"]["gap_bytes"].as_u64() > Some(0) && status["disks"]["up"] == 3
+    );
+    assert!(!night.scene.events("night", "gap").is_empty());
+
+    night.submit("again", start + 1, Some(3));
+    night.scene.expect(0, "wait again");
+    let [first, second] =
+        ["night", "again"].map(|job| night.scene.expect(0, &format!("cat {job} out_1")).out);
+    assert!(second == first[SECOND..4 * SECOND]);
+}
+
+#[test]
+fn two_listeners_destroyed_at_once_leave_no_gap() {
+    let (mut night, start) = (Night::new(5, 3, ""), unix_second());
+    night.submit("night", start, None);
+    let antennas = night.send(10, "");
+    night.await_second("night", 3);
+    night.destroy(0);
+    night.destroy(1);
+    night.await_second("night", 6);
+    night.start(0);
+    night.assert_whole("night", antennas, start);
+}
+
+#[test]
+fn with_two_listeners_a_silent_owner_leaves_no_gap() {
+    let (night, start) = (Night::new(4, 2, ""), unix_second());
+    night.submit("night", start, None);
+    let antennas = night.send(10, "");
+    night.await_second("night", 3);
+    signal(night.workers[0].as_ref().unwrap().id(), Signal::STOP);
+    night.await_second("night", 7);
+    signal(night.workers[0].as_ref().unwrap().id(), Signal::CONT);
+    night.assert_whole("night", antennas, start);
+}
+
+#[test]
+fn what_was_acknowledged_outlives_a_crash_of_all_and_the_loss_of_two_disks() {
+    let (mut night, start) = (Night::new(3, 3, ""), unix_second());
+    night.submit("keeper", start, None);
+    night.scene.expect(0, "cancel keeper");
+    night.send(3, "").expect(0);
+    let seconds = (unix_second() + 1 - start) as usize;
+    let durable = |source: &str| night.scene.status("keeper")["live_sources"][source]["durable"].as_u64();
+    let is_durable = |source| durable(source) >= Some((seconds * SECOND) as u64);
+    eventually("the samples", || (is_durable("antenna_0") && is_durable("antenna_1")).then_some(()));
+    night.workers[2] = None;
+    (0..2).for_each(|worker| night.destroy(worker));
+    (0..3).for_each(|worker| night.start(worker));
+    night.submit("night", start, Some(seconds));
+    night.scene.expect(0, "wait night");
+    let (sent, saved) = night.sent_and_saved("night", 1);
+    assert!(saved.starts_with(&sent));
+}
+
+#[test]
+fn a_full_disk_makes_a_gap_and_keeps_what_a_job_needs() {
+    let (night, start) = (Night::new(3, 3, "--disk-size 6MB"), unix_second());
+    night.submit("keeper", start, None);
+    night.scene.expect(0, "cancel keeper");
+    night.send(9, "").expect(0);
+    let is_full = |event: &serde_json::Value| event["cause"].as_str().unwrap().contains("disk is full");
+    eventually("an event", || night.scene.events("keeper", "gap").into_iter().find(is_full));
+    let disks = &night.scene.status("keeper")["disks"];
+    assert_eq!((&disks["kept_for"], &disks["seconds_left"]), (&"keeper".into(), &0.into()));
+
+    night.submit("night", start, Some((unix_second() + 1 - start) as usize));
+    night.scene.expect(0, "wait night");
+    let (sent, saved) = night.sent_and_saved("night", 0);
+    let blocks = || sent.chunks(SECOND / 10).zip(saved.chunks(SECOND / 10));
+    let kept = blocks().take_while(|(sent, saved)| sent == saved).count();
+    assert!((45..70).contains(&kept), "{kept} blocks were kept");
+    assert!(blocks().all(|(sent, saved)| sent == saved || saved.iter().all(|&byte| byte == 0)));
+
+    night.scene.expect(0, "rm keeper");
+    eventually("the disks to be freed", || {
+        (night.scene.status("night")["disks"]["kept_bytes"] == 0).then_some(())
+    });
+}
