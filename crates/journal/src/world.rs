@@ -67,13 +67,8 @@ pub trait World: Cluster {
 /// News of a station.
 #[derive(Clone, Debug)]
 pub enum Notice {
-    /// Blocks were released with gaps.
-    Gap {
-        /// Which.
-        blocks: Range<Block>,
-        /// The length of the gaps.
-        bytes: u64,
-    },
+    /// These positions of its stream were released as a gap.
+    Gap(Range<u64>),
     /// A draft was dropped, since this disk is full of samples that jobs keep.
     DiskFull,
     /// A draft was dropped, or nothing could be written, for this reason.

@@ -42,7 +42,13 @@ pub async fn with_gap_events<T>(
             }
             let Some(Losses { sources, gap_bytes, dropped_packets, cause }) = losses.take() else { continue };
             let cause = cause.unwrap_or_else(|| "no packets came for that time".into());
-            let kind = EventKind::Gap { sources: Vec::from_iter(sources), gap_bytes, dropped_packets, cause };
+            let kind = EventKind::Gap {
+                sources: Vec::from_iter(sources),
+                gap_bytes,
+                ranges: Default::default(),
+                dropped_packets,
+                cause,
+            };
             let event = Event { time: now(), kind };
             commit(&mut client, job, |_| Some(JobChange::Report(event.clone()))).await;
         }

@@ -71,8 +71,11 @@ impl<W: World> Holder<W> {
         let epoch = Epoch { id: self.world.random(), holders, start, first_sealed };
         if self.world.append(station, after, epoch.clone()).await? {
             if first_sealed > start {
-                let bytes = (first_sealed - start) * self.lock().block_bytes();
-                self.world.notice(station, Notice::Gap { blocks: start..first_sealed, bytes });
+                let rate = self.lock().plan.rate;
+                self.world.notice(
+                    station,
+                    Notice::Gap(rate.positions(start).start..rate.positions(first_sealed).start),
+                );
             }
             self.world.notice(station, Notice::Changed(epoch));
         }

@@ -68,13 +68,18 @@ impl<W: World> Owner<'_, W> {
                 self.judge_speeds(&try_join_all(seals).await?, &mut slow_rounds)?;
             }
             released = blocks.end;
-            let block_bytes = self.holder.lock().block_bytes();
-            let gap = |decision: &Decision| {
-                decision.digest.as_ref().map_or(block_bytes, |it| it.gap_bytes().into())
-            };
-            if let bytes @ 1.. = decisions.iter().map(gap).sum() {
-                self.holder.world.notice(self.station, Notice::Gap { blocks, bytes });
-            }
+            decisions.iter().for_each(|decision| self.tell_gaps(decision));
+        }
+    }
+
+    fn tell_gaps(&self, Decision { block, digest, .. }: &Decision) {
+        let positions = self.holder.lock().plan.rate.positions(*block);
+        let tell = |gap| self.holder.world.notice(self.station, Notice::Gap(gap));
+        let within =
+            |gap: &Range<u32>| positions.start + u64::from(gap.start)..positions.start + u64::from(gap.end);
+        match digest {
+            Some(digest) => digest.gaps.iter().map(within).for_each(tell),
+            None => tell(positions),
         }
     }
 

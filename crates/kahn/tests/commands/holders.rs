@@ -142,7 +142,23 @@ fn lossy_listeners_make_up_for_each_other_and_a_later_job_reads_the_same() {
     assert!(
         status["live_sources"]["antenna_0"]["gap_bytes"].as_u64() > Some(0) && status["disks"]["up"] == 3
     );
-    assert!(!night.scene.events("night", "gap").is_empty());
+    let saved = night.scene.expect(0, "cat night out_0").out;
+    eventually("every gap to be reported", || {
+        let mut is_gap = vec![false; saved.len()];
+        for event in night.scene.events("night", "gap") {
+            let ranges: Option<Vec<[usize; 2]>> =
+                serde_json::from_value(event["ranges"]["antenna_0"].clone()).unwrap();
+            ranges
+                .into_iter()
+                .flatten()
+                .for_each(|[from, to]| is_gap[from.min(saved.len())..to.min(saved.len())].fill(true));
+        }
+        saved
+            .chunks_exact(400)
+            .zip(is_gap.chunks(400))
+            .all(|(bytes, gaps)| gaps.iter().all(|&gap| gap == bytes.iter().all(|&byte| byte == 0)))
+            .then_some(())
+    });
 
     night.submit("again", start + 1, Some(3));
     night.scene.expect(0, "wait again");

@@ -1,5 +1,6 @@
 //! A job's events, in the form in which users see them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use bytesize::ByteSize;
@@ -49,7 +50,14 @@ pub enum EventKind {
     /// The job's processes were moved on purpose.
     Move { paused_ms: f64, cause: String },
     /// Antennas' samples or packets were lost.
-    Gap { sources: Vec<String>, gap_bytes: u64, dropped_packets: u64, cause: String },
+    Gap {
+        sources: Vec<String>,
+        gap_bytes: u64,
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        ranges: BTreeMap<String, Vec<[u64; 2]>>,
+        dropped_packets: u64,
+        cause: String,
+    },
 }
 
 /// What one process waits on.
@@ -147,7 +155,7 @@ impl fmt::Display for EventKind {
                 )
             }
             Self::Stall { cause, waits, .. } => write!(f, "stall: {cause}{}", WaitList(waits)),
-            Self::Gap { sources, gap_bytes, dropped_packets, cause } => {
+            Self::Gap { sources, gap_bytes, dropped_packets, cause, .. } => {
                 write!(f, "gap: {} lost", ByteSize(*gap_bytes))?;
                 match &sources[..] {
                     [] => {}

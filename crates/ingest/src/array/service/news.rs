@@ -5,23 +5,26 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use kahn_journal::{Block, Notice, Station};
+use kahn_journal::{Notice, Station};
 use kahn_protocol::ledger::EventKind;
 use tokio::time::sleep;
 
 use super::jobs::Jobs;
 use crate::Complaints;
-use crate::array::{Array, Binding};
+use crate::array::Array;
+use crate::array::map::Bound;
 
 const SHORTEST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(120);
 /// A change of holders fails once or twice in passing.
 const STALLS_BEFORE_EVENT: u32 = 6;
 
+const MOST_RANGES: usize = 500;
+
 /// What has happened to a station since the last events.
 #[derive(Default)]
 struct Happened {
-    gaps: Vec<(Range<Block>, u64)>,
+    gaps: Vec<Range<u64>>,
     dropped_packets: u64,
     /// Why samples were lost here. Other holders mostly make up for it.
     cause: Option<String>,
@@ -48,7 +51,10 @@ impl News {
         let Pending { stations, complaints } = &mut *self.lock();
         let happened = stations.entry(station).or_default();
         let alarm = match notice {
-            Notice::Gap { blocks, bytes } => return happened.gaps.push((blocks, bytes)),
+            Notice::Gap(gap) => {
+                let before = happened.gaps.pop_if(|last| last.end == gap.start);
+                return happened.gaps.push(before.map_or(gap.start, |before| before.start)..gap.end);
+            }
             Notice::Changed(epoch) => {
                 let ([owner, second, third], block) =
                     (epoch.holders.map(|it| it.address), epoch.first_sealed);
@@ -101,10 +107,10 @@ impl News {
                 )
             };
             let mut bound = log.view().state.jobs.clone();
-            bound.retain(|_, job| job.needed.is_some());
+            bound.retain(|_, job| job.needed.is_some() || job.binding.length.is_some());
             let mut is_quiet = true;
             for (folder, job) in bound {
-                for event in events(&job.binding, &stations) {
+                for event in events(&job, &stations) {
                     is_quiet = false;
                     if let Err(error) = jobs.report(&folder, event).await {
                         self.lock().complaints.make(format_args!("cannot log an event: {error:#}"));
@@ -116,32 +122,33 @@ impl News {
     }
 }
 
-fn events(binding: &Binding, stations: &BTreeMap<Station, Happened>) -> Vec<EventKind> {
-    let wanted = binding.blocks(u64::MAX);
-    let within = |(blocks, bytes): &(Range<Block>, u64)| {
-        let count = blocks.end.min(wanted.end).saturating_sub(blocks.start.max(wanted.start));
-        (u128::from(*bytes) * u128::from(count) / u128::from(blocks.end - blocks.start)) as u64
-    };
-    let (mut sources, mut gap_bytes, mut dropped_packets) = (Vec::new(), 0, 0);
+/// A job that has finished hears only of gaps in what it read.
+fn events(Bound { binding, needed }: &Bound, stations: &BTreeMap<Station, Happened>) -> Vec<EventKind> {
+    let offset =
+        |position: u64| position.saturating_sub(binding.origin()).min(binding.length.unwrap_or(u64::MAX));
+    let (mut ranges, mut listed, mut gap_bytes, mut dropped_packets) = (BTreeMap::new(), 0, 0, 0);
     let (mut alarm, mut cause, mut stall) = (None, None, None);
     for (source, happened) in binding.stations.iter().filter_map(|(name, it)| Some((name, stations.get(it)?)))
     {
-        let bytes: u64 = happened.gaps.iter().map(within).sum();
-        if bytes > 0 {
-            sources.push(source.clone());
+        let gaps = happened.gaps.iter().map(|gap| [gap.start, gap.end].map(offset));
+        let mut gaps = Vec::from_iter(gaps.filter(|[start, end]| start < end));
+        gap_bytes += gaps.iter().map(|[start, end]| end - start).sum::<u64>();
+        dropped_packets += happened.dropped_packets;
+        if !gaps.is_empty() {
+            gaps.truncate(MOST_RANGES - listed);
+            listed += gaps.len();
+            ranges.insert(source.clone(), gaps);
             cause = cause.or(happened.cause.clone());
         }
-        (gap_bytes, dropped_packets) = (gap_bytes + bytes, dropped_packets + happened.dropped_packets);
-        alarm = alarm.or(happened.alarm.clone());
-        if let Some((STALLS_BEFORE_EVENT.., cause)) = happened.stall.clone() {
-            stall = Some(EventKind::Stall { chain: vec![source.clone()], cause, waits: vec![] });
+        if needed.is_some() {
+            alarm = alarm.or(happened.alarm.clone());
+            if let Some((STALLS_BEFORE_EVENT.., cause)) = happened.stall.clone() {
+                stall = Some(EventKind::Stall { chain: vec![source.clone()], cause, waits: vec![] });
+            }
         }
     }
-    let is_news = gap_bytes > 0 || alarm.is_some();
+    let (is_news, sources) = (gap_bytes > 0 || alarm.is_some(), ranges.keys().cloned().collect());
     let cause = alarm.or(cause).unwrap_or_else(|| "no holder had packets for that time".into());
-    is_news
-        .then_some(EventKind::Gap { sources, gap_bytes, dropped_packets, cause })
-        .into_iter()
-        .chain(stall)
-        .collect()
+    let gap = is_news.then_some(EventKind::Gap { sources, gap_bytes, ranges, dropped_packets, cause });
+    gap.into_iter().chain(stall).collect()
 }
