@@ -123,7 +123,10 @@ def test_prometheus_finds_every_metric_that_the_alerts_use(scene):
         answer = json.loads(fetch(address, "/api/v1/query?" + urlencode({"query": expression}))[1])
         return answer["data"]["result"]
 
-    used = set(re.findall(r"kahn_\w+", (scene.directory / "alerts.yml").read_text())) - {"kahn_job", "kahn_disk_left_seconds"}
+    used = set(re.findall(r"kahn_\w+", (scene.directory / "alerts.yml").read_text())) - {
+        "kahn_job",
+        "kahn_disk_left_seconds",
+    }
     scene.eventually(lambda: all(query(name) for name in used))
     assert len(query("kahn_worker_resident_bytes")) == 2
     assert query('kahn_stage_processes{kahn_job="night", stage="clock_*"} == 3')
