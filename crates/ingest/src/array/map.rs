@@ -61,6 +61,9 @@ impl AntennaMap {
                 group.is_none_or(|group| group.ip().is_multicast()),
                 refuse("has a group that is not multicast")
             );
+            let has_own_port =
+                |group: SocketAddr| listeners.iter().all(|listener| listener.port() != group.port());
+            ensure!(group.is_none_or(has_own_port), refuse("has a group with the port of a listener"));
             ensure!(!senders.is_empty(), refuse("needs the address from which it sends"));
         }
         let is_enough = self.routes.is_empty() || self.machines().len() >= 3;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::owner::{Ending, Owner};
+use super::owner::{Ending, Owner, SLOW};
 use super::{Holder, State};
 use crate::epoch::{epoch_of, keepers};
 use crate::message::{Purpose, Term};
@@ -56,6 +56,11 @@ impl<W: World> Holder<W> {
                         if was_left_out {
                             exile = if returned_at.elapsed() > LONGEST_EXILE { FIRST_EXILE } else { exile };
                             sleep(exile).await;
+                            // It would only hold the others up again. If they fail, their change asks it anyway.
+                            self.wait(station, LONGEST_EXILE, |state| {
+                                (state.space.write_time < SLOW / 2).then_some(())
+                            })
+                            .await;
                             (exile, returned_at) = (LONGEST_EXILE.min(2 * exile), Instant::now());
                         }
                         self.await_turn(station, last).await;

@@ -20,7 +20,7 @@ const LONGEST_SEALED_SILENCE: u64 = 100;
 /// A listener that is this many blocks behind another, and holds a gap up, is replaced.
 const MOST_LAG: u64 = 100;
 /// A holder that takes this long to sync, time after time, cannot keep up with the sky.
-const SLOW: Duration = Duration::from_millis(700);
+pub const SLOW: Duration = Duration::from_millis(700);
 const MOST_SLOW_ROUNDS: u32 = 4;
 const FULL_RETRY_AFTER: Duration = Duration::from_millis(250);
 

@@ -43,6 +43,8 @@ pub struct Space {
     queue: Vec<(Label, Bytes)>,
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
     failed_at: Option<Instant>,
+    /// How long the last batch took.
+    pub write_time: Duration,
 }
 
 impl Space {
@@ -135,8 +137,10 @@ impl<W: World> Holder<W> {
         let Some(station) = entries.first().map(|(label, _)| label.station) else { return Ok(()) };
         let labels: Vec<_> = entries.iter().map(|(label, _)| label.clone()).collect();
         let bytes: u64 = entries.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+        let started = Instant::now();
         let places = self.world.write(entries).await.map_err(|error| format!("{error:#}"));
         let mut state = self.lock();
+        state.space.write_time = started.elapsed();
         state.space.unwritten_bytes -= bytes;
         match &places {
             Ok(places) => {

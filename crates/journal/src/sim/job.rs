@@ -93,6 +93,11 @@ impl Job {
         sleep(time - Duration::from_secs(5)).await;
     }
 
+    pub fn lag(&self) -> Duration {
+        let read = self.seen().blocks.iter().map(Vec::len).min().unwrap();
+        self.dusk.elapsed().saturating_sub(BLOCK_TIME * read as u32)
+    }
+
     /// Waits until every station is read up to what is now the present.
     pub async fn catch_up(&self) -> Result<(), Broken> {
         let present = (self.dusk.elapsed().as_millis() / BLOCK_TIME.as_millis()) as usize;

@@ -89,10 +89,8 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
     }
 }
 
-/// Returns a digest of what the job read.
-async fn night(seed: u64) -> Result<u32, Broken> {
-    let mut random = Rng::with_seed(seed);
-    let (count, has_small_disks, is_beyond_bound) = (random.usize(3..=6), seed % 5 == 3, seed % 5 == 4);
+/// Starts the machines and the antennas.
+fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instant) {
     let machine = |_| Machine {
         capacity: if has_small_disks { random.u64(60_000..200_000) } else { u64::MAX / 2 },
         sync_time: milliseconds(5),
@@ -126,6 +124,14 @@ async fn night(seed: u64) -> Result<u32, Broken> {
     (0..count).for_each(|machine| sim.start(machine));
     let dusk = Instant::now();
     tokio::spawn(shine(sim.clone(), dusk));
+    (sim, dusk)
+}
+
+/// Returns a digest of what the job read.
+async fn night(seed: u64) -> Result<u32, Broken> {
+    let mut random = Rng::with_seed(seed);
+    let (count, has_small_disks, is_beyond_bound) = (random.usize(3..=6), seed % 5 == 3, seed % 5 == 4);
+    let (sim, dusk) = set_up(&mut random, count, has_small_disks);
     let job = Job::start(&sim, dusk, has_small_disks || random.bool());
 
     let outcome = async {
@@ -168,6 +174,30 @@ fn no_seed_breaks_a_promise() {
     let seeds = setting("KAHN_SEED").map_or(0..setting("KAHN_SEEDS").unwrap_or(100), |seed| seed..seed + 1);
     let broken: Vec<_> = seeds.filter_map(|seed| Some((seed, run(seed).err()?))).take(10).collect();
     assert!(broken.is_empty(), "{broken:?}");
+}
+
+/// A holder that takes 1.5 s to sync would let the job fall behind by half of the time that passes.
+#[tokio::test(start_paused = true)]
+async fn a_slow_or_deaf_listener_does_not_set_the_pace() {
+    for (seed, sync_time, loss) in [(1, 1500, 0.0), (2, 1500, 0.2), (3, 5, 0.9), (4, 5, 1.0)] {
+        let (sim, dusk) = set_up(&mut Rng::with_seed(seed), 5, false);
+        let bad = sim.lock().listeners[&0][seed as usize % 2];
+        sim.lock().machines[bad].sync_time = milliseconds(sync_time);
+        sim.lock().machines[bad].loss = loss;
+        let (job, mut lags) = (Job::start(&sim, dusk, true), Vec::new());
+        for _ in 0..200 {
+            sleep(Duration::from_secs(1)).await;
+            lags.push(job.lag());
+        }
+        lags.sort();
+        assert!(
+            lags[100] < Duration::from_secs(1) && lags[199] < Duration::from_secs(8),
+            "seed {seed}: {lags:?}"
+        );
+        assert!(sim.lock().logs[&0].len() < 16);
+        job.check_gaps().unwrap();
+        (0..5).for_each(|machine| sim.stop(machine));
+    }
 }
 
 #[test]
