@@ -6,13 +6,14 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use kahn_network::did_you_mean;
 use kahn_protocol::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
-use kahn_store::{Patience, Store};
+use kahn_store::{Patience, Store, Tail};
 
 use crate::{bad_input, opening_error};
 
+/// A busy log is taken in batches.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const MARKING_TIME: Duration = Duration::from_secs(1);
-const LONGEST_POLL: Duration = Duration::from_millis(100);
+const LONGEST_POLL: Duration = Duration::from_millis(500);
 
 /// A store, and the state of its cluster when the log was last read.
 #[derive(Clone)]
@@ -20,7 +21,6 @@ pub struct Client {
     pub(crate) store: Store,
     pub(crate) patience: Patience,
     ledger: Ledger,
-    changed_at: Instant,
     pub(crate) opened_at: Instant,
     /// When the leader was last seen to write.
     pub(crate) beat_seen_at: Option<Instant>,
@@ -45,7 +45,6 @@ impl Client {
             store,
             patience: Patience::BRIEF,
             ledger: Ledger::default(),
-            changed_at: Instant::now(),
             opened_at: Instant::now(),
             beat_seen_at: None,
             log_trouble: None,
@@ -75,31 +74,33 @@ impl Client {
 
     /// Reads what is new in the log.
     pub async fn refresh(&mut self) -> Result<()> {
-        let (log, index, beat) = (self.store.log(), self.ledger.index, self.ledger.beat);
-        let tail = self.patience.retry(|| log.read(index + 1)).await?;
+        let log = self.store.log();
+        self.take_in(self.patience.retry(|| log.read(self.ledger.index + 1)).await?).await
+    }
+
+    async fn take_in(&mut self, tail: Tail) -> Result<()> {
+        let (index, beat) = (self.ledger.index, self.ledger.beat);
         self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
-        if self.ledger.index != index {
-            self.changed_at = Instant::now();
-        }
         if index > 0 && self.ledger.beat != beat {
             self.beat_seen_at = Some(Instant::now());
         }
         // A leader that cannot write to the log cannot say so there.
         self.log_trouble = None;
         if self.ledger.leader.is_some() && self.leader().is_none() {
-            let full = log.check_room().await.err().filter(kahn_store::Error::is_full);
+            let full = self.store.log().check_room().await.err().filter(kahn_store::Error::is_full);
             self.log_trouble = full.map(|error| format!("the log is full: {error}"));
         }
         Ok(())
     }
 
-    /// Waits a moment, which is longer while the log is quiet, and reads the job again. From now on the
+    /// Waits for the next record, for half a second at most, and reads the job again. From now on the
     /// client rides out an unavailable store for as long as it takes.
     pub async fn poll(&mut self, name: &str) -> Result<&Job> {
         self.patience = Patience::ENDLESS;
         let folder = self.job(name)?.submission.folder.clone();
-        tokio::time::sleep((self.changed_at.elapsed() / 8).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
-        self.refresh().await?;
+        tokio::time::sleep(SHORTEST_POLL).await;
+        let log = self.store.log();
+        self.take_in(self.patience.retry(|| log.wait(self.ledger.index + 1, LONGEST_POLL)).await?).await?;
         let job = self.ledger.jobs.get(name).filter(|job| job.submission.folder == folder);
         job.with_context(|| format!("job `{name}` was removed"))
     }

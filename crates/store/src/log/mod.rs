@@ -24,8 +24,9 @@ use crate::files::off_thread;
 use crate::guard::{Guard, went_back};
 use crate::{Error, Result};
 
-/// How often a log that cannot be watched is read.
-const POLL: Duration = Duration::from_millis(20);
+/// A log that cannot be watched is read again after a quarter of the wait so far, within these bounds.
+const SHORTEST_POLL: Duration = Duration::from_millis(5);
+const LONGEST_POLL: Duration = Duration::from_millis(25);
 
 /// Durable records, numbered from 1 without gaps, whose oldest can be folded into a snapshot.
 #[derive(Clone)]
@@ -113,7 +114,7 @@ impl Log {
 
     /// Like [`Log::read`], but if there is no such record yet, waits up to `timeout` for one.
     pub async fn wait(&self, from: u64, timeout: Duration) -> Result<Tail> {
-        let deadline = Instant::now() + timeout;
+        let (start, deadline) = (Instant::now(), Instant::now() + timeout);
         loop {
             if let Backend::Etcd(log) = &self.backend {
                 self.guard.heed(log.watch(from, self.seen.load(SeqCst), deadline).await)?;
@@ -122,7 +123,7 @@ impl Log {
             if tail != Tail::default() || Instant::now() >= deadline {
                 return Ok(tail);
             }
-            sleep(POLL).await;
+            sleep((start.elapsed() / 4).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
         }
     }
 

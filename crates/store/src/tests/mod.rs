@@ -7,6 +7,7 @@ mod log;
 mod objects;
 mod opening;
 mod relay;
+mod removal;
 mod replies;
 
 use std::fmt::Debug;

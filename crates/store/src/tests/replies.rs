@@ -36,7 +36,7 @@ async fn bucket_with_reply(status: u16, headers: &str, body: &str) -> (Objects, 
     (bucket_at(&url), requests)
 }
 
-fn bucket_at(url: &str) -> Objects {
+pub fn bucket_at(url: &str) -> Objects {
     let settings = [
         ("AWS_ENDPOINT_URL", url),
         ("AWS_ACCESS_KEY_ID", "a"),
