@@ -4,11 +4,12 @@
 use std::collections::BTreeSet;
 
 use kahn_network::ProcessId;
-use kahn_protocol::ledger::{self, Change, Extent, JobChange, Ledger, Record, RunChange, RunId};
+use kahn_protocol::ledger::{self, Change, Event, Extent, JobChange, Ledger, Record, RunChange, RunId};
 use kahn_protocol::limits::{HEARTBEAT, IDLE_HEARTBEAT, LEADER_DOUBT, STALL};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 
+use super::backlog::Backlog;
 use crate::io::{Io, Link, Reply, Request, Requests, Ticket};
 use crate::latency::Latency;
 
@@ -42,6 +43,8 @@ pub(super) enum OnCommit {
 /// What has yet to be appended.
 pub(super) struct Commits {
     changes: Vec<Change>,
+    /// What follows them. It is empty if they are.
+    backlog: Backlog,
     actions: Vec<(RunId, OnCommit)>,
     /// Something waits for them.
     is_urgent: bool,
@@ -55,13 +58,34 @@ impl Commits {
     }
 
     pub fn push(&mut self, job: &str, change: JobChange) {
-        self.changes.push(Change::Job(job.to_owned(), change));
+        let change = Change::Job(job.to_owned(), change);
+        if self.backlog.is_empty() { self.changes.push(change) } else { self.backlog.push(change) }
+    }
+
+    /// For events that may be too many to hold in full.
+    pub fn push_events(
+        &mut self,
+        job: &str,
+        run: RunId,
+        events: impl Iterator<Item = Event> + Send + 'static,
+    ) {
+        self.backlog.push_events(job, run, events);
+        self.refill();
+    }
+
+    /// Keeps more changes ready than a record holds.
+    fn refill(&mut self) {
+        let room = (RECORD_BYTES / 100).saturating_sub(self.changes.len());
+        self.changes.extend(std::iter::from_fn(|| self.backlog.pop()).take(room));
     }
 
     /// Drops what a job's runs have yet to append. Changes go by name, so they would otherwise fall on
     /// whatever has been submitted under that name since.
     pub fn withdraw(&mut self, job: &str) {
-        self.changes.retain(|change| !matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::InRun(..)) if name == job));
+        let is_withdrawn = |change: &Change| matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::InRun(..)) if name == job);
+        self.changes.retain(|change| !is_withdrawn(change));
+        self.backlog.withdraw(job, is_withdrawn);
+        self.refill();
     }
 
     /// Has a run told when everything that has been pushed so far is in the log.
@@ -84,6 +108,7 @@ impl Commits {
         };
         let endings = self.changes[count..].iter().take_while(is_ending).count();
         let taken = self.changes.drain(..count + endings).collect();
+        self.refill();
         self.is_urgent = !self.changes.is_empty();
         (taken, if self.is_urgent { vec![] } else { std::mem::take(&mut self.actions) })
     }
@@ -129,6 +154,7 @@ impl Log {
             contact,
             commits: Commits {
                 changes: vec![],
+                backlog: Backlog::default(),
                 actions: vec![],
                 is_urgent: false,
                 last_run: ledger.last_run,
@@ -246,7 +272,8 @@ impl Log {
                     self.state = State::Broken;
                 }
             }
-            (Purpose::Chapter(job, change), _) => self.commits.push(&job, change),
+            // It goes first, or the open chapter would grow by all that is waiting.
+            (Purpose::Chapter(job, change), _) => self.commits.changes.insert(0, Change::Job(job, change)),
             _ => {}
         }
         vec![]

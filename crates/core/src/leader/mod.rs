@@ -4,6 +4,7 @@
 //! worker can replace it and adopt its runs.
 
 mod answers;
+mod backlog;
 mod health;
 mod job;
 mod log;

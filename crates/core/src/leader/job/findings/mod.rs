@@ -2,6 +2,7 @@
 
 mod describe;
 mod exhaustion;
+mod growths;
 mod predictions;
 mod pruning;
 mod stalls;
@@ -11,10 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::ProcessId;
 use kahn_protocol::control::{Answer, Control, Why};
 use kahn_protocol::directive::Directive;
-use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::{EventKind, GrowthReason, Stall};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{Time, milliseconds};
+use kahn_protocol::time::Time;
 
 pub(super) use self::describe::Describer;
 use self::exhaustion::Exhaustion;
@@ -64,15 +65,16 @@ impl Findings {
         let now = scope.io.now;
         match finding {
             Finding::Grew(growths) => {
-                for grew in growths {
+                for grew in &growths {
                     let class = classes[grew.channel as usize];
                     if grew.reason == GrowthReason::Deadlock
-                        && let Some(prediction) = self.predictor.predict(now, class, &grew)
+                        && let Some(prediction) = self.predictor.predict(now, class, grew)
                     {
                         describe.roster.direct(scope.io, &Directive::Predict(prediction));
                     }
-                    record_growth(scope, describe, grew);
                 }
+                let events = growths::events(scope.io.unix, describe, growths);
+                scope.commits.push_events(scope.name, scope.run, events);
             }
             Finding::Deadlock(cycle) if self.stuck.insert(cycle.processes[0]) => {
                 if !self.known_deadlocks.contains(&cycle.processes.iter().copied().collect()) {
@@ -148,24 +150,5 @@ impl Findings {
             describe.roster.direct(scope.io, &Directive::Stick(useless));
         }
         self.exhaustion.judge(scope, describe)
-    }
-}
-
-fn record_growth(
-    scope: &mut Scope,
-    describe: &Describer,
-    Grew { channel, from, to, reason, stalled, cycle }: Grew,
-) {
-    // A large stated capacity gets its memory only as it is needed, which is no growth.
-    let stated = describe.graph.channel(channel).capacity.unwrap_or(0);
-    if to > stated {
-        scope.record(EventKind::Grow {
-            channel: describe.graph.channel_name(channel),
-            from: from.max(stated),
-            to,
-            reason,
-            stalled_ms: milliseconds(stalled),
-            cycle: cycle.into_iter().map(|id| describe.name(id)).collect(),
-        });
     }
 }
