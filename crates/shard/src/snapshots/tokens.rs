@@ -16,6 +16,9 @@ use crate::staging::Waiter;
 const LOGGED_WEIGHT: u64 = 16 << 10;
 /// A piece is at most this heavy, and a small part of the staging room: each thread may pass that by one.
 const PIECE_WEIGHT: u64 = 1 << 20;
+/// A lighter backlog is saved afresh. Kept, it would gain a piece in each checkpoint, and the lists of them would
+/// take more memory than the tokens.
+const KEPT_WEIGHT: u64 = 16 << 10;
 
 /// A queue's part in the checkpoint.
 #[derive(Default)]
@@ -83,7 +86,10 @@ impl Snapshots {
         let (state, end, queue) = (&mut self.queues[index], &cx.channels[index], cx.channels.queue(index));
         let mut next = queue.head();
         // What the last checkpoint saved of this backlog need not be written again.
-        if Some(state.saved.0) == self.checkpoint.committed && state.saved.1 > next {
+        if Some(state.saved.0) == self.checkpoint.committed
+            && state.saved.1 > next
+            && queue.weight() >= KEPT_WEIGHT
+        {
             let (wave, process) = (self.checkpoint.number, cx.processes[end.owner()].id);
             cx.outbox.reports.push(Report::Keep { wave, process, channel: end.channel, first: next });
             next = state.saved.1;
