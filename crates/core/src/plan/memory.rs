@@ -5,9 +5,10 @@ use kahn_process::Role;
 use kahn_process::engine::TokenSizes;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, ShardPlan};
 
-/// The runtime's own memory for a process, for a queue, and for a pair of connections.
+/// The runtime's own memory for a process, for a queue with its entries in the lists of checkpoints, and for a pair
+/// of connections.
 const PROCESS_BYTES: u64 = 1536;
-pub(super) const END_BYTES: u64 = 768;
+pub(super) const END_BYTES: u64 = 1536;
 pub(super) const PEER_BYTES: u64 = 96 << 10;
 
 /// The memory for each process and its ends of channels, if every channel is `remote`, or if none is.
