@@ -166,6 +166,10 @@ They must hold 1,600 bytes each, on two workers of 64 MiB. The new detector alon
 
 With all three it finished in 10 s, after 52,000 growths. They were not measured apart.
 
+The leader's worker still reached 74 to 98 MiB. I blamed the events, and kept them compact until the log takes them: 81 MiB. A heap profile then showed
+the lists of checkpoints. Each checkpoint added a piece for every queue and kept the earlier ones, and the lists are copied five times or more. Saving a
+backlog under 16 KiB afresh gave 70 to 72 MiB. Reserving 1,536 bytes for a queue's end, and not 768, gave 62 to 64.
+
 ### What failed
 
 - Credit for a growth was at first sent when the detector returned. A second growth in the same call could reclaim the room before that, so a growth was
@@ -174,3 +178,16 @@ With all three it finished in 10 s, after 52,000 growths. They were not measured
   starved. Such a cycle now counts as a busy reader.
 - Predictions were at first applied only at roots. In the series, the best queue is written by a plain stage, so none applied: 3,678 detections
   in 40 s, against 270 in all.
+
+### Bugs put back
+
+Each was put back alone, at 00a1e65 or just after, and seeds were run from 0.
+
+| rule removed | caught by |
+| --- | --- |
+| junctions share an inquiry | seed 1,897: too many probes |
+| a higher label asks again | seed 436: a deadlock lasts |
+| the proof compares its waits with the scout's | seed 147: a growth with no deadlock |
+| free scouts | none of 15,000 seeds, whose shards seldom spend their allowance. The crate's test of a series runs without one |
+| a blocked root's inquiry | none of 12,000, for the same reason. The crate has a test of a long cycle that no sink waits on |
+| a trace starts at a far full queue | none of 12,000. The crate has a test of a queue 1,000 stages from its sink |

@@ -20,7 +20,7 @@ use crate::limits::*;
 use crate::message::{Address, Body, Lap, Probe};
 use crate::proofs::{Proofs, Refusal};
 use crate::scouts::Scout;
-use crate::view::{Blocked, Local, Peer, Wait, Waits};
+use crate::view::{Blocked, Judgement, Local, Peer, Wait, Waits};
 
 /// What an inquiry does on its way. Only inquiries of one mode share an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -289,7 +289,7 @@ impl Inquiries {
             return;
         }
         let summary = match cx.blocked(key.0) {
-            Some(wait) if wait.number == *wait_number => own.then(rest),
+            Some(wait) if wait.number == *wait_number => own.then(unless_saving(cx, &wait, rest)),
             _ => Summary::ending(ChainEnd::Moving),
         };
         for (inquiry, passed) in waiting.drain(..) {
@@ -309,6 +309,18 @@ impl Inquiries {
 /// The end of a chain at a process that waits on no channel.
 pub(crate) fn outside(cx: &Context<impl Waits>, process: Local, activity: Activity, since: Time) -> ChainEnd {
     ChainEnd::Process(cx.id(process), activity, cx.age(since))
+}
+
+/// A reader that has issued credit takes it to be on its way. Only the writer's end knows if it has come, and the
+/// tokens wait for a checkpoint.
+fn unless_saving(cx: &Context<impl Waits>, wait: &Blocked, rest: Summary) -> Summary {
+    if let (Evidence::Write { sent, .. }, Peer::There(_), ChainEnd::InFlight, 0) =
+        (wait.evidence, wait.peer, rest.end, rest.length)
+        && let Judgement::Saving(writer) = cx.shard.judge(wait.channel, Evidence::Read { wanted: sent + 1 })
+    {
+        return Summary::ending(outside(cx, writer, Activity::Saving, cx.now));
+    }
+    rest
 }
 
 /// Has a cycle proven, unless it is parked: then its least member keeps trying.

@@ -1,7 +1,7 @@
 //! Listing the first waits of a chain, for a report or a growth. An inquiry has already found its end.
 
 use kahn_network::placement::Seat;
-use kahn_protocol::finding::{Chain, ChainEnd, Hop};
+use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -71,8 +71,17 @@ impl Trace {
     }
 
     pub fn finish(self, cx: &mut Context<impl Waits>, omitted: u32, end: ChainEnd) {
-        let Self { origin: (seat, purpose), hops, way, .. } = self;
-        let way = way.unwrap_or(hops.len() as u32);
+        let Self { origin: (seat, purpose), summary, mut hops, way } = self;
+        // The inquiry may know why the last process's tokens have not left.
+        let end = match (end, summary.end) {
+            (ChainEnd::InFlight, ChainEnd::Process(writer, Activity::Saving, _))
+                if hops.pop_if(|hop| hop.process == writer).is_some() =>
+            {
+                summary.end
+            }
+            _ => end,
+        };
+        let way = way.unwrap_or(u32::MAX).min(hops.len() as u32);
         cx.post.send(seat, Body::Traced(purpose, Box::new(Chain { hops, omitted, end }), way));
     }
 }
