@@ -95,6 +95,10 @@ impl Node {
         self.set_time(moment);
         let io = &mut self.io;
         match (input, &mut self.role) {
+            (Input::Received(link, Control::Transfer(message)), _) => {
+                self.worker.parts.receive(io, link, message)
+            }
+            (Input::Closed { link, .. }, _) if self.worker.parts.closed(link) => {}
             (Input::Answer(ticket, result), _) if self.worker.owns(ticket) => {
                 self.worker.take_answer(io, ticket, result)
             }
@@ -146,6 +150,7 @@ impl Node {
             if let Role::Leader(leader) = &mut self.role {
                 next = next.min(leader.advance(&mut self.io));
                 if leader.take_need_for_memory() {
+                    self.worker.drop_light(&mut self.io);
                     self.worker.reclaim(&mut self.io, true, None);
                 }
                 if leader.is_deposed() {
@@ -206,7 +211,8 @@ impl Node {
         };
         let mut messages = vec![];
         if std::mem::replace(&mut self.greeted, link) != link && link.is_some() {
-            messages.push(Control::Hello(self.profile.clone().into(), self.worker.rejoin(self.io.now)));
+            let (runs, parts) = (self.worker.rejoin(self.io.now), self.worker.parts.rejoin());
+            messages.push(Control::Hello(self.profile.clone().into(), runs, parts));
             self.status_at = 0;
         }
         if self.io.now >= self.status_at {
@@ -216,6 +222,7 @@ impl Node {
                 ..self.worker.status(self.io.now)
             }));
         }
+        messages.extend(self.worker.parts.take_changes());
         messages.extend(self.worker.take_news());
         for message in messages {
             match (&mut self.role, link) {

@@ -153,7 +153,7 @@ fn a_leader_keeps_its_own_worker_when_its_greeting_comes_back() {
     let (mut node, moment) = (scene.node, Moment { now: scene.now, unix: 0.0 });
     assert!(node.is_leader());
 
-    node.handle(moment, Input::Received(Link::Accepted(1), Control::Hello(profile().into(), vec![])));
+    node.handle(moment, Input::Received(Link::Accepted(1), Control::Hello(profile().into(), vec![], vec![])));
     node.handle(moment, Input::Closed { link: Link::Accepted(1), refused: false });
     node.handle(moment, Input::Received(Link::Accepted(2), Control::Ask(Question::Overview)));
     node.advance(moment);

@@ -16,6 +16,7 @@ pub struct Assignment {
     checkpoint: Option<(u64, Directive)>,
     urged: u64,
     abandoned: u64,
+    light: u64,
     stuck: BTreeSet<ProcessId>,
     has_source_ends: bool,
 }
@@ -34,6 +35,7 @@ impl Assignment {
             }
             Directive::Urge(number) => raise(&mut self.urged, *number),
             Directive::Abandon(number) => raise(&mut self.abandoned, *number),
+            Directive::Light { wave, .. } => raise(&mut self.light, *wave),
             Directive::Stick(processes) => {
                 let known = self.stuck.len();
                 self.stuck.extend(processes);
@@ -48,13 +50,19 @@ impl Assignment {
         self.checkpoint.as_ref().map_or(0, |(number, _)| *number)
     }
 
-    /// Whether that checkpoint has been given up.
+    /// The same for light checkpoints, of which a new leader finishes none.
+    pub fn last_light(&self) -> u64 {
+        self.light
+    }
+
+    /// Whether the latest durable checkpoint has been given up.
     pub fn is_abandoned(&self) -> bool {
         self.abandoned >= self.last_checkpoint()
     }
 
     /// Adds what another worker of the run has been told.
     pub fn merge(&mut self, other: &Self) {
+        self.light = self.light.max(other.light);
         for directive in other.directives() {
             self.apply(&directive);
         }

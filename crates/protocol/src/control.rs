@@ -15,6 +15,7 @@ use crate::assignment::Assignment;
 use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
 use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
+use crate::light::{PartId, PartSummary, Transfer};
 use crate::plan::{Contact, WorkerPlan};
 use crate::time::Time;
 use crate::usage::Usage;
@@ -22,8 +23,11 @@ use crate::usage::Usage;
 /// A message on a link to or from the leader.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Control {
-    /// From a worker: it joins, with these runs. Their news that it has not seen committed follows.
-    Hello(Box<Profile>, Vec<RunReport>),
+    /// From a worker: it joins, with these runs and these parts of light checkpoints. The runs' news that it has not
+    /// seen committed follows.
+    Hello(Box<Profile>, Vec<RunReport>, Vec<PartSummary>),
+    /// From a worker: it has gained these parts, and lost those.
+    Holds(Vec<PartSummary>, Vec<PartId>),
     /// From a worker: it is alive.
     Status(Status),
     /// From a worker: news of a run, with a number that rises.
@@ -44,6 +48,10 @@ pub enum Control {
     Committed(RunId, u64),
     /// To a worker: drop a run.
     Stop(RunId),
+    /// To a worker: no job needs these parts.
+    DropParts(Vec<PartId>),
+    /// Between two workers, on a link of their own.
+    Transfer(Transfer),
     /// From a client to any worker: leave. The link closes when it has.
     Drain,
     /// From a client.
@@ -176,6 +184,10 @@ pub enum News {
     Output(Option<SavedObject>, Vec<(ProcessId, SinkPosition, Ending)>),
     /// Its part of a checkpoint is durable, and so is its sinks' output up to their cuts.
     Part(Part),
+    /// Its part of a light checkpoint has its copy.
+    LightPart(LightPart),
+    /// It cannot restore the light checkpoint, for this reason.
+    LightLost(String),
     /// From one of its shards.
     Notice(Notice),
     /// It cannot reach the worker with this index.
@@ -209,6 +221,17 @@ pub struct Part {
     /// The objects that hold them.
     pub objects: Vec<String>,
     /// Bytes written for it.
+    pub bytes: u64,
+    /// Where its live sources were cut.
+    pub fed: Vec<(ProcessId, u64)>,
+}
+
+/// One worker's part of a light checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LightPart {
+    /// The checkpoint.
+    pub wave: u64,
+    /// Its size.
     pub bytes: u64,
     /// Where its live sources were cut.
     pub fed: Vec<(ProcessId, u64)>,

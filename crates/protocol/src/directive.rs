@@ -27,6 +27,15 @@ pub enum Directive {
     Urge(u64),
     /// Give up this checkpoint.
     Abandon(u64),
+    /// Take a light checkpoint. These are numbered apart from durable ones.
+    Light {
+        /// Its number in the run, from 1.
+        wave: u64,
+        /// The number of the one that the log has, or 0.
+        committed: u64,
+    },
+    /// Give up this light checkpoint.
+    AbandonLight(u64),
     /// These processes are in a true deadlock, or can reach no sink that is still running.
     Stick(Vec<ProcessId>),
     /// Report how far the sources have come.
@@ -72,6 +81,10 @@ pub enum Notice {
     InputUsed(ProcessId),
     /// This checkpoint cannot be completed.
     Spoiled(u64),
+    /// The same, for a light checkpoint.
+    LightSpoiled(u64),
+    /// One of its sources waits for the clock.
+    Paced,
     /// The answer to [`Directive::ReportLoad`].
     Load(Load),
     /// The detector found something.

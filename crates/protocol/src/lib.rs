@@ -12,6 +12,7 @@ pub mod directive;
 pub mod finding;
 pub mod graph;
 pub mod ledger;
+pub mod light;
 pub mod limits;
 pub mod load;
 pub mod plan;

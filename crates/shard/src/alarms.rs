@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use kahn_protocol::light::Home;
 use kahn_protocol::time::{NEVER, Time};
 
 use crate::index::ProcessIndex;
@@ -12,7 +13,7 @@ pub(crate) enum Alarm {
     /// A paced source is due.
     Due(ProcessIndex),
     /// See whether a checkpoint has waited long enough.
-    Checkpoint,
+    Checkpoint(Home),
     /// Let grown queues decay, and report usage.
     Housekeeping,
 }

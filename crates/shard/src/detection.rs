@@ -14,7 +14,7 @@ use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::{Process, Processes, Wait};
-use crate::snapshots::Snapshots;
+use crate::snapshots::Homes;
 use crate::{Message, Outbox, Phase, Shard};
 
 /// A firing that has lasted this long is taken to hold up its thread.
@@ -151,7 +151,7 @@ struct View<'a> {
     /// The memory for predictions before this call, which like queues share equally.
     predicted_room: u64,
     processes: &'a Processes,
-    snapshots: &'a Snapshots,
+    snapshots: &'a Homes,
     channels: &'a mut Channels,
     capacity: &'a mut Capacity,
     outbox: &'a mut Outbox,

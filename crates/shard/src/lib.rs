@@ -11,7 +11,7 @@
 //! | `channels` | queues and credit |
 //! | `flush` | messages that wait for a larger write |
 //! | `capacity` | each queue's share, and the memory behind it |
-//! | `snapshots` | the checkpoint under way |
+//! | `snapshots` | the checkpoints under way, and older snapshots |
 //! | `staging` | who waits for room on the way to the store |
 //! | `detection` | the deadlock detector, and its view of the rest |
 //!
@@ -48,6 +48,7 @@ use kahn_process::Registry;
 use kahn_process::engine::{Ending, Queue};
 use kahn_protocol::budget::Account;
 use kahn_protocol::directive::{Directive, Notice, Survey};
+use kahn_protocol::light::Home;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{Clock, SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -66,7 +67,7 @@ pub use self::processes::Firing;
 use self::processes::{Limit, Processes, Wait};
 use self::restore::Restore;
 pub use self::run::Turn;
-use self::snapshots::Snapshots;
+use self::snapshots::{Homes, Older, Snapshots};
 use self::staging::Staging;
 
 /// A sink that is still replaying this long into a run says so.
@@ -101,13 +102,16 @@ pub struct Shard {
     phase: Phase,
     now: Time,
     is_auditing: bool,
+    /// One of its sources has waited for the clock.
+    is_paced: bool,
     processes: Processes,
     /// Processes that will never fire again, and that the shard's own thread has yet to sync.
     closing: Vec<(ProcessIndex, Ending)>,
     agenda: Agenda,
     channels: Channels,
     capacity: Capacity,
-    snapshots: Snapshots,
+    snapshots: Homes,
+    older: Older,
     staging: Staging,
     detection: Detection,
     alarms: Alarms,
@@ -128,11 +132,13 @@ impl Shard {
             phase: Phase::Restoring(Box::default()),
             now: 0,
             is_auditing: plan.audit,
+            is_paced: false,
             closing: vec![],
             agenda: Agenda::new(processes.len()),
             staging: Staging::new(account.budget().clone()),
+            older: Older::new(&plan, &processes, &channels, account.budget().clone()),
             capacity: Capacity::new(&plan, account),
-            snapshots: Snapshots::new(processes.len(), plan.ends.len()),
+            snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
             outbox: Outbox::new(Flush::new(plan.seat, channels.iter().map(|(end, _)| end.far_place()))),
             channels,
@@ -175,7 +181,12 @@ impl Shard {
                 assert!(matches!(phase, Phase::Failed), "a shard is restored once")
             }
             (Order::StagingRoom, _) => self.resume_staging(),
-            (Order::Reclaim { squeeze }, _) => self.capacity.reclaim(now, &mut self.channels, squeeze, &[]),
+            (Order::Reclaim { squeeze }, _) => {
+                if squeeze && self.capacity.budget().is_short() {
+                    self.older.clear();
+                }
+                self.capacity.reclaim(now, &mut self.channels, squeeze, &[]);
+            }
             (Order::Fed(queue, batch, is_last), _) => {
                 self.channels.take_fed((queue as usize).into(), &batch, is_last);
                 self.note_tokens((queue as usize).into());
@@ -187,12 +198,19 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
-            Directive::Checkpoint { wave, committed, workers } => {
-                self.with_snapshots(|snapshots, cx| snapshots.begin(cx, wave, committed, workers))
+            Directive::Checkpoint { wave, committed, workers } => self
+                .with_snapshots(Home::Durable, |snapshots, cx| snapshots.begin(cx, wave, committed, workers)),
+            Directive::Urge(number) => {
+                self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.urge(cx, number))
             }
-            Directive::Urge(number) => self.with_snapshots(|snapshots, cx| snapshots.urge(cx, number)),
             Directive::Abandon(number) => {
-                self.with_snapshots(|snapshots, cx| snapshots.abandon(cx.now, number))
+                self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.abandon(cx.now, number))
+            }
+            Directive::Light { wave, .. } => {
+                self.with_snapshots(Home::Light, |snapshots, cx| snapshots.begin_light(cx, wave))
+            }
+            Directive::AbandonLight(number) => {
+                self.with_snapshots(Home::Light, |snapshots, cx| snapshots.abandon(cx.now, number))
             }
             Directive::ReportLoad => self.outbox.notify(Notice::Load(load::measure(self))),
             Directive::Stick(ids) => {
@@ -228,7 +246,7 @@ impl Shard {
             match alarm {
                 Alarm::Due(process) if self.processes[process].wait == Wait::Timer => self.wake(process),
                 Alarm::Due(_) => {}
-                Alarm::Checkpoint => self.with_snapshots(Snapshots::review),
+                Alarm::Checkpoint(home) => self.with_snapshots(home, Snapshots::review),
                 Alarm::Housekeeping => {
                     self.keep_house();
                     self.now = clock.now();

@@ -8,6 +8,7 @@ use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::SinkPosition;
+use kahn_protocol::light::Home;
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +75,7 @@ pub enum ChannelMessage {
     /// To the writer: no more will be read.
     Close,
     /// Part of the checkpoint with this number. It needs no credit.
-    Wave(u64, WaveMessage),
+    Wave(Home, u64, WaveMessage),
     /// To the reader: the next tokens, packed.
     Packed(Box<Packed>),
     /// To the reader: this much weight may be in flight from now on.
@@ -125,6 +126,8 @@ pub enum Report {
     Output(Output),
     /// A piece of a checkpoint.
     Piece {
+        /// Where the checkpoint is kept.
+        home: Home,
         /// The checkpoint.
         wave: u64,
         /// Whose piece it is.
@@ -149,6 +152,8 @@ pub enum Report {
     },
     /// It has reported all its pieces of this checkpoint.
     WaveDone {
+        /// Where the checkpoint is kept.
+        home: Home,
         /// The checkpoint.
         wave: u64,
         /// The byte offset at which each of its live sources was cut.

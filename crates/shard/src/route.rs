@@ -2,12 +2,13 @@
 
 use kahn_process::engine::Ending;
 use kahn_protocol::directive::Notice;
+use kahn_protocol::light::Home;
 
 use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::ChannelMessage;
 use crate::processes::Wait;
-use crate::snapshots::{Context, Effect, Snapshots};
+use crate::snapshots::{Context, Effect, HOMES, Snapshots};
 use crate::staging::Waiter;
 use crate::{Phase, Shard};
 
@@ -37,8 +38,8 @@ impl Shard {
                 let useless = self.close(queue);
                 self.end_processes(useless.into_iter().collect());
             }
-            ChannelMessage::Wave(number, message) => {
-                self.with_snapshots(|snapshots, cx| snapshots.receive(cx, queue, number, message))
+            ChannelMessage::Wave(home, number, message) => {
+                self.with_snapshots(home, |snapshots, cx| snapshots.receive(cx, queue, number, message))
             }
         }
     }
@@ -109,8 +110,10 @@ impl Shard {
 
     #[inline]
     fn save_tokens(&mut self, queue: QueueIndex) {
-        if self.snapshots.is_active() {
-            self.with_snapshots(|snapshots, cx| snapshots.save_tokens(cx, queue));
+        for home in HOMES {
+            if self.snapshots.of(home).is_active() {
+                self.with_snapshots(home, |snapshots, cx| snapshots.save_tokens(cx, queue));
+            }
         }
     }
 
@@ -122,24 +125,32 @@ impl Shard {
                     self.channels.admit_output(queue);
                     self.stage_output(queue);
                     self.note_room(queue);
-                    self.with_snapshots(|snapshots, cx| snapshots.resume(cx.channels[queue].owner()));
+                    let sink = self.channels[queue].owner();
+                    self.with_snapshots(Home::Durable, |snapshots, _| snapshots.resume(sink));
+                    self.snapshots.consider(sink);
                 }
                 Waiter::Tokens(queue) => {
-                    self.with_snapshots(|snapshots, cx| snapshots.resume_saving(cx, queue))
+                    self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.resume_saving(cx, queue))
                 }
-                Waiter::Snapshot(process) => self.with_snapshots(|snapshots, _| snapshots.resume(process)),
+                Waiter::Snapshot(process) => {
+                    self.with_snapshots(Home::Durable, |snapshots, _| snapshots.resume(process))
+                }
             }
         }
     }
 
     /// Calls the checkpoint's part, and then sets going whatever that has stopped holding up.
-    pub(crate) fn with_snapshots<T>(&mut self, call: impl FnOnce(&mut Snapshots, &mut Context) -> T) -> T {
-        let Self { now, processes, channels, capacity, staging, alarms, outbox, snapshots, .. } = self;
+    pub(crate) fn with_snapshots<T>(
+        &mut self,
+        home: Home,
+        call: impl FnOnce(&mut Snapshots, &mut Context) -> T,
+    ) -> T {
+        let Self { now, processes, channels, capacity, staging, alarms, outbox, snapshots, older, .. } = self;
         let result = call(
-            snapshots,
-            &mut Context { now: *now, processes, channels, capacity, staging, alarms, outbox },
+            snapshots.of(home),
+            &mut Context { now: *now, processes, channels, capacity, staging, older, alarms, outbox },
         );
-        while let Some(effect) = self.snapshots.pop_effect() {
+        while let Some(effect) = self.snapshots.of(home).pop_effect() {
             match effect {
                 Effect::ReleaseQueue(queue) if self.channels[queue].reader.is_none() => {
                     self.send_tokens(queue);
@@ -220,7 +231,9 @@ impl Shard {
         if self.channels[queue].closed {
             return None;
         }
-        self.with_snapshots(|snapshots, cx| snapshots.close(cx, queue));
+        for home in HOMES {
+            self.with_snapshots(home, |snapshots, cx| snapshots.close(cx, queue));
+        }
         self.channels.close(queue, &mut self.outbox);
         self.capacity.shrink(&mut self.channels, queue, 0);
         let writer = self.channels[queue].writer?;

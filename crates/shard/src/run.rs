@@ -9,6 +9,7 @@ use kahn_network::ProcessId;
 use kahn_process::Start;
 use kahn_process::engine::{Blocked, Ending, Quantum};
 use kahn_protocol::directive::Notice;
+use kahn_protocol::light::Home;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, Time};
 
 use crate::alarms::Alarm;
@@ -16,6 +17,7 @@ use crate::index::ProcessIndex;
 use crate::message::Report;
 use crate::processes::{Firing, Limit, Wait};
 use crate::restore::Restore;
+use crate::snapshots::HOMES;
 use crate::{Phase, Shard};
 
 /// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
@@ -57,12 +59,15 @@ impl Shard {
             return Turn::Idle;
         }
         self.agenda.set_idle(self.now, false);
+        if self.older.is_due(self.now) {
+            self.take_older_snapshots(&entering);
+        }
         let until = self.now + SLICE;
         let mut turn = Turn::Busy;
         for _ in 0..SLICE_TURNS {
             if !self.closing.is_empty() || self.snapshots.has_candidates() {
                 self.close_processes(&entering);
-                self.take_snapshots(&entering);
+                HOMES.into_iter().for_each(|home| self.take_snapshots(home, &entering));
                 self.now = clock.now();
             }
             let (processes, is_running) = (&self.processes, matches!(self.phase, Phase::Running { .. }));
@@ -105,6 +110,7 @@ impl Shard {
         let Phase::Restoring(restore) = &mut self.phase else { return };
         while let Some((process, cut, _staged)) = restore.pop_snapshot() {
             restore.place_ports(process, &self.processes[process], &cut, &mut self.channels);
+            self.older.seed(self.now, process, &cut);
             entering(self.processes[process].id);
             if cut.ending.is_none()
                 && let Err(error) = self.processes.restore(process, &cut.state)
@@ -153,16 +159,32 @@ impl Shard {
         }
     }
 
-    fn take_snapshots(&mut self, entering: impl Fn(ProcessId)) {
-        while let Some((process, may_wait)) = self.with_snapshots(|snapshots, cx| snapshots.next_due(cx)) {
+    fn take_older_snapshots(&mut self, entering: impl Fn(ProcessId)) {
+        for index in self.older.review(self.now, &self.processes, &self.channels) {
+            entering(self.processes[index].id);
+            let state = match self.processes.save(index) {
+                Ok(state) => state,
+                Err(error) => return self.fail(index, &error),
+            };
+            let inputs = self.processes[index].inputs().map(|queue| self.channels.queue(queue).head());
+            let outputs = self.processes[index].outputs().map(|queue| self.channels.queue(queue).pushed());
+            self.older.add(self.now, index, inputs.collect(), outputs.collect(), state.into());
+        }
+    }
+
+    fn take_snapshots(&mut self, home: Home, entering: impl Fn(ProcessId)) {
+        while let Some((process, may_wait)) =
+            self.with_snapshots(home, |snapshots, cx| snapshots.next_due(cx))
+        {
             entering(self.processes[process].id);
             if (may_wait && !self.processes.is_cheap_to_save(process))
-                || !self.with_snapshots(|snapshots, cx| snapshots.admit(cx, process))
+                || !self.with_snapshots(home, |snapshots, cx| snapshots.admit(cx, process))
             {
                 continue;
             }
-            match self.processes.save(process) {
-                Ok(state) => self.with_snapshots(|snapshots, cx| snapshots.record(cx, process, state)),
+            let older = self.snapshots.of(home).older_state(process);
+            match older.map_or_else(|| self.processes.save(process).map(Into::into), Ok) {
+                Ok(state) => self.with_snapshots(home, |snapshots, cx| snapshots.record(cx, process, state)),
                 Err(error) => return self.fail(process, &error),
             }
         }
@@ -180,9 +202,10 @@ impl Shard {
                 Limit::End(_) => self.closing.push((index, Ending::Ended)),
                 _ => self.block(index, Wait::Timer),
             }
-        } else if self.snapshots.is_active()
-            && self.with_snapshots(|snapshots, cx| snapshots.holds_process(cx, index))
-        {
+        } else if HOMES.into_iter().any(|home| {
+            self.snapshots.of(home).is_active()
+                && self.with_snapshots(home, |snapshots, cx| snapshots.holds_process(cx, index))
+        }) {
             self.block(index, Wait::Saving);
         } else if self.is_auditing
             && let Err(error) = self.processes.audit(index, self.channels.queues_mut())
@@ -270,6 +293,9 @@ impl Shard {
             Some(Blocked::Until(due)) => {
                 let delay = u64::try_from(due.saturating_sub(self.job_age()).as_nanos()).unwrap_or(Time::MAX);
                 self.block(process, Wait::Timer);
+                if !std::mem::replace(&mut self.is_paced, true) {
+                    self.outbox.notify(Notice::Paced);
+                }
                 // Fast paced sources are woken for several tokens at a time.
                 self.alarms.set(self.now.saturating_add(delay.max(MILLISECOND / 2)), Alarm::Due(process));
             }

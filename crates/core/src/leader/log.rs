@@ -36,6 +36,8 @@ pub(super) enum OnCommit {
     Stick(Vec<ProcessId>),
     /// A checkpoint is committed, which needs these objects.
     FollowCheckpoint(BTreeSet<String>),
+    /// A light checkpoint is committed.
+    FollowLight,
     /// A worker need not keep its news up to this number.
     Acknowledge(Link, u64),
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_protocol::control::{Control, Heartbeat, Profile, RunReport, Status};
 use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::light::{PartId, PartSummary};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
@@ -33,6 +34,8 @@ pub(super) struct Member {
     /// As last reported, without the counters.
     pub status: Status,
     pub runs: BTreeMap<RunId, Share>,
+    /// The parts of light checkpoints that it holds.
+    pub parts: BTreeMap<PartId, PartSummary>,
     heard_at: Time,
     status_at: Option<Time>,
     heartbeat_gap: Latency,
@@ -144,6 +147,7 @@ impl Members {
             status: Status { room: profile.memory, ..Status::default() },
             profile,
             runs: runs.iter().map(share).collect(),
+            parts: BTreeMap::new(),
             heard_at: now,
             status_at: None,
             heartbeat_gap: Latency::default(),
@@ -174,6 +178,21 @@ impl Members {
         for (run, usage) in usages {
             if let Some(share) = member.runs.get_mut(run) {
                 share.queued = usage.kinds.values().map(|kind| kind.queued_bytes).sum();
+            }
+        }
+    }
+
+    pub fn note_parts(&mut self, link: Link, gained: Vec<PartSummary>, lost: &[PartId]) {
+        let parts = &mut self.by_link.get_mut(&link).expect("only members report").parts;
+        parts.retain(|id, _| !lost.contains(id));
+        parts.extend(gained.into_iter().map(|summary| (summary.id, summary)));
+    }
+
+    pub fn drop_parts(&mut self, io: &mut Io, is_needed: impl Fn(&PartId) -> bool) {
+        for (&link, member) in &mut self.by_link {
+            let ids: Vec<_> = member.parts.extract_if(.., |id, _| !is_needed(id)).map(|(id, _)| id).collect();
+            if !ids.is_empty() {
+                io.send(link, Control::DropParts(ids));
             }
         }
     }

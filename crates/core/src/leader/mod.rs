@@ -118,9 +118,11 @@ impl Leader {
         let is_member = self.members.hear(link, io.now);
         match message {
             // A worker that has a dead leader's address dials itself, and may have won by the time it hears that.
-            Control::Hello(profile, runs) if link == Link::Own || profile.contact != self.contact => {
-                self.admit(io, link, *profile, runs)
+            Control::Hello(profile, runs, parts) if link == Link::Own || profile.contact != self.contact => {
+                self.admit(io, link, *profile, runs);
+                self.members.note_parts(link, parts, &[]);
             }
+            Control::Holds(gained, lost) if is_member => self.members.note_parts(link, gained, &lost),
             Control::Standby => io.send(link, Control::Elected(self.contact, self.log.ledger().index)),
             Control::Ask(question) => self.answer(io, link, question),
             Control::Status(mut status) if is_member => {
@@ -249,6 +251,10 @@ impl Leader {
                 self.lose(io, link, Loss::Silent);
             }
             self.health.review(io.now, &self.members);
+            // A leader that has been replaced doesn't know the latest runs.
+            let (ledger, is_needed) =
+                (self.log.ledger(), job::is_part_needed(self.log.ledger().jobs.values()));
+            self.members.drop_parts(io, |id| id.run > ledger.last_run || is_needed(id));
             let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);
             let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
             self.members.send_heartbeats(io, heartbeat, |id| self.health.is_cut_off(id));

@@ -310,6 +310,7 @@ impl Planner<'_> {
             transient: 0,
             overdraft: 0,
             restore: vec![],
+            parts: vec![],
         };
         let mut plans: Vec<WorkerPlan> = (0..).zip(&peers).map(plan).collect();
         for piece in self.pieces {

@@ -2,6 +2,7 @@
 //! leader. A run goes on while there is no leader, and keeps what the next one must be told.
 
 mod access;
+mod light;
 mod outbox;
 mod pacing;
 mod pack;
@@ -17,13 +18,15 @@ use kahn_protocol::budget::{Account, Budget};
 use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::light::Home;
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, STORE_OVERDUE};
 use kahn_protocol::plan::{ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
-use kahn_shard::{Hunger, Order, Report, ShardSeed};
+use kahn_shard::{Hunger, Order, Output, Report, ShardSeed};
 
 use self::access::Access;
+use self::light::{Parts, Restoring, Taking};
 use self::outbox::Outbox;
 pub(crate) use self::outbox::awaits_commit;
 use self::restore::{Fetch, Restore};
@@ -34,6 +37,8 @@ use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
 const POLL: Time = 5 * MILLISECOND;
 /// How long a run waits for its memory.
 const RESERVING_TIMEOUT: Time = 3 * SECOND;
+/// How long it waits for the last run's memory, before it takes that of light checkpoints.
+const LIGHT_GRACE: Time = SECOND;
 
 enum Purpose {
     Fetch(Fetch),
@@ -56,6 +61,9 @@ enum Phase {
         reclaim_at: Time,
     },
     Restoring(Restore),
+    RestoringLight(Restoring),
+    /// It cannot be restored, and has said so.
+    Lost,
     /// This many shards have yet to say that they are ready.
     Armed(usize),
 }
@@ -67,6 +75,9 @@ struct Run {
     usage: BTreeMap<u32, Usage>,
     overhead: Option<Account>,
     uploads: Uploads,
+    light: Taking,
+    /// The unsaved output of a light checkpoint. A run puts nothing in the store before it starts.
+    restored_output: Vec<Output>,
     /// Set while the leader believes that it waits for the store.
     complained_at: Option<Time>,
     /// What a new leader is told, but for the job's age.
@@ -89,6 +100,7 @@ pub(crate) struct Worker {
     runs: BTreeMap<RunId, Run>,
     requests: RunRequests,
     access: Access,
+    pub parts: Parts,
     /// When a leader was last heard.
     led_at: Time,
 }
@@ -96,7 +108,7 @@ pub(crate) struct Worker {
 impl Worker {
     pub fn new(id: WorkerId, budget: Arc<Budget>) -> Self {
         let (runs, requests) = Default::default();
-        Self { budget, runs, requests, access: Access::new(id), led_at: 0 }
+        Self { parts: Parts::new(budget.clone()), budget, runs, requests, access: Access::new(id), led_at: 0 }
     }
 
     pub fn owns(&self, ticket: Ticket) -> bool {
@@ -157,15 +169,17 @@ impl Worker {
             }
             Control::Direct(id, directive) => {
                 if let Some(run) = self.runs.get_mut(&id) {
-                    run.direct(io, id, directive);
+                    run.direct(io, id, directive, &mut self.parts);
                 }
             }
             Control::Committed(id, number) => {
                 if let Some(run) = self.runs.get_mut(&id) {
+                    run.outbox.output_until(number).for_each(|segment| run.light.note_saved(segment));
                     run.outbox.note_committed(number);
                 }
             }
             Control::Stop(run) => self.stop(io, run),
+            Control::DropParts(ids) => self.parts.drop_parts(&ids),
             _ => {}
         }
     }
@@ -173,6 +187,7 @@ impl Worker {
     fn stop(&mut self, io: &mut Io, id: RunId) {
         if self.runs.remove(&id).is_some() {
             self.requests.cancel(io, |(run, _)| *run == id);
+            self.parts.end_run(id);
             io.act(Action::StopRun(id));
         }
     }
@@ -188,14 +203,21 @@ impl Worker {
                     }
                 }
             }
-            Report::Output(output) => run.uploads.add_output(output),
-            Report::Piece { wave, process, tokens, piece, staged } => {
+            Report::Output(output) => run.add_output(&self.parts, output),
+            Report::Piece { home: Home::Light, wave, process, tokens, piece, staged } => {
+                run.light.add_piece(wave, (process, thread), tokens, &piece, staged)
+            }
+            Report::Piece { home: Home::Durable, wave, process, tokens, piece, staged } => {
                 run.uploads.add_piece(wave, process, tokens, &piece, staged)
             }
             Report::Keep { wave, process, channel, first } => run.uploads.keep(wave, process, channel, first),
-            Report::WaveDone { wave, fed } => run.uploads.finish_shard(wave, fed),
+            Report::WaveDone { home: Home::Light, wave, fed } => run.light.finish_shard(wave, fed),
+            Report::WaveDone { home: Home::Durable, wave, fed } => run.uploads.finish_shard(wave, fed),
             Report::Hungry(hunger) => run.read_journal(io, id, thread, hunger, &mut self.requests),
-            Report::ShortOfMemory { squeeze } => self.reclaim(io, squeeze, Some((id, thread))),
+            Report::ShortOfMemory { squeeze } => {
+                self.drop_light(io);
+                self.reclaim(io, squeeze, Some((id, thread)));
+            }
             Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
             Report::Notice(notice) => {
                 // A checkpoint frees the journal of a source that is over, so its last read may fail for ever.
@@ -213,6 +235,14 @@ impl Worker {
                 }
                 run.outbox.push(News::Notice(notice));
             }
+        }
+    }
+
+    /// Gives back the memory of light checkpoints, as something else needs it.
+    pub fn drop_light(&mut self, io: &mut Io) {
+        if self.budget.light() > 0 {
+            self.parts.drop_all(io);
+            self.runs.values_mut().for_each(|run| run.light.drop_all());
         }
     }
 
@@ -260,10 +290,13 @@ impl Worker {
         }
         let mut next = self.requests.retry(io);
         let mut is_short = false;
+        let mut needs_light =
+            self.budget.room() < self.budget.limit() / 8 || io.now >= self.led_at + ORPHAN_TIMEOUT;
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;
                 *reclaim_at = if is_short { io.now + 20 * POLL } else { *reclaim_at };
+                needs_light |= io.now >= since.saturating_add(LIGHT_GRACE);
                 if io.now >= since.saturating_add(RESERVING_TIMEOUT) {
                     *since = NEVER;
                     run.outbox.push(News::NoRoom);
@@ -273,10 +306,10 @@ impl Worker {
             if let Phase::Restoring(restore) = &mut run.phase
                 && restore.fetch(io, id, &self.budget, &mut self.requests)
             {
-                run.phase = Phase::Armed(run.usage.len());
-                run.order(io, id, || Order::Arm);
+                run.arm(io, id);
             }
-            if !matches!(run.phase, Phase::Armed(_)) {
+            run.advance_light(io, id, &mut self.parts);
+            if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);
             }
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
@@ -289,6 +322,9 @@ impl Worker {
             self.access.doubt(io.now);
         }
         self.access.advance(io);
+        if needs_light {
+            self.drop_light(io);
+        }
         if is_short {
             self.reclaim(io, true, None);
         }
@@ -319,6 +355,8 @@ impl Run {
             usage: BTreeMap::new(),
             overhead: None,
             uploads: Uploads::new(&plan, budget.staging_limit()),
+            light: Taking::new(&plan),
+            restored_output: vec![],
             complained_at: None,
             report,
             started: None,
@@ -328,12 +366,19 @@ impl Run {
         }
     }
 
-    fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive) {
+    fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive, parts: &mut Parts) {
         if !self.report.assignment.apply(&directive) {
             return;
         }
         match directive {
-            Directive::Go(age) => self.started = Some((age, io.now)),
+            Directive::Go(age) => {
+                self.started = Some((age, io.now));
+                for output in std::mem::take(&mut self.restored_output) {
+                    self.add_output(parts, output);
+                }
+            }
+            Directive::Light { wave, committed } => self.light.begin(io, parts, wave, committed),
+            Directive::AbandonLight(wave) => self.light.abandon(wave),
             Directive::Checkpoint { wave, committed, .. } => {
                 self.outbox.note_checkpoint(wave);
                 self.uploads.begin_wave(wave, committed);
@@ -345,6 +390,35 @@ impl Run {
             _ => {}
         }
         self.order(io, id, || Order::Directive(directive.clone()));
+    }
+
+    fn add_output(&mut self, parts: &Parts, output: Output) {
+        self.light.note_written(parts, &output);
+        self.uploads.add_output(output);
+    }
+
+    fn advance_light(&mut self, io: &mut Io, id: RunId, parts: &mut Parts) {
+        if let Phase::RestoringLight(restoring) = &mut self.phase {
+            match restoring.advance(io, id, parts) {
+                Ok(false) => {}
+                Ok(true) => {
+                    self.restored_output = std::mem::take(&mut restoring.outputs);
+                    self.arm(io, id);
+                }
+                Err(error) => {
+                    self.phase = Phase::Lost;
+                    self.outbox.push(News::LightLost(format!("{error:#}")));
+                }
+            }
+        }
+        while let Some(news) = self.light.advance(io, parts) {
+            self.outbox.push(news);
+        }
+    }
+
+    fn arm(&mut self, io: &mut Io, id: RunId) {
+        self.phase = Phase::Armed(self.usage.len());
+        self.order(io, id, || Order::Arm);
     }
 
     fn order(&self, io: &mut Io, id: RunId, order: impl Fn() -> Order) {
@@ -362,13 +436,17 @@ impl Run {
         account.overdraw(plan.overdraft);
         account.note_transient(plan.transient);
         io.act(Action::StartRun(id, std::mem::take(&mut plan.workers)));
+        let phase = if plan.parts.is_empty() {
+            Phase::Restoring(Restore::new(std::mem::take(&mut plan.restore), budget.staging_limit()))
+        } else {
+            Phase::RestoringLight(Restoring::new(plan))
+        };
         for plan in plan.shards.drain(..) {
             self.usage.insert(plan.seat.thread, Usage::default());
             io.act(Action::StartShard(id, ShardSeed { account: account.split_off(plan.reserved), plan }));
         }
         self.overhead = Some(account);
-        self.phase =
-            Phase::Restoring(Restore::new(std::mem::take(&mut plan.restore), budget.staging_limit()));
+        self.phase = phase;
     }
 
     fn read_journal(&self, io: &mut Io, id: RunId, thread: u32, hunger: Hunger, requests: &mut RunRequests) {

@@ -3,6 +3,7 @@
 use kahn_protocol::control::News;
 use kahn_protocol::directive::Notice;
 use kahn_protocol::finding::Finding;
+use kahn_protocol::ledger::Segment;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Keep {
@@ -19,7 +20,7 @@ fn keep(news: &News) -> Keep {
     match news {
         News::Output(Some(_), _) | News::Hung(_) => Keep::UntilCommitted,
         News::Part(part) => Keep::ForCheckpoint(part.wave),
-        News::StoreWait(_) => Keep::Not,
+        News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
         News::Notice(Notice::Load(_) | Notice::Surveyed(_) | Notice::Replaying(..)) => Keep::Not,
         News::Notice(Notice::Finding(Finding::Deadlock(_) | Finding::Parked { .. })) => Keep::Not,
@@ -65,6 +66,14 @@ impl Outbox {
     pub fn rewind(&mut self) {
         self.take_unsent();
         self.unsent = std::mem::take(&mut self.kept);
+    }
+
+    /// The output in the news that is kept, up to this number.
+    pub fn output_until(&self, last: u64) -> impl Iterator<Item = &Segment> {
+        self.kept.iter().flat_map(move |(number, news)| match news {
+            News::Output(Some(output), _) if *number <= last => &output.segments[..],
+            _ => &[],
+        })
     }
 
     pub fn note_committed(&mut self, last: u64) {

@@ -13,6 +13,8 @@ pub(super) struct Staging {
     incoming: AtomicU64,
     /// Outgoing bytes that are paid for from the budget instead.
     borrowed: AtomicU64,
+    /// Bytes of light checkpoints, which are paid for from the budget too.
+    light: AtomicU64,
     is_awaited: AtomicBool,
 }
 
@@ -21,6 +23,7 @@ enum Pool {
     Outgoing,
     Incoming,
     Borrowed,
+    Light,
 }
 
 impl Staging {
@@ -33,6 +36,7 @@ impl Staging {
             Pool::Outgoing => &self.outgoing,
             Pool::Incoming => &self.incoming,
             Pool::Borrowed => &self.borrowed,
+            Pool::Light => &self.light,
         }
     }
 
@@ -79,6 +83,18 @@ impl Budget {
             account.note_granted(0, bytes);
         }
         Staged::new(account, bytes, if borrows { Pool::Borrowed } else { Pool::Outgoing })
+    }
+
+    /// Charges bytes of a light checkpoint, if there is memory to spare. They may have a quarter of the budget.
+    pub fn stage_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
+        let mut account = Account::new(self);
+        let is_granted = self.light() + bytes <= self.limit / 4 && account.try_claim(bytes, Claim::Spare);
+        is_granted.then(|| Staged::new(account, bytes, Pool::Light))
+    }
+
+    /// The bytes of light checkpoints, which the worker drops if anything else needs them.
+    pub fn light(&self) -> u64 {
+        self.staging.light.load(SeqCst)
     }
 
     /// Whether a restore may read more.

@@ -51,6 +51,12 @@ pub struct Job {
     pub sinks: BTreeMap<ProcessId, Sink>,
     /// Its last checkpoint.
     pub checkpoint: Option<Checkpoint>,
+    /// Its last light checkpoint, if that is the better one to restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub light: Option<LightCheckpoint>,
+    /// Whether one of its sources follows the clock.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_paced: bool,
     /// Its checkpoint and its ended sinks depend on no source beyond these positions.
     #[serde(default)]
     pub reached: BTreeMap<ProcessId, u64>,
@@ -130,6 +136,8 @@ impl Job {
             strays: BTreeMap::new(),
             stopped_at: None,
             checkpoint: None,
+            light: None,
+            is_paced: false,
             reached: BTreeMap::new(),
             stopping: None,
             journal_trouble: None,
@@ -198,6 +206,11 @@ impl Job {
         }
     }
 
+    fn set_light(&mut self, light: Option<LightCheckpoint>) {
+        self.light =
+            light.filter(|light| self.checkpoint.as_ref().is_none_or(|last| light.improves_on(last)));
+    }
+
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
         match change {
             RunChange::Running { workers, origin } => {
@@ -208,7 +221,9 @@ impl Job {
             }
             RunChange::Stalled(stall) => self.stall = stall.clone(),
             RunChange::WorkerDied => self.deaths += 1,
-            RunChange::DropCheckpoint => self.checkpoint = None,
+            RunChange::DropCheckpoint => (self.checkpoint, self.light) = (None, None),
+            RunChange::Light(light) => self.set_light(light.clone()),
+            RunChange::Paced => self.is_paced = true,
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
             RunChange::Swept(run) => drop(self.strays.remove(run)),
             RunChange::Hold(cause) => {
@@ -236,6 +251,7 @@ impl Job {
             RunChange::Checkpoint(checkpoint) => {
                 self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.wave);
                 (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
+                self.set_light(self.light.clone());
             }
             RunChange::Reached(reached) => {
                 for &(source, position) in reached {
@@ -251,7 +267,7 @@ impl Job {
             RunChange::Event(event) => self.recent.events.push(event.clone()),
             RunChange::Stop { state, cause, usage } => {
                 (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
-                self.usage = Some(usage.clone());
+                (self.usage, self.light) = (Some(usage.clone()), None);
                 if state.is_final() {
                     (self.checkpoint, self.reached) = (None, BTreeMap::new());
                 }

@@ -115,6 +115,10 @@ pub enum RunChange {
     },
     /// A checkpoint is complete.
     Checkpoint(Checkpoint),
+    /// A light checkpoint is complete, or with `None`, the last one cannot be restored.
+    Light(Option<LightCheckpoint>),
+    /// One of its sources follows the clock.
+    Paced,
     /// Nothing that is about to be committed depends on these sources beyond these positions.
     Reached(Vec<(ProcessId, u64)>),
     /// The sources with these names end here.
@@ -384,6 +388,32 @@ impl From<StoredSegment> for Segment {
 impl From<Segment> for StoredSegment {
     fn from(Segment { sink, from, to }: Segment) -> Self {
         (sink, from.bytes, from.crc, to.bytes - from.bytes, to.crc)
+    }
+}
+
+/// A complete checkpoint in the workers' memory. Only they know whether they still hold it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LightCheckpoint {
+    /// The run that took it.
+    pub run: RunId,
+    /// Its number in that run.
+    pub wave: u64,
+    /// The number of the run's last durable checkpoint that had begun before it.
+    pub after: u64,
+    /// The offset from which each live source reads after a restore.
+    pub fed: Vec<(ProcessId, u64)>,
+}
+
+impl LightCheckpoint {
+    /// Whether it began later than a durable one.
+    pub fn began_after(&self, durable: &Checkpoint) -> bool {
+        (self.run, self.after) >= (durable.run, durable.wave)
+    }
+
+    /// Whether it is the better one to restore, and reads no live input that the other has freed.
+    pub fn improves_on(&self, durable: &Checkpoint) -> bool {
+        let kept = BTreeMap::from_iter(durable.fed.iter().copied());
+        self.began_after(durable) && self.fed.iter().all(|(source, offset)| kept.get(source) <= Some(offset))
     }
 }
 

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::PieceEntry;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
+use crate::light::PartSource;
 use crate::usage::StageId;
 
 /// An end or a process of some shard, by its index there.
@@ -53,6 +54,8 @@ pub struct WorkerPlan {
     pub overdraft: u64,
     /// What to read from the checkpoint, with the thread and process index that each piece goes to.
     pub restore: Vec<(u32, u32, PieceEntry)>,
+    /// What to read instead, if the checkpoint is a light one.
+    pub parts: Vec<PartSource>,
 }
 
 /// One thread's part of a run.

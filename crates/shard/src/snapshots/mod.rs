@@ -5,8 +5,11 @@
 //! therefore waits to read up to its markers, and then nothing need be saved. It never holds an input back: a
 //! reader that is ahead just drops some tokens after a restore.
 //!
-//! This file has the checkpoint's progress, `process` each snapshot, and `tokens` what lies between them.
+//! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, and `older`
+//! the way around large backlogs.
 
+mod homes;
+mod older;
 mod process;
 mod tokens;
 
@@ -16,8 +19,12 @@ use index_vec::IndexVec;
 use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
+use kahn_protocol::directive::Notice;
+use kahn_protocol::light::Home;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
+pub(crate) use self::homes::{HOMES, Homes};
+pub(crate) use self::older::Older;
 use self::process::ProcessState;
 use self::tokens::{Duty, QueueState};
 use crate::alarms::{Alarm, Alarms};
@@ -39,6 +46,12 @@ const URGENT_PARTS: u64 = 32;
 /// The longest wait, for queues or for a state to be cheap to save.
 const LONGEST_WAIT: Time = 120 * SECOND;
 const REVIEW_PERIOD: Time = 250 * MILLISECOND;
+/// A light checkpoint lets a process save this weight of its input, and twice as much after each review. So a
+/// queue that flows is read first, and one that stands costs a short wait.
+const FIRST_LIGHT_ALLOWANCE: u64 = 16 << 10;
+const LIGHT_REVIEW_PERIOD: Time = 125 * MILLISECOND;
+/// The tokens in a shard's light checkpoint may take one of so many parts of the worker's memory.
+const LIGHT_PARTS: u64 = 32;
 
 /// What a checkpoint reads of the shard, and where its results go.
 pub(crate) struct Context<'a> {
@@ -47,6 +60,7 @@ pub(crate) struct Context<'a> {
     pub channels: &'a Channels,
     pub capacity: &'a Capacity,
     pub staging: &'a mut Staging,
+    pub older: &'a mut Older,
     pub alarms: &'a mut Alarms,
     pub outbox: &'a mut Outbox,
 }
@@ -78,12 +92,20 @@ struct Checkpoint {
     saves_backlogs: bool,
     /// States are saved even if that is dear.
     is_overdue: bool,
+    /// For a light one: the weight that a process may save, and what the whole shard still may.
+    allowance: u64,
+    room: u64,
+    /// It has chosen which processes give older snapshots.
+    has_rewound: bool,
+    /// It is light, and a piece got no memory.
+    lacks_piece: bool,
     /// Snapshots still to take, and queues with tokens still to save.
     unfinished: usize,
     fed: Vec<(ProcessId, u64)>,
 }
 
 pub(crate) struct Snapshots {
+    home: Home,
     checkpoint: Checkpoint,
     processes: IndexVec<ProcessIndex, ProcessState>,
     queues: IndexVec<QueueIndex, QueueState>,
@@ -93,8 +115,9 @@ pub(crate) struct Snapshots {
 }
 
 impl Snapshots {
-    pub fn new(processes: usize, queues: usize) -> Self {
+    fn new(home: Home, processes: usize, queues: usize) -> Self {
         Self {
+            home,
             checkpoint: Checkpoint::default(),
             processes: std::iter::repeat_with(Default::default).take(processes).collect(),
             queues: std::iter::repeat_with(Default::default).take(queues).collect(),
@@ -119,9 +142,27 @@ impl Snapshots {
             self.checkpoint.committed = Some(committed);
             self.checkpoint.drain_bytes_per_second =
                 DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(workers));
-            cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
+            cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint(self.home));
             self.consider_all();
         }
+    }
+
+    /// Takes the leader's order for a light checkpoint, which saves every state at once.
+    pub fn begin_light(&mut self, cx: &mut Context, number: u64) {
+        if self.join(cx.now, number) {
+            let checkpoint = &mut self.checkpoint;
+            (checkpoint.committed, checkpoint.is_overdue) = (Some(0), true);
+            checkpoint.room = cx.capacity.budget().limit() / LIGHT_PARTS;
+            self.rewind(cx);
+            self.review(cx);
+        }
+    }
+
+    fn review_light(&mut self, cx: &mut Context) {
+        let doublings = (cx.now - self.checkpoint.began) / LIGHT_REVIEW_PERIOD;
+        self.checkpoint.allowance = FIRST_LIGHT_ALLOWANCE << doublings.min(32);
+        self.consider_all();
+        cx.alarms.set(cx.now + LIGHT_REVIEW_PERIOD, Alarm::Checkpoint(self.home));
     }
 
     /// A marker can overtake the order, so either begins a checkpoint. Returns whether it is under way.
@@ -165,7 +206,7 @@ impl Snapshots {
             if queue.duty != Duty::None {
                 self.effects.push_back(Effect::ReleaseQueue(index));
             }
-            if queue.until.is_some() {
+            if queue.until.is_some() && self.home == Home::Durable {
                 self.effects.push_back(Effect::SumReadsFrom(index, u64::MAX));
             }
             queue.clear();
@@ -182,7 +223,11 @@ impl Snapshots {
     /// Sees whether the checkpoint has waited long enough for queues to drain.
     pub fn review(&mut self, cx: &mut Context) {
         let checkpoint = &mut self.checkpoint;
-        if !checkpoint.is_active || checkpoint.committed.is_none() || checkpoint.is_overdue {
+        if !checkpoint.is_active || checkpoint.committed.is_none() {
+            return;
+        } else if self.home == Home::Light {
+            return self.review_light(cx);
+        } else if checkpoint.is_overdue {
             return;
         }
         let queued: u64 = cx.channels.queues().iter().map(Queue::weight).sum();
@@ -198,7 +243,7 @@ impl Snapshots {
         if checkpoint.saves_backlogs {
             self.consider_all();
         }
-        cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
+        cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint(self.home));
     }
 
     /// Takes a message from the other end of a channel.
@@ -223,7 +268,7 @@ impl Snapshots {
         self.queues[queue].until = Some(position);
         self.save_tokens(cx, queue);
         let reader = cx.channels[queue].reader.expect("markers go to readers");
-        if self.processes[reader].is_pending {
+        if self.processes[reader].is_pending && self.home == Home::Durable {
             self.effects.push_back(Effect::SumReadsFrom(queue, position));
         }
         self.effects.push_back(Effect::ReleaseProcess(reader));
@@ -242,23 +287,38 @@ impl Snapshots {
 
     fn tell(&self, cx: &mut Context, queue: QueueIndex, message: WaveMessage) {
         let far = cx.channels[queue].far_place().expect("the channel has another end");
-        cx.outbox.held.hold(queue, far, ChannelMessage::Wave(self.checkpoint.number, message));
+        cx.outbox.held.hold(queue, far, ChannelMessage::Wave(self.home, self.checkpoint.number, message));
         // A marker travels with the tokens around it. Every other message frees a process that is held.
         let urgency = if matches!(message, WaveMessage::Marker(_)) { Urgency::Soon } else { Urgency::Now };
         cx.outbox.held.schedule(cx.now, queue, urgency);
     }
 
     fn report_piece(
-        &self,
+        &mut self,
         cx: &mut Context,
         process: ProcessIndex,
         tokens: Option<TokenSpan>,
         piece: Piece,
         bytes: u64,
     ) {
-        let (wave, process, staged) =
-            (self.checkpoint.number, cx.processes[process].id, cx.staging.charge(bytes));
-        cx.outbox.reports.push(Report::Piece { wave, process, tokens, piece, staged });
+        let (home, wave, process) = (self.home, self.checkpoint.number, cx.processes[process].id);
+        let staged = match home {
+            Home::Durable => Some(cx.staging.charge(bytes)),
+            Home::Light if self.checkpoint.lacks_piece => return,
+            Home::Light => cx.staging.charge_light(bytes),
+        };
+        let Some(staged) = staged else {
+            self.checkpoint.lacks_piece = true;
+            return self.report_spoiled(cx);
+        };
+        let weight = tokens.as_ref().map_or(0, |tokens| tokens.weight);
+        self.checkpoint.room = self.checkpoint.room.saturating_sub(weight);
+        cx.outbox.reports.push(Report::Piece { home, wave, process, tokens, piece, staged });
+    }
+
+    fn report_spoiled(&self, cx: &mut Context) {
+        let notice = if self.home == Home::Light { Notice::LightSpoiled } else { Notice::Spoiled };
+        cx.outbox.notify(notice(self.checkpoint.number));
     }
 
     fn finish_one(&mut self, cx: &mut Context) {
@@ -268,7 +328,9 @@ impl Snapshots {
         if checkpoint.unfinished == 0 {
             checkpoint.is_active = false;
             let fed = std::mem::take(&mut checkpoint.fed);
-            cx.outbox.reports.push(Report::WaveDone { wave: checkpoint.number, fed });
+            if !checkpoint.lacks_piece {
+                cx.outbox.reports.push(Report::WaveDone { home: self.home, wave: checkpoint.number, fed });
+            }
         }
     }
 }

@@ -1,7 +1,12 @@
 //! When one process takes its snapshot, and what that holds.
 
-use kahn_protocol::checkpoint::{Cut, Piece, PortCut};
+use std::sync::Arc;
 
+use bytes::Bytes;
+use kahn_protocol::checkpoint::{Cut, Piece, PortCut};
+use kahn_protocol::light::Home;
+
+use super::older::Snapshot;
 use super::tokens::Duty;
 use super::{Context, Effect, Snapshots};
 use crate::channels::Far;
@@ -19,6 +24,8 @@ pub(super) struct ProcessState {
     pub is_pending: bool,
     /// A reader cannot go on without its marker.
     pub is_hurried: bool,
+    /// It gives this, in place of a fresh snapshot.
+    older: Option<Arc<Snapshot>>,
     is_candidate: bool,
     awaits_staging: bool,
     /// The inputs before this one need no more waiting for.
@@ -63,10 +70,14 @@ impl Snapshots {
         while let Some(index) = self.candidates.pop() {
             let state = &mut self.processes[index];
             state.is_candidate = false;
-            if !self.checkpoint.is_active || self.checkpoint.committed.is_none() || state.awaits_staging {
+            if !self.checkpoint.is_active
+                || self.checkpoint.committed.is_none()
+                || state.awaits_staging
+                || !state.is_pending
+            {
                 continue;
             }
-            if state.is_hurried || !cx.processes[index].is_open() {
+            if state.is_hurried || state.older.is_some() || !cx.processes[index].is_open() {
                 return Some((index, false));
             }
             if self.has_reached_markers(cx, index) {
@@ -80,10 +91,15 @@ impl Snapshots {
         let (process, next_input) = (&cx.processes[index], &mut self.processes[index].next_input);
         while *next_input < process.ports.inputs.len() {
             let input = process.input(*next_input);
-            let (end, head) = (&cx.channels[input], cx.channels.queue(input).head());
+            let (end, queue) = (&cx.channels[input], cx.channels.queue(input));
+            let each = queue.weight().checked_div(queue.len()).unwrap_or(end.footprint.sizes.heaviest());
+            let allowed =
+                self.checkpoint.allowance.min(self.checkpoint.room) / process.ports.inputs.len() as u64;
             let is_reached = self.queues[input].until.is_some_and(|marker| {
-                let unread = marker.saturating_sub(head).saturating_mul(end.footprint.sizes.heaviest());
-                self.checkpoint.saves_backlogs || unread <= TRIFLING_WEIGHT
+                let unread = marker.saturating_sub(queue.head());
+                self.checkpoint.saves_backlogs
+                    || unread.saturating_mul(end.footprint.sizes.heaviest()) <= TRIFLING_WEIGHT
+                    || unread.saturating_mul(each.max(1)) <= allowed
             });
             if !is_reached && !end.feedback && end.is_channel() {
                 return false;
@@ -93,11 +109,33 @@ impl Snapshots {
         true
     }
 
+    /// Chooses the processes that give older snapshots.
+    pub(super) fn rewind(&mut self, cx: &Context) {
+        self.checkpoint.has_rewound = true;
+        let is_pending = |index: ProcessIndex| self.processes[index].is_pending;
+        for (index, snapshot) in cx.older.choose(self.home, cx.processes, cx.channels, is_pending) {
+            self.processes[index].older = Some(snapshot);
+            self.consider(index);
+        }
+    }
+
+    /// The state that a process gives, if that is an older one.
+    pub fn older_state(&self, index: ProcessIndex) -> Option<Bytes> {
+        self.processes[index].older.as_ref().map(|snapshot| snapshot.state.clone())
+    }
+
     /// Whether there is room for a snapshot that is due. If not, the process waits for [`Snapshots::resume`].
     pub fn admit(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
         // A sink's position is only known once its queue to the store is empty.
         let process = &cx.processes[index];
         let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
+        if self.home == Home::Light {
+            return !has_output;
+        }
+        // Not sooner, as the processes downstream are saved soon after, and that should be at a cheap moment too.
+        if !self.checkpoint.has_rewound && cx.older.has_history(index) {
+            self.rewind(cx);
+        }
         let has_room = !has_output && cx.staging.admit(Waiter::Snapshot(index));
         self.processes[index].awaits_staging = !has_room;
         has_room
@@ -124,8 +162,12 @@ impl Snapshots {
     }
 
     /// Reports a process's snapshot, sends its markers, and begins to save its inputs.
-    pub fn record(&mut self, cx: &mut Context, index: ProcessIndex, state: Vec<u8>) {
+    pub fn record(&mut self, cx: &mut Context, index: ProcessIndex, state: Bytes) {
         assert!(std::mem::take(&mut self.processes[index].is_pending), "a process is saved once");
+        let older = self.processes[index].older.take();
+        if self.home == Home::Durable {
+            cx.older.note_durable(index, older.as_ref());
+        }
         let (process, channels, capacity) = (&cx.processes[index], cx.channels, cx.capacity);
         let input = |queue: QueueIndex| PortCut {
             position: channels.queue(queue).head(),
@@ -142,18 +184,28 @@ impl Snapshots {
             },
         };
         let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
-        let cut = Cut {
+        let mut cut = Cut {
             ending: process.ending(),
             inputs: process.inputs().map(input).collect(),
             outputs: process.outputs().map(output).collect(),
             written: sink.map(|sink| sink.written).unwrap_or_default(),
-            state: state.into(),
+            state,
         };
+        if let Some(older) = &older {
+            cut.ending = None;
+            let ports = cut.inputs.iter_mut().chain(&mut cut.outputs);
+            ports.zip(older.inputs.iter().chain(&older.outputs)).for_each(|(port, &at)| port.position = at);
+        }
+        // A reader sums what it is ahead by for one marker at a time, and only from that marker's arrival.
+        if older.is_some() || self.home == Home::Light {
+            cut.inputs.iter_mut().chain(&mut cut.outputs).for_each(|port| port.checksum = None);
+        }
+        let [read, written] = [&cut.inputs, &cut.outputs]
+            .map(|ports| ports.iter().map(|port| port.position).collect::<Vec<_>>());
         let bytes = cut.state.len() + size_of::<PortCut>() * (cut.inputs.len() + cut.outputs.len());
         self.report_piece(cx, index, None, Piece::Cut(cut), bytes as u64);
 
-        for queue in process.outputs() {
-            let marker = channels.queue(queue).pushed();
+        for (queue, marker) in process.outputs().zip(written) {
             match channels[queue].far {
                 Far::Nothing => self.take_marker(cx, queue, marker),
                 Far::Reader(_) => {
@@ -165,13 +217,15 @@ impl Snapshots {
                 _ => {}
             }
         }
-        for queue in process.inputs() {
+        for (queue, position) in process.inputs().zip(read) {
             let end = &channels[queue];
-            self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));
+            if self.home == Home::Durable {
+                self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));
+            }
             if !end.is_channel() {
-                let offset = channels.queue(queue).head().saturating_mul(end.footprint.sizes.heaviest());
+                let offset = position.saturating_mul(end.footprint.sizes.heaviest());
                 self.checkpoint.fed.push((process.id, offset));
-            } else if !end.closed {
+            } else if !end.closed && older.is_none() {
                 self.processes[index].saving += 1;
                 self.checkpoint.unfinished += 1;
                 self.begin_saving(cx, queue);

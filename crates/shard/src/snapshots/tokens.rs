@@ -5,7 +5,7 @@
 
 use kahn_process::engine::Queue;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
-use kahn_protocol::directive::Notice;
+use kahn_protocol::light::Home;
 
 use super::{Context, Effect, Snapshots};
 use crate::index::QueueIndex;
@@ -86,7 +86,8 @@ impl Snapshots {
         let (state, end, queue) = (&mut self.queues[index], &cx.channels[index], cx.channels.queue(index));
         let mut next = queue.head();
         // What the last checkpoint saved of this backlog need not be written again.
-        if Some(state.saved.0) == self.checkpoint.committed
+        if self.home == Home::Durable
+            && Some(state.saved.0) == self.checkpoint.committed
             && state.saved.1 > next
             && queue.weight() >= KEPT_WEIGHT
         {
@@ -106,7 +107,9 @@ impl Snapshots {
         let (end, queue) = (&cx.channels[index], cx.channels.queue(index));
         while let Some(first) = self.queues[index].first_unsaved(queue) {
             let state = &mut self.queues[index];
-            if state.awaits_staging || !cx.staging.admit(Waiter::Tokens(index)) {
+            if self.home == Home::Durable
+                && (state.awaits_staging || !cx.staging.admit(Waiter::Tokens(index)))
+            {
                 state.awaits_staging = true;
                 break;
             }
@@ -152,7 +155,7 @@ impl Snapshots {
                 self.finish_one(cx);
             }
             Duty::Saving { .. } => {
-                cx.outbox.reports.push(Report::Notice(Notice::Spoiled(self.checkpoint.number)));
+                self.report_spoiled(cx);
                 self.abandon(cx.now, self.checkpoint.number);
             }
         }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
-use kahn_protocol::checkpoint::{Piece, PieceEntry};
+use kahn_protocol::checkpoint::{Cut, Piece, PieceEntry};
 use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record, RunChange, SavedObject,
 };
@@ -12,6 +13,7 @@ use kahn_protocol::time::Time;
 
 use super::Checker;
 use super::picture::from_least;
+use super::restores::checksum;
 use super::tokens::RightTokens;
 use crate::Tally;
 use crate::kinds::MISHAP;
@@ -51,7 +53,7 @@ impl Checker<'_> {
                     if *run == self.job().run && !self.job().state.has_stopped() =>
                 {
                     self.check_change(now, change, objects);
-                    has_checkpoint |= matches!(change, RunChange::Checkpoint(_));
+                    has_checkpoint |= matches!(change, RunChange::Checkpoint(_) | RunChange::Light(_));
                 }
                 Change::Job(_, JobChange::InRun(..)) => before_stale = Some(ledger::encode(self.job())),
                 _ => {}
@@ -75,7 +77,9 @@ impl Checker<'_> {
                 assert_eq!((at.bytes, Some(*ending)), right, "{name} ends wrongly");
             }
             // Once every sink has ended nothing is restored, and the objects may be gone already.
-            RunChange::Checkpoint(_) if self.has_ended() => {}
+            RunChange::Checkpoint(_) | RunChange::Light(_) if self.has_ended() => {}
+            RunChange::Light(Some(light)) => self.check_light(light),
+            RunChange::Light(None) => self.tally.add("light checkpoints that could not be restored", 1),
             RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
             RunChange::Event(event) => match &event.kind {
                 EventKind::Deadlock { cycle, .. } => drop(self.reported.insert(from_least(cycle.clone()))),
@@ -106,6 +110,9 @@ impl Checker<'_> {
                     (is_new && job.checkpoint.is_some(), !is_new && job.state == JobState::Running);
                 self.tally.add("restores", is_restored.into());
                 self.tally.add("runs adopted", is_adopted.into());
+                if is_new && !self.has_ended() {
+                    self.check_restored();
+                }
             }
             RunChange::EndSourcesAt(positions) => {
                 assert!(self.job().stop_positions().is_none(), "the stop's positions are chosen twice");
@@ -134,6 +141,7 @@ impl Checker<'_> {
             RunChange::Hold(_)
             | RunChange::Reached(_)
             | RunChange::Aged(_)
+            | RunChange::Paced
             | RunChange::Stalled(_)
             | RunChange::WorkerDied => {}
         }
@@ -157,43 +165,56 @@ impl Checker<'_> {
     /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
     fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
         self.read_to.extend(checkpoint.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX));
-        let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
+        let mut pieces = vec![];
         let manifests = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
         let needed_before = std::mem::replace(&mut self.needed, manifests);
         for entry in checkpoint.manifests.iter().flat_map(|manifest| read_manifest(objects, manifest)) {
-            match Piece::decode(&read(objects, &entry.extent)).expect("a piece can be read") {
-                Piece::Cut(cut) => {
-                    assert!(cuts.insert(entry.process, cut).is_none(), "a process is cut twice")
-                }
-                Piece::Tokens { channel, first, batch } => {
-                    let span = entry.tokens.expect("the manifest lists the tokens");
-                    assert_eq!((span.channel, &span.indexes), (channel, &(first..first + batch.len())));
-                    self.right_tokens.check(channel, first, &batch);
-                    spans.push(span);
-                }
+            let piece = Piece::decode(&read(objects, &entry.extent)).expect("a piece can be read");
+            if let Piece::Tokens { channel, first, batch } = &piece {
+                let span = entry.tokens.expect("the manifest lists the tokens");
+                assert_eq!((span.channel, span.indexes), (*channel, *first..first + batch.len()));
             }
+            pieces.push((entry.process, piece));
             self.needed.insert(entry.extent.object);
         }
+        self.restores.durable = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
+        let (count, cuts) = (pieces.len(), self.check_pieces(pieces));
         let has_ended = |(source, _): &&(u32, u64)| cuts[source].ending == Some(Ending::Ended);
         self.read_to.extend(checkpoint.fed.iter().filter(has_ended).copied());
         let keeps_tokens = self.needed.intersection(&needed_before).next().is_some();
-        assert_eq!(cuts.len(), self.workload.graph.processes.len(), "a checkpoint lacks cuts");
-        spans.sort_by_key(|span| span.indexes.start);
-        for (id, channel) in (0..).zip(&self.workload.graph.channels) {
-            let written = cuts[&channel.writer].outputs[channel.writer_port as usize].position;
-            let read = cuts[&channel.reader].inputs[channel.reader_port as usize].position;
-            let saved = spans.iter().filter(|span| span.channel == id).fold(read, |end, span| {
-                if span.indexes.start <= end { end.max(span.indexes.end) } else { end }
-            });
-            assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
-        }
         for (id, sink) in &self.job().sinks {
             assert!(cuts[id].written.bytes <= sink.position.bytes, "a checkpoint is ahead of {}", sink.name);
         }
         let is_merged = checkpoint.manifests[0].object.ends_with("-all");
         self.tally.add(if is_merged { "checkpoints merged" } else { "checkpoints" }, 1);
         self.tally.add("checkpoints that keep earlier tokens", keeps_tokens.into());
-        self.tally.add("checkpoints with tokens", (!spans.is_empty()).into());
+        self.tally.add("checkpoints with tokens", (count > cuts.len()).into());
+    }
+
+    /// Returns the snapshots, by process.
+    pub(super) fn check_pieces(&mut self, pieces: Vec<(ProcessId, Piece)>) -> BTreeMap<ProcessId, Cut> {
+        let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
+        for (process, piece) in pieces {
+            match piece {
+                Piece::Cut(cut) => assert!(cuts.insert(process, cut).is_none(), "a process is cut twice"),
+                Piece::Tokens { channel, first, batch } => {
+                    self.right_tokens.check(channel, first, &batch);
+                    spans.push((channel, first..first + batch.len()));
+                }
+            }
+        }
+        assert_eq!(cuts.len(), self.workload.graph.processes.len(), "a checkpoint lacks cuts");
+        spans.sort_by_key(|(_, span)| span.start);
+        for (id, channel) in (0..).zip(&self.workload.graph.channels) {
+            let written = cuts[&channel.writer].outputs[channel.writer_port as usize].position;
+            let read = cuts[&channel.reader].inputs[channel.reader_port as usize].position;
+            let saved = spans
+                .iter()
+                .filter(|(of, _)| *of == id)
+                .fold(read, |end, (_, span)| if span.start <= end { end.max(span.end) } else { end });
+            assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
+        }
+        cuts
     }
 
     fn has_ended(&self) -> bool {

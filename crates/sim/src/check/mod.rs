@@ -6,6 +6,7 @@
 //! - `costs`: detection costs in proportion to the graph.
 //! - `outages`: a job that the store holds up says so.
 //! - `durable`: what the log and the store hold is right, and stays so.
+//! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
 //! - `tokens`: which tokens a checkpoint must hold.
 
 mod causes;
@@ -14,6 +15,7 @@ mod durable;
 mod outages;
 mod picture;
 mod promptness;
+mod restores;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +32,7 @@ use kahn_shard::{ChannelMessage, Message, Shard, WaveMessage};
 
 use self::outages::Outage;
 use self::picture::Picture;
+use self::restores::Restores;
 use self::tokens::RightTokens;
 use crate::Tally;
 use crate::scenario::{Right, Scenario, Workload};
@@ -62,6 +65,7 @@ pub struct Checker<'a> {
     /// The same for when a shard last found one.
     found_stalls: BTreeMap<ProcessId, Time>,
     outage: Outage,
+    restores: Restores,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
@@ -91,6 +95,7 @@ impl<'a> Checker<'a> {
             stalls,
             found_stalls: BTreeMap::new(),
             outage: Outage::default(),
+            restores: Restores::default(),
             naps: 0..0,
             is_starved_of_memory: false,
             least_memory: scenario.machines.iter().map(|machine| machine.memory).min().unwrap_or(0),
@@ -126,7 +131,7 @@ impl<'a> Checker<'a> {
     pub fn note_message(&mut self, now: Time, run: RunId, to: Seat, message: &Message) {
         match *message {
             Message::Channel(end, ChannelMessage::Credit(_)) => drop(self.credited.insert((run, to, end))),
-            Message::Channel(end, ChannelMessage::Wave(_, WaveMessage::SaveRest)) => assert!(
+            Message::Channel(end, ChannelMessage::Wave(.., WaveMessage::SaveRest)) => assert!(
                 self.credited.contains(&(run, to, end)),
                 "a writer is asked to save tokens before it knows where its reader is"
             ),

@@ -236,12 +236,14 @@ impl World<'_> {
             match &report {
                 Report::Ready => self.occasion(Occasion::Ready, Some(index)),
                 Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
-                Report::Piece { .. } => {
+                Report::Piece { home, wave, process, piece, .. } => {
+                    self.checker(run).note_reported(run, *home, *wave, *process, piece);
                     self.checkers.iter_mut().for_each(|checker| checker.note_piece(self.now));
                     self.occasion(Occasion::Piece, Some(index));
                 }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
+                Report::Notice(Notice::LightSpoiled(_)) => self.tally.add("light checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => {
                     assert!(error.contains(MISHAP), "process {process} failed: {error}")
                 }

@@ -171,7 +171,8 @@ impl World<'_> {
                 self.post(index, thread, Mail::Start(run, Box::new(seed), workers));
             }
             Action::Order(run, thread, order) => {
-                if matches!(order, Order::Restore(..)) {
+                if let Order::Restore(_, piece, _) = &order {
+                    self.checker(run).note_restored(run, piece);
                     self.occasion(Occasion::Restore, Some(index));
                 }
                 self.post(index, thread, Mail::Order(run, order));

@@ -91,6 +91,11 @@ impl Checkpoints {
         }
     }
 
+    /// The number of the last that was ordered.
+    pub fn last(&self) -> u64 {
+        self.number
+    }
+
     pub fn note_output(&mut self) {
         self.has_output = true;
     }

@@ -10,6 +10,7 @@ mod costs;
 mod findings;
 mod gauge;
 mod lifecycle;
+mod light;
 mod loading;
 mod manifests;
 mod moves;
@@ -29,13 +30,15 @@ use kahn_protocol::control::{Control, News, RunReport};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{self, EventKind, JobChange, JobState, RunChange, RunId};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{SECOND, Time};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use kahn_protocol::usage::Usage;
 
 use self::adoption::{Adopted, Adoption};
 use self::checkpoints::Complete;
 use self::cleanup::Cleanup;
 use self::lifecycle::{Interruption, Lifecycle, Wait};
+use self::light::Whole;
+pub(super) use self::light::is_part_needed;
 use self::loading::Loader;
 use self::manifests::Manifests;
 use self::moves::Move;
@@ -294,6 +297,23 @@ impl Job {
                     .or_else(|| balance.consider_moving(scope, roster, placement, pieces, replay));
                 self.make_move(scope, planned);
             }
+            (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
+                run.lights.note_committed();
+                let (roster, replay) = (&run.roster, scope.io.now - run.lights.began);
+                tracing::debug!("a light checkpoint of {} took {} ms", scope.name, replay / MILLISECOND);
+                let Some(Whole { pieces, .. }) = &Whole::find(scope, roster.layout.seats.len()) else {
+                    return;
+                };
+                let balance = run.balance.as_mut().expect("the run has started");
+                let planned = moves::for_leaver(scope, roster)
+                    .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
+                    .or_else(|| {
+                        // Only once a whole window has shown an imbalance: a replay's load is unlike the job's.
+                        run.checkpoints.urged_at?;
+                        balance.consider_moving(scope, roster, placement, pieces, replay)
+                    });
+                self.make_move(scope, planned);
+            }
             _ => {}
         }
     }
@@ -352,26 +372,36 @@ impl Job {
             return self.fail(scope, cause);
         }
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
-        if let Some(wait) = wait.or(self.manifests.advance(scope.io)) {
+        // An audit must pass again the firing that went wrong.
+        let processes = self.placement.as_ref().filter(|_| self.audit.is_none());
+        let light = processes.and_then(|placement| Whole::find(scope, placement.graph().processes.len()));
+        if let Some(wait) = wait.or(self.manifests.advance(scope.io).filter(|_| light.is_none())) {
             return self.wait(scope, wait, since);
         }
         let Some(placement) = &mut self.placement else { return };
-        placement.last = placement.last.take().or(self.manifests.layout.take());
-        let Some(pieces) = self.manifests.pieces().filter(|_| Placement::has_its_workers(scope, since))
-        else {
-            return;
-        };
+        let light_layout = || light.as_ref()?.layout(scope.job);
+        placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
+        let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
+        let Some(pieces) = pieces.filter(|_| Placement::has_its_workers(scope, since)) else { return };
         let is_on_probation = scope.job.deaths >= PROBATION_DEATHS;
         if is_on_probation && scope.health.probation.is_some() {
             return self.lifecycle.wait(scope, Wait::Probation);
         }
-        match placement.launch(scope, pieces, self.audit.is_some()) {
+        match placement.launch(scope, pieces, light.as_ref(), self.audit.is_some()) {
             Ok(roster) => {
+                if light.is_some() {
+                    tracing::info!("{} is restored from a light checkpoint", scope.name);
+                    self.manifests.cancel(scope.io);
+                }
                 scope.health.probation = scope.health.probation.or(is_on_probation.then_some(self.run));
                 self.state = State::Placed(Run::new(scope, roster).into());
                 self.lifecycle.note_placed();
             }
             Err(Refusal::NotYet) => {}
+            // The durable checkpoint may hold fewer tokens, and so fit.
+            Err(Refusal::Unfit(why) | Refusal::Wait(Wait::TooFewWorkers(_, why))) if light.is_some() => {
+                self.lose_light(scope, &why)
+            }
             Err(Refusal::Wait(wait)) => self.lifecycle.wait(scope, wait),
             Err(Refusal::Unfit(why)) => {
                 self.stop(scope, JobState::OutOfMemory, Some(format!("it does not fit: {why}")))
@@ -427,7 +457,8 @@ impl Job {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
             }
-            Outcome::Checkpoint(Complete { checkpoint, objects, pieces }) => {
+            Outcome::Checkpoint(Complete { mut checkpoint, objects, pieces }) => {
+                light::keep_input(scope.job, &mut checkpoint);
                 self.manifests.note_complete((checkpoint.run, checkpoint.wave), pieces);
                 let then = OnCommit::FollowCheckpoint(objects);
                 run.changes.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(then));
@@ -460,6 +491,7 @@ impl Job {
                 self.stop(scope, JobState::OutOfMemory, Some(cause));
             }
             Outcome::Unreadable(error) => self.lose_checkpoint(scope, &error),
+            Outcome::LightLost(why) => self.lose_light(scope, &why),
             Outcome::Failed(cause) => {
                 let found =
                     self.audit.as_ref().map_or(String::new(), |audit| format!("{}; ", audit.divergence));
@@ -496,6 +528,12 @@ impl Job {
         self.manifests.forget(scope.io);
         scope.commit(RunChange::DropCheckpoint);
         self.restart(scope, Interruption::Failure(format!("{cause}; it replays from its beginning")));
+    }
+
+    /// Falls back on the durable checkpoint.
+    fn lose_light(&mut self, scope: &mut Scope, why: &str) {
+        scope.commit(RunChange::Light(None));
+        self.restart(scope, Interruption::Failure(format!("its light checkpoint cannot be restored: {why}")));
     }
 
     fn leave_state(&mut self, next: State) -> Option<Box<Run>> {

@@ -17,6 +17,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use super::costs::Costs;
 use super::gauge::Window;
 use super::lifecycle::Wait;
+use super::light::Whole;
 use super::loading::Loaded;
 use super::roster::{Layout, Roster};
 use super::speeds;
@@ -189,6 +190,7 @@ impl Placement {
         &mut self,
         scope: &mut Scope,
         pieces: &[PieceEntry],
+        light: Option<&Whole>,
         is_audit: bool,
     ) -> Result<Roster, Refusal> {
         let now = scope.io.now;
@@ -212,8 +214,9 @@ impl Placement {
         let Plans { layout, parts } = plans?;
         let has_turn = matches!(self.shortage, Shortage::Turn(_));
         let mut links = BTreeMap::new();
-        for (index, (link, reserved, plan)) in parts.into_iter().enumerate() {
+        for (index, (link, reserved, mut plan)) in parts.into_iter().enumerate() {
             if !plan.shards.is_empty() {
+                light.inspect(|light| light.restore_in(&mut plan));
                 scope.members.add_run(link, scope.run, Share { reserved, queued: 0, has_turn });
                 scope.io.send(link, Control::Prepare(Box::new(plan)));
                 links.insert(link, index);

@@ -17,10 +17,12 @@ use super::balance::Balance;
 use super::changes::Changes;
 use super::checkpoints::{Checkpoints, Complete};
 use super::findings::{Describer, Findings};
+use super::light::Lights;
 use super::placement::Placement;
 use super::roster::Roster;
 use super::store_waits::StoreWaits;
 use crate::io::Link;
+use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 /// A broken path usually means a dead worker, which the leader learns of a moment later.
@@ -42,6 +44,7 @@ pub(super) enum Outcome {
     /// No sink can get further without more memory. Other jobs hold much of that of these workers.
     OutOfMemory(Vec<Contact>),
     Unreadable(String),
+    LightLost(String),
     Failed(String),
     Diverged(String),
 }
@@ -58,6 +61,8 @@ pub(super) struct Run {
     phase: Phase,
     placed_at: Time,
     pub checkpoints: Checkpoints,
+    pub lights: Lights,
+    is_known_paced: bool,
     pub changes: Changes,
     pub findings: Findings,
     pub store_waits: StoreWaits,
@@ -88,6 +93,8 @@ impl Run {
             },
             placed_at: now,
             checkpoints: Checkpoints::new(roster.links.len(), processes),
+            lights: Lights::new(roster.links.len(), processes),
+            is_known_paced: scope.job.is_paced,
             changes: Changes::default(),
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
@@ -114,6 +121,9 @@ impl Run {
         self.phase = Phase::Started { age, at: now, logged_at: now };
         self.roster.direct(scope.io, &Directive::Go(age));
         self.checkpoints.start(now);
+        if self.roster.layout.workers.len() > 1 {
+            self.lights.start(now);
+        }
         self.balance = Some(Balance::new(now, placement, &self.roster, now - self.placed_at));
         tracing::debug!("all workers of {} have restored their part", scope.name);
     }
@@ -122,7 +132,12 @@ impl Run {
     pub fn adopt(&mut self, scope: &mut Scope, assignment: &Assignment) {
         let committed = scope.job.checkpoint.as_ref().filter(|last| last.run == scope.run);
         self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.wave));
-        assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
+        let abandon = self.lights.adopt(assignment.last_light());
+        assignment
+            .directives()
+            .iter()
+            .chain(&abandon)
+            .for_each(|directive| self.roster.direct(scope.io, directive));
     }
 
     pub fn take_news(
@@ -158,6 +173,11 @@ impl Run {
             News::Part(part) => {
                 return self.checkpoints.take_part(scope.run, link, part).map(Outcome::Checkpoint);
             }
+            News::LightPart(part) => {
+                let light = self.lights.take_part(scope.run, link, part)?;
+                self.changes.commit_after_survey(RunChange::Light(Some(light)), Some(OnCommit::FollowLight));
+            }
+            News::LightLost(why) => return Some(Outcome::LightLost(why)),
             News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
             News::PeerLost(peer) => {
                 self.broken_path
@@ -209,6 +229,12 @@ impl Run {
             Notice::Spoiled(checkpoint) => {
                 if self.checkpoints.abandon(now, checkpoint) {
                     self.roster.direct(scope.io, &Directive::Abandon(checkpoint));
+                }
+            }
+            Notice::LightSpoiled(number) => self.roster.direct(scope.io, &self.lights.abandon(now, number)?),
+            Notice::Paced => {
+                if !std::mem::replace(&mut self.is_known_paced, true) {
+                    scope.commit(RunChange::Paced);
                 }
             }
             Notice::Replaying(sink, bytes) if now >= self.replay_report_at => {
@@ -272,6 +298,9 @@ impl Run {
         }
         if !is_audit {
             while let Some(directive) = self.checkpoints.due(now) {
+                self.roster.direct(scope.io, &directive);
+            }
+            if let Some(directive) = self.lights.due(scope, self.checkpoints.last()) {
                 self.roster.direct(scope.io, &directive);
             }
             self.changes.advance(scope, &self.roster, graph);

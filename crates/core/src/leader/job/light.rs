@@ -1,0 +1,202 @@
+//! When a run takes light checkpoints, and whether the workers still hold one whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::ProcessId;
+use kahn_network::placement::Seat;
+use kahn_protocol::checkpoint::{PieceEntry, TokenSpan};
+use kahn_protocol::control::LightPart;
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::{Checkpoint, Extent, Job, LightCheckpoint, RunId};
+use kahn_protocol::light::{PartId, PartSource};
+use kahn_protocol::plan::{Contact, WorkerPlan};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+
+use super::roster::Layout;
+use crate::io::Link;
+use crate::leader::scope::Scope;
+
+/// Checkpoints begin this far apart if they are small, and otherwise at least as far as the second.
+const SHORTEST_PERIOD: Time = SECOND;
+const USUAL_PERIOD: Time = 2 * SECOND;
+const SMALL_PART_BYTES: u64 = 2 << 20;
+/// No worker copies more than this, on average.
+const BYTES_PER_SECOND: u64 = 32 << 20;
+/// Saving a process takes a few microseconds, which must stay a small part of any job.
+const PERIOD_PER_PROCESS: Time = 100 * MICROSECOND;
+/// A checkpoint that takes this long is given up, as its first snapshots have grown old.
+const TIMEOUT: Time = 10 * SECOND;
+/// After a checkpoint is given up the rest doubles, up to this.
+const LONGEST_REST: Time = 16 * SECOND;
+
+enum State {
+    /// The next is ordered at this time.
+    Resting(Time),
+    Gathering(BTreeMap<Link, LightPart>),
+    /// It is on its way into the log. Its largest part has this many bytes.
+    Committing(u64),
+}
+
+pub(super) struct Lights {
+    state: State,
+    workers: usize,
+    least_period: Time,
+    rest_after_failure: Time,
+    /// The last that was ordered, and the last durable one that had been by then.
+    number: u64,
+    after: u64,
+    /// When it was ordered.
+    pub began: Time,
+}
+
+impl Lights {
+    pub fn new(workers: usize, processes: usize) -> Self {
+        Self {
+            state: State::Resting(NEVER),
+            workers,
+            least_period: SHORTEST_PERIOD.max(processes as Time * PERIOD_PER_PROCESS),
+            rest_after_failure: SHORTEST_PERIOD / 2,
+            number: 0,
+            after: 0,
+            began: 0,
+        }
+    }
+
+    pub fn start(&mut self, now: Time) {
+        self.state = State::Resting(now + self.least_period / 2);
+    }
+
+    /// Carries on after the last that an earlier leader ordered, which is given up.
+    pub fn adopt(&mut self, number: u64) -> Option<Directive> {
+        self.number = number;
+        (number > 0).then_some(Directive::AbandonLight(number))
+    }
+
+    /// `durable` is the number of the last durable checkpoint that was ordered.
+    pub fn due(&mut self, scope: &Scope, durable: u64) -> Option<Directive> {
+        let (now, job) = (scope.io.now, scope.job);
+        match self.state {
+            State::Gathering(_) if now >= self.began + TIMEOUT => self.abandon(now, self.number),
+            // Any other job can catch up at its leisure.
+            State::Resting(due)
+                if now >= due && (job.is_paced || !job.submission.live_sources.is_empty()) =>
+            {
+                (self.number, self.after, self.began) = (self.number + 1, durable, now);
+                self.state = State::Gathering(BTreeMap::new());
+                let committed = job.light.as_ref().filter(|last| last.run == scope.run);
+                Some(Directive::Light { wave: self.number, committed: committed.map_or(0, |last| last.wave) })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the checkpoint, once every part has its copy.
+    pub fn take_part(&mut self, run: RunId, link: Link, part: LightPart) -> Option<LightCheckpoint> {
+        let State::Gathering(parts) = &mut self.state else { return None };
+        if part.wave == self.number {
+            parts.insert(link, part);
+        }
+        if parts.len() < self.workers {
+            return None;
+        }
+        let parts = std::mem::take(parts);
+        self.state = State::Committing(parts.values().map(|part| part.bytes).max().unwrap_or(0));
+        let fed = parts.into_values().flat_map(|part| part.fed).collect();
+        Some(LightCheckpoint { run, wave: self.number, after: self.after, fed })
+    }
+
+    pub fn note_committed(&mut self) {
+        let State::Committing(bytes) = self.state else { panic!("only a complete checkpoint is committed") };
+        let for_bytes = USUAL_PERIOD.max(bytes * 1000 / BYTES_PER_SECOND * MILLISECOND);
+        let period = self.least_period.max(if bytes > SMALL_PART_BYTES { for_bytes } else { 0 });
+        (self.state, self.rest_after_failure) = (State::Resting(self.began + period), SHORTEST_PERIOD / 2);
+    }
+
+    /// Gives that checkpoint up, if it is the one under way.
+    pub fn abandon(&mut self, now: Time, number: u64) -> Option<Directive> {
+        (number == self.number && matches!(self.state, State::Gathering(_))).then(|| {
+            self.state = State::Resting(now + self.rest_after_failure);
+            self.rest_after_failure = LONGEST_REST.min(2 * self.rest_after_failure);
+            Directive::AbandonLight(number)
+        })
+    }
+}
+
+/// Has a durable checkpoint keep the live input that a later light one would read again.
+pub(super) fn keep_input(job: &Job, checkpoint: &mut Checkpoint) {
+    let Some(light) = job.light.as_ref().filter(|light| light.began_after(checkpoint)) else { return };
+    let needed = BTreeMap::from_iter(light.fed.iter().copied());
+    for (source, offset) in &mut checkpoint.fed {
+        *offset = needed.get(source).map_or(*offset, |&needed| needed.min(*offset));
+    }
+}
+
+/// A job's light checkpoint, of which some worker holds each part.
+pub(super) struct Whole {
+    /// As for a durable checkpoint, but with only what planning needs: the weights of the tokens.
+    pub pieces: Vec<PieceEntry>,
+    /// The last holder is asked first.
+    holders: BTreeMap<PartId, Vec<Contact>>,
+    /// By process: its part, and the thread that it ran on.
+    places: Vec<(PartId, u32)>,
+}
+
+impl Whole {
+    pub fn find(scope: &Scope, processes: usize) -> Option<Self> {
+        let light = scope.job.light.as_ref()?;
+        let id = |worker| PartId { run: light.run, wave: light.wave, worker };
+        let (mut holders, mut summaries) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (_, member) in scope.members.iter() {
+            for (&id, summary) in member.parts.range(id(0)..=id(u32::MAX)) {
+                let holders = holders.entry(id).or_default();
+                holders.insert(if member.status.is_leaving { 0 } else { holders.len() }, member.contact());
+                summaries.insert(id, summary);
+            }
+        }
+        if summaries.values().map(|summary| summary.processes.len()).sum::<usize>() != processes {
+            return None;
+        }
+        let piece =
+            |process, tokens| PieceEntry { process, tokens, extent: Extent::whole(String::new(), &[]) };
+        // A job with no pieces would start from its initial tokens.
+        let (mut pieces, mut places) = (vec![piece(0, None)], vec![(id(0), 0); processes]);
+        for summary in summaries.into_values() {
+            summary.processes.iter().for_each(|&(id, thread)| places[id as usize] = (summary.id, thread));
+            pieces.extend(summary.tokens.iter().map(|&(process, channel, weight)| {
+                piece(process, Some(TokenSpan { channel, indexes: 0..0, weight }))
+            }));
+        }
+        Some(Self { pieces, holders, places })
+    }
+
+    /// Where the processes were, if the log still has the workers of the run that took it.
+    pub fn layout(&self, job: &Job) -> Option<Layout> {
+        let seats = self.places.iter().map(|&(part, thread)| Seat { worker: part.worker, thread });
+        (self.places.first()?.0.run == job.started_run)
+            .then(|| Layout { workers: job.workers.clone(), seats: seats.collect() })
+    }
+
+    /// Has a plan that was made from [`Whole::pieces`] restore from the parts.
+    pub fn restore_in(&self, plan: &mut WorkerPlan) {
+        let mut by_part = BTreeMap::<PartId, Vec<ProcessId>>::new();
+        for process in plan.shards.iter().flat_map(|shard| &shard.processes) {
+            by_part.entry(self.places[process.id as usize].0).or_default().push(process.id);
+        }
+        let source = |(id, processes)| {
+            let mut holders: Vec<Contact> = self.holders[&id].clone();
+            holders.retain(|&holder| holder != plan.workers[plan.index as usize]);
+            PartSource { id, processes, holders }
+        };
+        (plan.restore, plan.parts) = (vec![], by_part.into_iter().map(source).collect());
+    }
+}
+
+/// Picks the parts that some job may restore, now or once the checkpoint under way is committed.
+pub(in crate::leader) fn is_part_needed<'a>(jobs: impl Iterator<Item = &'a Job>) -> impl Fn(&PartId) -> bool {
+    let (mut runs, mut committed) = (BTreeSet::new(), BTreeSet::new());
+    for job in jobs.filter(|job| !job.state.has_stopped()) {
+        runs.insert(job.run);
+        committed.extend(job.light.as_ref().map(|light| (light.run, light.wave)));
+    }
+    move |id| runs.contains(&id.run) || committed.contains(&(id.run, id.wave))
+}

@@ -1,0 +1,127 @@
+//! Putting together one run's part of a light checkpoint.
+
+use std::collections::BTreeMap;
+
+use kahn_network::{ChannelId, ProcessId};
+use kahn_protocol::budget::Staged;
+use kahn_protocol::checkpoint::{Piece, TokenSpan};
+use kahn_protocol::control::{LightPart, News};
+use kahn_protocol::directive::Notice;
+use kahn_protocol::ledger::{RunId, Segment, SinkPosition};
+use kahn_protocol::light::{Item, PartId, PartSummary, partner};
+use kahn_protocol::plan::{Contact, WorkerPlan};
+use kahn_shard::Output;
+
+use super::parts::{Contents, Parts};
+use super::unsaved::Unsaved;
+use crate::io::Io;
+
+#[derive(Default)]
+struct Open {
+    wave: u64,
+    committed: u64,
+    unfinished_shards: usize,
+    contents: Contents,
+    processes: Vec<(ProcessId, u32)>,
+    tokens: BTreeMap<(ProcessId, ChannelId), u64>,
+    written: Vec<(ProcessId, SinkPosition)>,
+    fed: Vec<(ProcessId, u64)>,
+}
+
+pub(in crate::worker) struct Taking {
+    run: RunId,
+    worker: u32,
+    shards: usize,
+    partner: Option<Contact>,
+    unsaved: Unsaved,
+    open: Option<Open>,
+    /// The call that carries the copy, and what the leader is told after it.
+    copying: Option<(u64, LightPart)>,
+}
+
+impl Taking {
+    pub fn new(plan: &WorkerPlan) -> Self {
+        Self {
+            run: plan.run,
+            worker: plan.index,
+            shards: plan.shards.len(),
+            partner: partner(&plan.workers, plan.index),
+            unsaved: Unsaved::new(plan),
+            open: None,
+            copying: None,
+        }
+    }
+
+    pub fn begin(&mut self, io: &Io, parts: &mut Parts, wave: u64, committed: u64) {
+        parts.supersede(self.run, wave, committed);
+        self.unsaved.is_kept = !parts.is_abstaining(io.now);
+        self.open = Some(Open { wave, committed, unfinished_shards: self.shards, ..Open::default() });
+    }
+
+    pub fn abandon(&mut self, wave: u64) {
+        self.open.take_if(|open| open.wave == wave);
+    }
+
+    /// Gives its memory back. The checkpoint under way is spoiled.
+    pub fn drop_all(&mut self) {
+        self.unsaved.drop_all();
+    }
+
+    pub fn note_written(&mut self, parts: &Parts, output: &Output) {
+        self.unsaved.note_written(parts.budget(), output);
+    }
+
+    pub fn note_saved(&mut self, segment: &Segment) {
+        self.unsaved.note_saved(segment.sink, segment.to);
+    }
+
+    pub fn add_piece(
+        &mut self,
+        wave: u64,
+        (process, thread): (ProcessId, u32),
+        tokens: Option<TokenSpan>,
+        piece: &Piece,
+        staged: Staged,
+    ) {
+        let Some(open) = self.open.as_mut().filter(|open| open.wave == wave) else { return };
+        if let Piece::Cut(cut) = piece {
+            open.processes.push((process, thread));
+            open.written.push((process, cut.written));
+        }
+        if let Some(tokens) = tokens {
+            *open.tokens.entry((process, tokens.channel)).or_default() += tokens.weight;
+        }
+        open.contents.push(process, Item::Piece, piece.encode());
+        open.contents.charges.push(staged.into());
+    }
+
+    pub fn finish_shard(&mut self, wave: u64, fed: Vec<(ProcessId, u64)>) {
+        if let Some(open) = self.open.as_mut().filter(|open| open.wave == wave) {
+            open.unfinished_shards -= 1;
+            open.fed.extend(fed);
+        }
+    }
+
+    /// Sends the copy once the part is whole. Returns news for the leader, if there is any.
+    pub fn advance(&mut self, io: &mut Io, parts: &mut Parts) -> Option<News> {
+        let spoiled = |wave| News::Notice(Notice::LightSpoiled(wave));
+        if let Some(outcome) = self.copying.as_ref().and_then(|&(call, _)| parts.poll(io, call)) {
+            let (_, part) = self.copying.take()?;
+            return Some(if outcome.is_ok() { News::LightPart(part) } else { spoiled(part.wave) });
+        }
+        let is_whole = |open: &Open| open.unfinished_shards == 0 && self.copying.is_none();
+        let mut open = self.open.take_if(|open| is_whole(open) || !self.unsaved.is_kept)?;
+        let Open { wave, contents, written, .. } = &mut open;
+        let has_output = self.unsaved.is_kept
+            && written.iter().all(|&(process, written)| self.unsaved.add_to(contents, process, written));
+        let Some(partner) = self.partner.filter(|_| has_output) else { return Some(spoiled(*wave)) };
+        let summary = PartSummary {
+            id: PartId { run: self.run, wave: open.wave, worker: self.worker },
+            processes: open.processes,
+            tokens: open.tokens.into_iter().map(|((id, channel), weight)| (id, channel, weight)).collect(),
+        };
+        let part = LightPart { wave: open.wave, bytes: open.contents.bytes(), fed: open.fed };
+        self.copying = Some((parts.share(io, (summary, open.contents), partner, open.committed), part));
+        None
+    }
+}

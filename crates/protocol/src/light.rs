@@ -1,0 +1,125 @@
+//! Light checkpoints, which are kept in the workers' memory.
+//!
+//! A worker's part has the same pieces as in a durable checkpoint, and also the output that its sinks had written
+//! but not yet saved. It keeps the part and gives a copy to one other worker. No part outlives a build, so none of
+//! this is a stored format.
+
+use bytes::Bytes;
+use kahn_network::{ChannelId, ProcessId};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{RunId, SinkPosition};
+use crate::plan::Contact;
+
+/// Where a checkpoint is kept. A run may have one of each under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Home {
+    /// In the store.
+    Durable,
+    /// In memory.
+    Light,
+}
+
+/// Names one worker's part of a light checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartId {
+    /// The run that took it.
+    pub run: RunId,
+    /// The checkpoint's number in that run.
+    pub wave: u64,
+    /// The worker's index in that run.
+    pub worker: u32,
+}
+
+/// What a leader must know of a part, to plan a run from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartSummary {
+    /// Which part.
+    pub id: PartId,
+    /// Its processes, each with the thread that it ran on.
+    pub processes: Vec<(ProcessId, u32)>,
+    /// The weight of the tokens that a process is restored with, on one of its channels.
+    pub tokens: Vec<(ProcessId, ChannelId, u64)>,
+}
+
+/// Some bytes of a part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fragment {
+    /// The process that they are restored with.
+    pub process: ProcessId,
+    /// The bytes.
+    pub bytes: Bytes,
+    /// Set if they end an item, to say what that is.
+    pub ends: Option<Item>,
+}
+
+/// What some fragments in a row add up to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// An encoded [`Piece`](crate::checkpoint::Piece).
+    Piece,
+    /// A sink's unsaved output, up to this position.
+    Output(SinkPosition),
+}
+
+/// A message between two workers. The one that dialled numbers its calls.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Transfer {
+    /// The next bytes of a copy, or of the answer to [`Transfer::Want`].
+    Fragments(u64, Vec<Fragment>),
+    /// Keep those fragments as this part. Of its run's earlier checkpoints, only the one with this number is needed.
+    Keep(u64, PartSummary, u64),
+    /// Send the fragments of these processes.
+    Want(u64, PartId, Vec<ProcessId>),
+    /// The call has succeeded.
+    Done(u64),
+    /// There is no memory for the copy, or the part is not here.
+    Refused(u64),
+}
+
+/// A part that a worker restores some of its processes from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartSource {
+    /// Which part.
+    pub id: PartId,
+    /// Which processes.
+    pub processes: Vec<ProcessId>,
+    /// The workers that hold it.
+    pub holders: Vec<Contact>,
+}
+
+/// The worker that holds the copies of the one with this index, unless that is alone.
+///
+/// Workers hold each other's in pairs, since ten failures then hit a part and its copy half as often as in a ring.
+/// A pair is as far apart as can be in the order of addresses, so it shares no machine and seldom a rack.
+pub fn partner(workers: &[Contact], index: u32) -> Option<Contact> {
+    let mut sorted = workers.to_vec();
+    sorted.sort_by_key(|worker| (worker.address, worker.id));
+    let (own, half) = (workers[index as usize], workers.len() / 2);
+    let at = sorted.iter().position(|&worker| worker == own)?;
+    let step = workers.len() - half;
+    let partner = if at < half { at + step } else { at.saturating_sub(step) };
+    (partner != at).then(|| sorted[partner])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn workers(machines: u8, each: u16) -> Vec<Contact> {
+        let addresses = (0..each).flat_map(|port| (0..machines).map(move |host| ([10, 0, 0, host], port)));
+        addresses.zip(1..).map(|(address, id)| Contact { id, address: address.into() }).collect()
+    }
+
+    #[test]
+    fn a_copy_is_on_another_machine_and_all_but_one_worker_are_paired() {
+        for (machines, each) in [(2, 1), (3, 1), (2, 8), (3, 5), (200, 2)] {
+            let workers = workers(machines, each);
+            let partner_of = |worker: Contact| partner(&workers, worker.id as u32 - 1).unwrap();
+            assert!(workers.iter().all(|&worker| partner_of(worker).address.ip() != worker.address.ip()));
+            let unpaired = workers.iter().filter(|&&worker| partner_of(partner_of(worker)) != worker);
+            assert_eq!(unpaired.count(), workers.len() % 2);
+        }
+        assert_eq!(partner(&workers(1, 1), 0), None);
+    }
+}
