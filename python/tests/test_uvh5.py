@@ -60,7 +60,10 @@ def test_every_value_and_length_matches_the_saved_bytes(run, lengths, request, t
     counts = np.concatenate([(part[:, i] * part[:, j]).sum(axis=0) for part in parts])
     blocks = np.repeat(lengths, data.Nbls)
     assert (counts == 0).any() and ((counts > 0) & (counts < blocks[:, None])).any()
-    assert np.array_equal(data.flag_array[..., 0], counts == 0)
+    calibrated = run.observation.calibrated()
+    assert not calibrated[:2].any() and (times == 2 or calibrated[2:, :, 1:].mean() > 0.99)
+    is_calibrated = (calibrated[:, i] & calibrated[:, j]).reshape(counts.shape)
+    assert np.array_equal(data.flag_array[..., 0], (counts == 0) | ~is_calibrated)
     assert np.allclose(data.nsample_array[..., 0], counts / blocks[:, None], rtol=1e-6)
     assert np.allclose(data.data_array[..., 0] * counts * run.truth["block_flux"], sums, rtol=1e-6)
     assert np.allclose(data.integration_time, blocks * BLOCK_SECONDS)
@@ -72,6 +75,7 @@ def test_every_value_and_length_matches_the_saved_bytes(run, lengths, request, t
     solved = np.fromfile(run.raw / "gains.bin", "<c8").reshape(times, antennas, 256)
     with h5py.File(tmp_path / "out.uvh5") as file:
         assert np.array_equal(file["Kahn/weights"], weights)
+        assert np.array_equal(file["Kahn/calibrated"], calibrated)
         assert np.array_equal(file["Kahn/applied_gains"], [*np.ones_like(solved[:2]), *solved[:-2]])
 
 
@@ -80,7 +84,7 @@ def test_a_range_is_that_part_of_the_whole(night, tmp_path):
     with h5py.File(tmp_path / "out.uvh5") as file:
         gains, weights = file["Kahn/applied_gains"][:], file["Kahn/weights"][:]
     part, rows = written(night.observation, tmp_path, 1, 4), slice(whole.Nbls, 4 * whole.Nbls)
-    for name in ("data_array", "nsample_array", "time_array"):
+    for name in ("data_array", "nsample_array", "flag_array", "time_array"):
         assert np.array_equal(getattr(part, name), getattr(whole, name)[rows])
     with h5py.File(tmp_path / "out.uvh5") as file:
         assert np.array_equal(file["Kahn/applied_gains"], gains[1:4])
@@ -145,6 +149,27 @@ def test_real_delays_are_undone_in_every_channel_while_the_job_runs_and_after(cl
     means = phased_to(data, 350.85, 58.82).data_array[:, 1:]
     assert np.abs(np.angle(means)).max() < 0.1
     assert np.abs(means).mean() == pytest.approx(1, abs=0.05)
+
+
+def test_a_phase_that_jumps_is_flagged_until_its_new_gain_applies(tmp_path):
+    random, cluster = np.random.default_rng(1), kahn.Cluster(tmp_path / "store")
+    antennas = ", ".join(f'{{ position = [{east}, 0, 0], input = {{ kind = "live" }} }}' for east in range(5))
+    (tmp_path / "array.toml").write_text(
+        f"latitude = 0\nlongitude = 0\nstart = {START.isot}Z\nantennas = [{antennas}]\n"
+        "sources = [{ ra = 314.3, dec = 0, flux = 1 }]\nbeams = [{ ra = 314.3, dec = 0 }]"
+    )
+    job = cluster.submit(observation_network(cluster, array=tmp_path / "array.toml", integration=1))
+    source = random.normal(0, 16, (6, 2 * 262_144))
+    for number in range(5):
+        samples = source + random.normal(0, 16, source.shape)
+        samples[3:] *= -1 if number == 1 else 1
+        with job.feed(f"antenna_{number}") as feeder:
+            feeder.write(np.rint(samples).astype("i1"))
+    with cluster.local_workers(1):
+        job.wait()
+    calibrated = Observation(job).calibrated()[:, :, 1:].mean(axis=2).round(1)
+    assert calibrated[:, 1].tolist() == [0, 0, 1, 0, 0, 1]
+    assert (np.delete(calibrated, 1, axis=1)[2:] == 1).all()
 
 
 def test_a_stopped_observation_ends_in_a_short_integration(cluster, tmp_path):

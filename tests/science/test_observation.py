@@ -44,9 +44,7 @@ def play(kahn, folder, antennas, flags):
     run(kahn, folder, f"observe {flags} --workers=2 --threads=2 --store=store")
     run(kahn, folder, "export observation out --store=store")
     manifest, product = saved.load(folder / "out")
-    yield Scene(
-        antennas, manifest, product, observe(antennas, manifest, filter_bank.fixed_point, product.gains)
-    )
+    yield Scene(antennas, manifest, product, observe(antennas, manifest, filter_bank.fixed_point, product))
     shutil.rmtree(folder)
 
 
@@ -58,6 +56,7 @@ def add_troubles(antennas):
     amplify(antennas[1][5:8, :20_000], 6.0)  # A storm, which also clips.
     antennas[2][9, 5000:5600] = 0  # A lost packet.
     antennas[3][70:97] = 0  # Dead for a whole integration.
+    amplify(antennas[4][30], 8.0)  # Saturated.
     for samples in antennas:
         # Undispersed flashes, too faint to be flagged. The observation ends before the second has a verdict.
         amplify(samples[75::25, : BLOCK_SAMPLES // 2], 1.07)
@@ -117,8 +116,13 @@ def test_the_troubled_scene_reaches_every_rule(troubled):
     assert set(events["class"]) == set(rfi.Class)
     assert events["blocks"].max() == rfi.LONGEST_EVENT
     assert set(candidates["confirmed"]) == {0, 1}
-    assert candidates["verdict_blocks"].max() == search.LONGEST_CANDIDATE + search.PEAK_LAG
+    assert candidates["verdict_blocks"].max() == search.LONGEST_VERDICT
     assert troubled.exact.dumps.size > 0
+
+
+def test_new_gains_make_no_pulse(turning_sky, two_stations):
+    assert not turning_sky.product.candidates["confirmed"].any()
+    assert not two_stations.product.candidates["confirmed"].any()
 
 
 def test_the_sky_of_an_array_file_turns(turning_sky):
@@ -137,18 +141,29 @@ def test_dumps_are_equal(scene):
     assert np.array_equal(scene.product.dumps, scene.exact.dumps)
 
 
-def test_gains_agree_to_f32_rounding(scene):
-    # A round sums a dozen terms in f32 (6e-8 each), and later rounds damp the errors of earlier ones.
-    assert_allclose(scene.product.gains, scene.exact.gains, rtol=5e-6)
+def test_gains_and_their_qualities_agree(scene):
+    # Rounding may end a fit a round sooner, which moves it by 1e-4, and may tip a choice that is right at a limit.
+    product, exact = scene.product.qualities, scene.exact.qualities
+    is_alike = np.isclose(scene.product.gains, scene.exact.gains, rtol=5e-4)
+    is_alike &= np.isclose(product["error"], exact["error"], rtol=0.01) & (
+        product["weight"] == exact["weight"]
+    )
+    is_alike &= abs(product["beam_weight"].astype(int) - exact["beam_weight"]) <= 1
+    assert is_alike.mean() > 0.995
+    assert np.isfinite(product["error"][-1]).mean() > 0.95
 
 
-def test_candidates_agree_to_f32_rounding(scene):
-    product, exact = scene.product.candidates, scene.exact.candidates
-    # A boxcar sums up to 8,192 terms in f32, whose errors grow as the root of that: 90 times 6e-8.
-    assert_allclose(product["snr"], exact["snr"], rtol=1e-5)
-    assert_allclose(product["time"], exact["time"], rtol=1e-14)
-    rest = [field for field in search.CANDIDATE.names if field not in ("snr", "time")]
-    assert product[rest].tolist() == exact[rest].tolist()
+def test_the_strongest_pulse_is_the_one_that_brute_force_finds(scene):
+    pulses = scene.product.candidates[scene.product.candidates["confirmed"] == 1]
+    beams = [search.deviations(beam) for beam in scene.exact.beams]
+    snr, boxcar, beam = max((*search.strongest(channels, 20, 300), n) for n, channels in enumerate(beams))
+    assert scene.product.candidates["snr"].max(initial=8) >= 0.98 * snr
+    for pulse in np.sort(pulses, order="snr")[-1:]:
+        found = search.Boxcar.of(pulse)
+        # Rounding moves a few deviations by their step of 1/8.
+        assert pulse["snr"] == pytest.approx(search.snr(beams[pulse["beam"]], found), abs=0.05)
+        assert (pulse["beam"], pulse["snr"]) == (beam, pytest.approx(snr, rel=0.02))
+        assert np.abs(np.subtract(found, boxcar)).max() <= 2
 
 
 def test_the_manifest_states_the_documented_constants(scene):
@@ -163,7 +178,9 @@ def test_the_manifest_states_the_documented_constants(scene):
         "block_flux": 2 * 9**2 * 1024,
     }
     assert {key: scene.manifest[key] for key in constants} == constants
-    assert_allclose(scene.manifest["trial_measures"], search.MEASURES, rtol=1e-15)
+    sweeps = np.array(scene.manifest["trial_measures"]) * search.VALUES_PER_MEASURE[0]
+    assert sweeps[-1] == pytest.approx(300 * search.VALUES_PER_MEASURE[0], abs=1)
+    assert_allclose(np.diff(sweeps)[:-1], 1 + sweeps[:-2].round() // 384)
 
 
 def root_mean_square(values):
@@ -181,7 +198,7 @@ def test_the_ideal_model_agrees_within_the_noise_of_fixed_point(two_stations):
     of their deviation of 9, and a product of two by 3.3%. Each limit is about twice what follows from that.
     """
     product = two_stations.product
-    ideal = observe(two_stations.antennas, two_stations.manifest, filter_bank.ideal)
+    ideal = observe(two_stations.antennas, two_stations.manifest, filter_bank.ideal, product, own_gains=True)
 
     # A kurtosis moves by about 0.001, which flips a weight only right at a threshold. Such a channel
     # then differs for good, through its gains.

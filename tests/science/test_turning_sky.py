@@ -56,18 +56,18 @@ def test_gains_stay_still_while_the_fringes_turn(night):
     middles = np.array([0.5, BLOCKS / INTEGRATION - 0.5]) * INTEGRATION * BLOCK / RATE
     fringe_turns = 2 * np.pi * 150e6 * np.diff(paths(middles))[:, 0] / 299_792_458
     assert np.abs(fringe_turns).max() > 0.8
-    gains = night("gains", np.complex64).reshape(-1, len(POSITIONS), 256)
+    gains = night("gains", np.complex64).reshape(-1, len(POSITIONS), 256)[..., 1:]
     relative = gains * gains[:, :1].conj()
     # Phases that are right in every channel leave no slope across the band.
     assert np.abs(relative.mean(axis=2)).min() > 0.9
     phases = np.angle(relative.mean(axis=2))
     assert np.abs(phases[-1] - phases[0]).max() < 0.02
-    # Nutation and aberration are left out, and end up here.
-    assert np.abs(phases).max() < 0.5
+    # Three arcseconds on the longest baseline.
+    assert np.abs(phases).max() < 0.04
 
 
 def test_the_beam_stays_on_the_star(night):
-    powers = night("beam_0", np.float32).reshape(BLOCKS // INTEGRATION, -1).mean(axis=1)
+    powers = night("beam_0", np.float32).reshape(BLOCKS // INTEGRATION, -1, 256)[..., 1:].mean(axis=(1, 2))
     antennas = len(POSITIONS)
     coherent = 16 * 52**2 * 2 * 9**2 * (antennas + antennas**2 * FLUX)
     # Solutions are applied from the third integration on.

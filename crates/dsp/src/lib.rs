@@ -11,6 +11,7 @@ mod lanes;
 mod pack;
 #[cfg(target_arch = "x86_64")]
 mod product;
+mod sum_rows;
 mod synthesize;
 mod tile;
 
@@ -20,6 +21,7 @@ pub use gather::gather_channel;
 pub use isa::Isa;
 pub use kurtosis::{PowerSums, power_sums};
 pub use pack::{pack_samples, unpack_samples};
+pub use sum_rows::sum_rows;
 pub use synthesize::{MAX_WEIGHT, Noise, STREAM_DEVIATION, Source, synthesize};
 
 /// A complex sample of 8 + 8 bits.

@@ -1,5 +1,7 @@
 //! What the observation's tokens are arrays of. The records among them are also what its sinks save.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use kahn_dsp::{BLOCK_SAMPLES, Ci16};
 use kahn_process::prelude::*;
@@ -30,6 +32,14 @@ impl Presence {
         self.0[block as usize / 64] |= 1 << (block % 64);
     }
 
+    /// From the first block that any of them had to the last.
+    pub(crate) fn span(antennas: &[Self]) -> Range<u64> {
+        let any = antennas
+            .iter()
+            .fold(0, |any, Self([low, high])| any | u128::from(*high) << 64 | u128::from(*low));
+        u64::from(any.trailing_zeros() % 128)..u64::from(128 - any.leading_zeros())
+    }
+
     /// How many blocks both antennas had.
     pub fn shared_with(self, other: Self) -> u32 {
         (self.0[0] & other.0[0]).count_ones() + (self.0[1] & other.0[1]).count_ones()
@@ -50,7 +60,7 @@ pub struct RfiEvent {
     pub blocks: u16,
     /// [`RfiEvent::QUIET`], [`RfiEvent::STORM`], [`RfiEvent::GAP`] or [`RfiEvent::NARROWBAND`].
     pub class: u16,
-    /// The channels that had no weight, summed over its blocks.
+    /// The channels that were flagged, summed over its blocks.
     pub flagged: u32,
 }
 
@@ -61,32 +71,31 @@ impl RfiEvent {
     pub const QUIET: u16 = 0;
     /// A spell in which a quarter or more were.
     pub const STORM: u16 = 1;
-    /// A spell with samples missing.
+    /// A spell with samples missing or saturated.
     pub const GAP: u16 = 2;
     /// A run of flags in one channel, during a quiet spell.
     pub const NARROWBAND: u16 = 3;
 }
 
-/// The strongest boxcar among those that start in one block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable, Serialize, Deserialize)]
+/// How far an antenna's gain in one channel can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
-pub struct Peak {
-    /// Where it starts, in beam values since the observation began, at the top channel.
-    pub start: u64,
-    /// Its signal-to-noise ratio.
-    pub snr: f32,
-    /// The beam.
-    pub beam: u16,
-    /// The number of the trial dispersion measure.
-    pub trial: u8,
-    /// Its length, in beam values.
-    pub width: u8,
+pub struct Quality {
+    /// The gain's standard error, as a fraction of it. Infinite if it is not solved.
+    pub error: f32,
+    /// 1, or 0 if the visibilities that it is applied to have no weight.
+    pub weight: u16,
+    /// The antenna's weight in the beams, up to [`Quality::FULL_BEAM_WEIGHT`].
+    pub beam_weight: u16,
 }
 
-impl Peak {
-    /// The stronger of the two, or `self` on a tie.
-    pub fn or_stronger(self, other: Self) -> Self {
-        if other.snr > self.snr { other } else { self }
+impl Quality {
+    /// The `beam_weight` of an antenna with ordinary noise.
+    pub const FULL_BEAM_WEIGHT: u16 = 256;
+
+    /// Whether the gain is known, and well enough to be trusted.
+    pub fn is_solved(self) -> bool {
+        self.error.is_finite() && self.weight == 1
     }
 }
 
@@ -96,11 +105,11 @@ impl Peak {
 pub struct Candidate {
     /// The middle of its strongest boxcar, in seconds, at the top channel.
     pub time: f64,
-    /// That boxcar's dispersion measure.
+    /// That boxcar's dispersion measure, or 0 for interference.
     pub measure: f32,
     /// Its signal-to-noise ratio.
     pub snr: f32,
-    /// The block in which it starts. If the candidate is confirmed, this block and the next are dumped.
+    /// The block in which it starts.
     pub peak_block: u32,
     /// The block that opened the candidate.
     pub first_block: u32,
@@ -117,8 +126,8 @@ pub struct Candidate {
 macro_rules! elements {
     ($($element:ty = $name:literal),*) => { $(impl Element for $element { const TYPE: &'static str = $name; })* };
 }
-elements!(Voltage = "ci16", Cf32 = "cf32", Presence = "presence");
-elements!(RfiEvent = "rfi_event", Peak = "peak", Candidate = "candidate");
+elements!(Voltage = "ci16", Cf32 = "cf32", Presence = "presence", Quality = "quality");
+elements!(RfiEvent = "rfi_event", Candidate = "candidate");
 
 /// A token of one element.
 pub(crate) fn single<T: Element>(element: T) -> Token<T> {

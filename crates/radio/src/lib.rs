@@ -27,11 +27,13 @@ mod spares;
 pub mod units;
 mod yardstick;
 
+pub use antenna::rfi_filter::Flagging;
 pub use band::{Band, Sideband};
-use kahn_dsp::{Ci8, Isa};
+use kahn_dsp::{CHANNELS, Ci8, Isa};
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
 pub use observation::{Instrument, Manifest, Observation, RecordingFormat, Site, StormTruth, Truth, Tuning};
+pub use search::Search;
 
 /// Adds the observation's own kinds. It also uses the general-purpose ones, and `recording`.
 pub fn register(registry: &mut Registry) {
@@ -40,6 +42,7 @@ pub fn register(registry: &mut Registry) {
         .add::<antenna::channelizer::Channelizer>()
         .add::<antenna::rfi_filter::RfiFilter>()
         .add::<antenna::rfi_reporter::RfiReporter>()
+        .add::<antenna::weigher::Weigher>()
         .add::<antenna::calibrator::Calibrator>()
         .add::<antenna::gate::DumpGate>()
         .add::<antenna::packer::Packer>()
@@ -49,8 +52,10 @@ pub fn register(registry: &mut Registry) {
         .add::<channel::gain_table::GainTable>()
         .add::<search::subband::Subband>()
         .add::<search::beam::BeamAssembler>()
+        .add::<search::baseline::Baseline>()
         .add::<search::dedisperser::Dedisperser>()
-        .add::<search::strongest::Strongest>()
+        .add::<search::filter::BoxcarFilter>()
+        .add::<search::verifier::Verifier>()
         .add::<search::sifter::Sifter>()
         .add::<observation::Instrument>();
     yardstick::register(registry);
@@ -64,6 +69,40 @@ fn check_integration(blocks: u64) -> Result<()> {
     let most = units::FULL_INTEGRATION;
     ensure!((1..=most).contains(&blocks), "an integration has 1 to {most} blocks, not {blocks}");
     Ok(())
+}
+
+/// Any network file can name these kinds, so each checks its counts before anything is sized by them.
+fn check_size(antennas: usize, beams: usize) -> Result<()> {
+    const MOST_ANTENNAS: usize = 4096;
+    const MOST_BEAMS: usize = 256;
+    ensure!(
+        (1..=MOST_ANTENNAS).contains(&antennas),
+        "an array has 1 to {MOST_ANTENNAS} antennas, not {antennas}"
+    );
+    ensure!((1..=MOST_BEAMS).contains(&beams), "an array has 1 to {MOST_BEAMS} beams, not {beams}");
+    Ok(())
+}
+
+fn check_channel(channel: usize) -> Result<()> {
+    ensure!(channel < CHANNELS, "`channel` must be under {CHANNELS}, not {channel}");
+    Ok(())
+}
+
+/// Whether a block is the first that a new solution is applied to.
+fn takes_solution(block: u64, integration: u64) -> bool {
+    block.is_multiple_of(integration) && block / integration >= units::SOLUTION_DELAY
+}
+
+/// The middle value, or the mean of the middle two. It reorders them.
+fn median(values: &mut [f32]) -> Option<f32> {
+    let count = values.len();
+    let (lower, &mut middle, _) =
+        (count > 0).then(|| values.select_nth_unstable_by(count / 2, f32::total_cmp))?;
+    Some(if count % 2 == 1 {
+        middle
+    } else {
+        (lower.iter().copied().fold(f32::MIN, f32::max) + middle) / 2.0
+    })
 }
 
 /// Whether all of the samples are zero, which is how gaps and flagged channels are marked.

@@ -14,12 +14,18 @@ pub const STATION_ANTENNAS: usize = 10;
 /// Neighbouring antennas that share a packer, and so the packets of the corner turn.
 pub const PACKET_ANTENNAS: usize = 3;
 
+/// It holds both edges of the band, which no one gain can calibrate. It is in the beams, but never has weight.
+pub const ALIASED_CHANNEL: usize = 0;
+
 /// The standard deviation of each part of the raw noise of an antenna whose gain is 1.
 pub const RAW_DEVIATION: f32 = 16.0;
 
 /// The same noise after calibration and requantization. It is low because the correlator is fastest on
 /// small values.
 pub const CALIBRATED_DEVIATION: f32 = 9.0;
+
+/// A calibrated channel with more than this times that noise's power saturates: 5% of its parts are clipped.
+pub const MOST_POWER: f32 = 50.0;
 
 /// The visibility that a source of flux 1 adds in one block.
 pub const BLOCK_FLUX: f32 = 2.0 * CALIBRATED_DEVIATION * CALIBRATED_DEVIATION * SPECTRA as f32;

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,7 @@ class Results:
     rfi_log: NDArray[np.void]
     visibilities: NDArray[np.complex64]  # [integration][channel][baseline]
     gains: NDArray[np.complex64]  # [integration][antenna][channel]
+    qualities: NDArray[np.void]  # [integration][antenna][channel]
     beams: NDArray[np.float32]  # [beam][value][channel]
     candidates: NDArray[np.void]
     verdicts: NDArray[np.bool_]  # [block]
@@ -34,21 +36,33 @@ def observe(
     antennas: Sequence[NDArray[np.int8]],
     manifest: dict[str, Any],
     filter_bank: FilterBank,
-    solutions: NDArray[np.complex64] | None = None,
+    product: Results,
+    *,
+    own_gains: bool = False,
 ) -> Results:
     """Each antenna is `[block][sample][real, imaginary]`.
 
-    Given `solutions`, it applies those instead of its own, which it still finds and returns.
+    It dumps the `product`'s candidates, which `search` can check. Unless told to follow its `own_gains`, it applies
+    the product's solutions too, though it still finds and returns its own.
     """
     sky, count, blocks = Sky(manifest), len(antennas), len(antennas[0])
-    weights, classes = np.zeros((blocks, count, CHANNELS), bool), np.zeros((blocks, count), int)
+    weights, flags = np.zeros((2, blocks, count, CHANNELS), bool)
+    classes, filters = np.zeros((blocks, count), int), [rfi.Filter() for _ in antennas]
     beams = np.zeros((blocks, CHANNELS, len(manifest["beams"]), BLOCK_VALUES), np.float32)
-    length = manifest["integration_blocks"]
-    visibilities, gains = [], list[NDArray[np.complex128]]()
+    length, estimates = (
+        manifest["integration_blocks"],
+        [calibration.Estimates(count) for _ in range(CHANNELS)],
+    )
+    visibilities, gains, qualities = [], np.empty_like(product.gains), np.empty_like(product.qualities)
     for integration, first in enumerate(range(0, blocks, length)):
-        applied = np.ones((count, CHANNELS), complex)
+        applied, quality = (
+            np.ones((count, CHANNELS), complex),
+            np.full((count, CHANNELS), calibration.UNSOLVED),
+        )
         if integration >= SOLUTION_LAG:
-            applied[:] = (gains if solutions is None else solutions)[integration - SOLUTION_LAG]
+            applied[:] = (gains if own_gains else product.gains)[integration - SOLUTION_LAG]
+            quality[:] = (qualities if own_gains else product.qualities)[integration - SOLUTION_LAG]
+        quality["weight"][:, 0] = 0
         sums, shared_blocks = (
             np.zeros((CHANNELS, count, count), complex),
             np.zeros((CHANNELS, count, count), int),
@@ -58,37 +72,46 @@ def observe(
             calibrated = np.zeros((CHANNELS, count, SPECTRA), complex)
             for antenna, samples in enumerate(antennas):
                 voltages = channelize(samples, block, filter_bank)
-                weights[block, antenna], classes[block, antenna] = rfi.flag(voltages)
-                calibrated[:, antenna] = calibration.apply(
-                    voltages, applied[antenna], weights[block, antenna]
+                flags[block, antenna], levels, classes[block, antenna] = filters[antenna].flag(voltages)
+                is_passed = ~flags[block, antenna] & (
+                    levels <= calibration.SATURATED * abs(applied[antenna]) ** 2
                 )
+                weights[block, antenna] = is_passed & (quality["weight"][antenna] == 1)
+                calibrated[:, antenna] = calibration.apply(voltages, applied[antenna], is_passed)
             sums += calibrated @ calibrated.conj().mT
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
             pointing = (block // POINTING_BLOCKS + 0.5) * POINTING_BLOCKS * BLOCK_SECONDS
-            beams[block] = _powers(sky.beam_weights(pointing) @ calibrated)
+            beams[block] = _powers(sky.beam_weights(pointing, quality["beam_weight"].T / 256) @ calibrated)
         rows, columns = np.tril_indices(count)
-        visibilities.append(sums[:, rows, columns])
-        model = sky.block_visibilities((first + length / 2) * BLOCK_SECONDS)
-        gains.append(np.transpose(list(map(calibration.solve, sums, shared_blocks, model, applied.T))))
+        visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)
+        models = cache(sky.block_visibilities)
+        for channel, estimate in enumerate(estimates):
+            had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
+            if len(had) > 0:
+                model = models(had[0] * BLOCK_SECONDS, (had[-1] + 1) * BLOCK_SECONDS)[channel]
+                fit = calibration.fit(sums[channel], shared_blocks[channel], model, applied[:, channel])
+                estimate.update(fit, length * BLOCK_SECONDS)
+            gains[integration, :, channel], qualities[integration, :, channel] = estimate.solutions()
+    qualities["weight"][..., 0] = 0
 
-    series = beams.transpose(2, 0, 3, 1).reshape(-1, blocks * BLOCK_VALUES, CHANNELS)
-    candidates, verdicts = search.sift(search.peaks(series))
+    verdicts = search.verdicts(product.candidates, blocks, manifest["search"].get("dump_blocks"))
     return Results(
         weights=weights,
-        rfi_log=rfi.log(weights, classes),
+        rfi_log=rfi.log(flags, classes),
         visibilities=np.array(visibilities, np.complex64),
-        gains=np.array(gains, np.complex64),
-        beams=series,
-        candidates=candidates,
+        gains=gains,
+        qualities=qualities,
+        beams=beams.transpose(2, 0, 3, 1).reshape(-1, blocks * BLOCK_VALUES, CHANNELS),
+        candidates=product.candidates,
         verdicts=verdicts,
         dumps=np.array([samples[verdicts] for samples in antennas]),
     )
 
 
 def channelize(samples: NDArray[np.int8], block: int, filter_bank: FilterBank) -> NDArray[np.complex128]:
-    is_gap = not samples[block].reshape(SPECTRA, -1).any(axis=1).all()
-    if is_gap:
+    spectra = samples[block].reshape(SPECTRA, -1)
+    if not spectra.any(axis=1).all() or np.mean(abs(spectra[::64].astype(int)) >= 127) > 0.05:
         return np.zeros((CHANNELS, SPECTRA), complex)
     history = samples[block - 1, -HISTORY:] if block > 0 else np.zeros((HISTORY, 2), np.int8)
     return filter_bank(np.concatenate([history, samples[block]]))

@@ -1,4 +1,4 @@
-"""Spectral kurtosis, and the log of what it flagged."""
+"""The RFI filter, and the log of what it flagged."""
 
 from collections.abc import Iterator
 from enum import IntEnum
@@ -7,7 +7,7 @@ from itertools import groupby
 import numpy as np
 from numpy.typing import NDArray
 
-from .units import CHANNELS, SPECTRA
+from .units import BLOCK_SECONDS, BLOCK_VALUES, CHANNELS, SPECTRA
 
 EVENT = np.dtype(
     [
@@ -31,16 +31,39 @@ class Class(IntEnum):
     NARROWBAND = 3
 
 
-def flag(voltages: NDArray[np.complex128]) -> tuple[NDArray[np.bool_], Class]:
-    """The weights and the class of one antenna's block."""
-    power = (voltages.real**2 + voltages.imag**2).astype(np.float32)
-    first, second = _sum_in_order(power), _sum_in_order(power * power)
-    with np.errstate(invalid="ignore"):
-        kurtosis = np.nan_to_num((SPECTRA + 1) / (SPECTRA - 1) * (SPECTRA * second / first**2 - 1))
-    weights = (kurtosis >= 0.75) & (kurtosis <= 1.35)
-    if not first.any():
-        return weights, Class.GAP
-    return weights, Class.STORM if np.count_nonzero(~weights) >= STORM_CHANNELS else Class.QUIET
+class Filter:
+    """One antenna's."""
+
+    def __init__(self) -> None:
+        self.remembered: float | None = None
+
+    def flag(self, voltages: NDArray[np.complex128]) -> tuple[NDArray[np.bool_], NDArray[np.float64], Class]:
+        """A block's flags, its channels' sums of power, and its class."""
+        power = (voltages.real**2 + voltages.imag**2).astype(np.float32)
+        first, second = _sum_in_order(power), _sum_in_order(power * power)
+        if not first.any():
+            return np.ones(CHANNELS, bool), first, Class.GAP
+        kurtosis = (SPECTRA + 1) / (SPECTRA - 1) * (SPECTRA * second / first**2 - 1)
+        now, pace = float(np.median(first)), 1 + BLOCK_SECONDS / 10
+        before = self.remembered or now
+        self.remembered = min(max(now, before / pace), before * pace)
+        is_bright = (kurtosis > 1.35) | (first > 10 * min(now, self.remembered))
+        flags = is_bright | (kurtosis < 0.75)
+        suspects = np.flatnonzero(flags & (kurtosis >= 0.75))
+        for run in np.split(suspects, np.flatnonzero(np.diff(suspects) > 8) + 1):
+            flags[run] = not _is_sweep(run, power[run])
+        return flags, first, Class.STORM if np.count_nonzero(flags) >= STORM_CHANNELS else Class.QUIET
+
+
+def _is_sweep(channels: NDArray[np.intp], power: NDArray[np.float32]) -> bool:
+    if len(channels) < 5:
+        return False
+    values = power.reshape(len(channels), BLOCK_VALUES, -1).sum(axis=2, dtype=float)
+    excess = (values - (values.min(axis=1) + values.max(axis=1))[:, None] / 2).clip(0)
+    (slope, _), covariance = np.polyfit(
+        channels, excess @ np.arange(BLOCK_VALUES) / excess.sum(axis=1), 1, cov=True
+    )
+    return bool(-slope * np.ptp(channels) >= 2 and slope**2 >= 25 * covariance[0, 0])
 
 
 def _sum_in_order(values: NDArray[np.float32]) -> NDArray[np.float64]:
@@ -52,11 +75,11 @@ def _sum_in_order(values: NDArray[np.float32]) -> NDArray[np.float64]:
     return partial[:, 0].astype(np.float64)
 
 
-def log(weights: NDArray[np.bool_], classes: NDArray[np.int_]) -> NDArray[np.void]:
-    """`weights` is `[block][antenna][channel]` and `classes` is `[block][antenna]`."""
+def log(flags: NDArray[np.bool_], classes: NDArray[np.int_]) -> NDArray[np.void]:
+    """`flags` is `[block][antenna][channel]` and `classes` is `[block][antenna]`."""
     events = []
-    for antenna in range(weights.shape[1]):
-        flagged, spells = ~weights[:, antenna], classes[:, antenna]
+    for antenna in range(flags.shape[1]):
+        flagged, spells = flags[:, antenna], classes[:, antenna]
         for spell, start, end in _runs(spells.tolist()):
             events.append((ALL_CHANNELS, antenna, end, end - start, spell, flagged[start:end].sum()))
         for channel in range(CHANNELS):

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from .calibration import QUALITY
 from .observation import Results
 from .rfi import EVENT
 from .search import CANDIDATE
@@ -33,6 +34,7 @@ def load(directory: Path) -> tuple[dict[str, Any], Results]:
             [sink(f"visibilities_{index}", "<c8", baselines) for index in range(CHANNELS)], 1
         ),
         gains=sink("gains", "<c8", count, CHANNELS),
+        qualities=sink("gain_quality", QUALITY, count, CHANNELS),
         beams=np.array([sink(f"beam_{index}", "<f4", CHANNELS) for index in range(len(manifest["beams"]))]),
         candidates=sink("candidates", CANDIDATE),
         verdicts=sink("verdicts", "u1"),

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use bytemuck::Pod;
 use clap::Args;
 use kahn_client::{Client, Cursor, Selection, bad_input};
 use kahn_network::{Network, ProcessSpec};
 use kahn_process::Registry;
-use kahn_radio::elements::{BLOCK_BYTES, Candidate};
-use kahn_radio::{Band, Instrument, Observation, RecordingFormat};
+use kahn_radio::elements::{BLOCK_BYTES, Candidate, Quality};
+use kahn_radio::{Band, Instrument, Manifest, Observation, RecordingFormat};
 use serde::Deserialize;
 
 use super::local_cluster::LocalCluster;
@@ -79,17 +80,30 @@ pub fn band_of(network: &Network) -> Option<Band> {
     Instrument::deserialize(&instrument_of(network)?.params).ok().map(|instrument| instrument.band)
 }
 
-/// Tells of the pulses and, if the whole observation ran at one go on `cores`, of its speed.
-async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) -> Result<()> {
+/// A sink's records, from this byte on.
+async fn saved<T: Pod>(client: &Client, name: &str, sink: &str, offset: u64) -> Result<Vec<T>> {
     let (job, mut bytes) = (client.job(name)?, Vec::new());
+    let selection = Selection { bytes: offset..u64::MAX, ..Selection::named(job, &[sink])? };
     let collect = |_, saved: &[u8]| {
         bytes.extend_from_slice(saved);
         Ok(())
     };
-    client
-        .read_output(job, &Selection::named(job, &["candidates"])?, &mut Cursor::default(), collect)
-        .await?;
-    let candidates: Vec<Candidate> = bytemuck::pod_collect_to_vec(&bytes);
+    client.read_output(job, &selection, &mut Cursor::default(), collect).await?;
+    Ok(bytemuck::pod_collect_to_vec(&bytes))
+}
+
+/// Tells how many gains were solved in the end.
+async fn report_gains(client: &Client, name: &str) -> Result<()> {
+    let manifest: Manifest = serde_json::from_slice(&saved(client, name, "manifest", 0).await?)?;
+    let table_bytes = manifest.positions.len() * manifest.channels * size_of::<Quality>();
+    let offset = client.status(name)?.sinks["gain_quality"].saved_bytes.saturating_sub(table_bytes as u64);
+    print(manifest.describe_gains(&saved(client, name, "gain_quality", offset).await?))
+}
+
+/// Tells of the pulses, the gains and, if the whole observation ran at one go on `cores`, of its speed.
+async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) -> Result<()> {
+    let job = client.job(name)?;
+    let candidates: Vec<Candidate> = saved(client, name, "candidates", 0).await?;
     let pulses: Vec<_> = candidates.iter().filter(|candidate| candidate.confirmed == 1).collect();
     print(format!("\nband: {band}"))?;
     print(format!("confirmed pulses: {} of {} candidates", pulses.len(), candidates.len()))?;
@@ -98,6 +112,8 @@ async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) 
             "  at {time:.3} s in beam {beam}: dispersion measure {measure:.0}, signal-to-noise {snr:.1}"
         ))?;
     }
+
+    report_gains(client, name).await?;
 
     let (Some(cores), Some(start), Some(stop)) = (cores, job.origin, job.stopped_at) else { return Ok(()) };
     let blocks = client.status(name)?.sinks["verdicts"].saved_bytes as f64;

@@ -21,6 +21,7 @@ fn every_shape_of_cluster_and_instruction_set_saves_the_same_bytes() {
         let mut command = scene.command(&format!("{OBSERVE} --workers {workers} --threads {threads}"));
         let said = Running::start(command.env("KAHN_ISA", isa.name())).expect(0).text();
         assert!(said.contains("confirmed pulses: 1 ") && said.contains("MB/s per core"), "{said}");
+        assert!(said.contains("gains: all 1530 are solved"), "{said}");
         scene.assert_right("observation");
         scene.expect(0, "rm observation");
     }

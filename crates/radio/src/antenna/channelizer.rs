@@ -9,7 +9,7 @@ use crate::selected_isa;
 use crate::spares::{self, SPARE_BYTES};
 
 /// Splits each raw block into 256 channels of ascending frequency, as `[channel][spectrum]`. A block with a
-/// gap, which is a spectrum's worth of zero samples, gives only zeros.
+/// gap, which is a spectrum's worth of zero samples, gives only zeros, and so does one that is saturated.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Channelizer {
@@ -31,8 +31,16 @@ impl Default for History {
     }
 }
 
+/// Whether more than 5% of the parts are at full scale, going by every 64th spectrum.
+fn is_saturated(samples: &[Ci8]) -> bool {
+    let spectra = cast_slice::<_, i8>(samples).chunks(2 * CHANNELS).step_by(64);
+    let clipped = |parts: &[i8]| parts.iter().map(|part| u16::from(part.unsigned_abs() >= 127)).sum::<u16>();
+    20 * spectra.map(clipped).map(usize::from).sum::<usize>() > 2 * BLOCK_SAMPLES / 64
+}
+
 impl Kind for Channelizer {
     const NAME: &str = "channelizer";
+    const VERSION: u32 = 2;
     type State = History;
     type Input = Token<Sample>;
 
@@ -69,7 +77,7 @@ impl Kind for Channelizer {
         let out = cast_slice_mut(voltages.make_mut());
         channelize(selected_isa()?, cast_slice(history), samples, out);
         super::offset::remove(out);
-        if samples.chunks(CHANNELS).any(crate::is_silent) {
+        if samples.chunks(CHANNELS).any(crate::is_silent) || is_saturated(samples) {
             bytemuck::fill_zeroes(out);
         }
         history.make_mut().copy_from_slice(&raw[BLOCK_SAMPLES - HISTORY..]);

@@ -36,7 +36,7 @@ impl Kind for Generator {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         ensure!(self.pace.is_none_or(|pace| pace > 0.0), "`pace` must be above 0");
-        ensure!(self.field.beams() > 0, "`field` needs a beam");
+        crate::check_size(self.antenna.simulation.antennas, self.field.beams())?;
         declare
             .output(RAW, Size::Exactly(BLOCK_BYTES))
             .traffic(self.antenna.simulation.band.per_second(BLOCK_BYTES));

@@ -8,6 +8,8 @@ mod offset;
 pub mod packer;
 pub mod rfi_filter;
 pub mod rfi_reporter;
+mod sweeps;
+pub mod weigher;
 
 use kahn_dsp::BLOCK_SAMPLES;
 

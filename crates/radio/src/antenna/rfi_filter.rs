@@ -4,56 +4,117 @@ use bytemuck::cast_slice;
 use kahn_dsp::{CHANNELS, power_sums};
 use kahn_process::prelude::*;
 
-use super::VOLTAGE_BYTES;
+use super::{VOLTAGE_BYTES, sweeps};
 use crate::band::Band;
 use crate::elements::Voltage;
-use crate::selected_isa;
+use crate::{median, selected_isa};
 
 /// Gaussian noise falls outside these limits about once in 50,000 times.
 const CLEAN_KURTOSIS: RangeInclusive<f64> = 0.75..=1.35;
 
-/// Gives each channel of a block a weight of 1, or of 0 if its spectral kurtosis is not that of noise. The
-/// calibrator zeroes those of weight 0.
+/// The remembered level of the band takes this many seconds to follow a change by a factor of e.
+const LEVEL_SECONDS: f64 = 10.0;
+
+/// What an observatory knows of its interference.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Flagging {
+    /// Channels that are always zeroed.
+    pub masked: Vec<u8>,
+    /// A channel with more than this times the band's usual power has no weight.
+    pub loudest: f32,
+}
+
+impl Default for Flagging {
+    fn default() -> Self {
+        Self { masked: Vec::new(), loudest: 10.0 }
+    }
+}
+
+impl Flagging {
+    /// Refuses settings that would flag plain noise.
+    pub fn check(&self) -> Result<()> {
+        ensure!((1.5..=1e12).contains(&self.loudest), "`loudest` is a ratio of powers, from 1.5 to 1e12");
+        Ok(())
+    }
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// Flags each channel of a block whose spectral kurtosis is not that of noise, or which is far too loud, unless a
+/// dispersed pulse is the cause.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RfiFilter {
     /// What the antennas sample.
     #[serde(default, skip_serializing_if = "Band::is_seeded")]
     pub band: Band,
+    /// The mask, and the limit on power.
+    #[serde(default, skip_serializing_if = "Flagging::is_default")]
+    pub flagging: Flagging,
 }
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
 pub const PASSED: Out<Voltage> = Out::new(0, "voltages");
-pub const WEIGHTS: Out = Out::new(1, "weights");
+/// Each channel's sum of `|v|^2`, or 0 if it is flagged or masked.
+pub const LEVELS: Out<f32> = Out::new(1, "levels");
 /// 1 for each flagged channel, or an empty token for a gap.
 pub const FLAGS: Out = Out::new(2, "flags");
 
+impl RfiFilter {
+    /// The lower of the band's median now and as remembered, so that interference across the band stands out too.
+    fn quiet_level(&self, remembered: &mut Option<f32>, levels: &[f32]) -> f32 {
+        let mut levels: Vec<_> = levels.iter().copied().filter(|&level| level > 0.0).collect();
+        let Some(now) = median(&mut levels) else { return 0.0 };
+        let pace = (1.0 + self.band.block_seconds() / LEVEL_SECONDS) as f32;
+        let level = remembered.map_or(now, |level| now.clamp(level / pace, level * pace));
+        now.min(*remembered.insert(level))
+    }
+}
+
 impl Kind for RfiFilter {
     const NAME: &str = "rfi_filter";
-    type State = ();
+    const VERSION: u32 = 2;
+    /// The band's remembered level.
+    type State = Option<f32>;
     type Input = Token<Voltage>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        self.flagging.check()?;
+        let level_bytes = CHANNELS * size_of::<f32>();
         declare.input(VOLTAGES);
         declare.output(PASSED, Size::Exactly(VOLTAGE_BYTES)).traffic(self.band.per_second(VOLTAGE_BYTES));
-        declare.output(WEIGHTS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
+        declare.output(LEVELS, Size::Exactly(level_bytes)).traffic(self.band.per_second(level_bytes));
         declare.output(FLAGS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
         declare.cost = self.band.cost(30.0);
         Ok(())
     }
 
-    fn read(&self, (): &(), reads: &mut Reads) -> Read<Token<Voltage>> {
+    fn read(&self, _: &Option<f32>, reads: &mut Reads) -> Read<Token<Voltage>> {
         reads.read(VOLTAGES)
     }
 
-    fn fire(&mut self, (): &mut (), voltages: Token<Voltage>, writes: &mut Writes) -> Result<()> {
+    fn fire(&mut self, level: &mut Option<f32>, voltages: Token<Voltage>, writes: &mut Writes) -> Result<()> {
         let sums = power_sums(selected_isa()?, cast_slice(&voltages));
-        let weights = sums.map(|sums| u8::from(CLEAN_KURTOSIS.contains(&sums.kurtosis())));
         let is_gap = sums.iter().all(|sums| sums.power == 0.0);
-        let flags = weights.map(|weight| 1 - weight);
+        let (mut levels, mut kurtoses) = (sums.map(|sums| sums.power), sums.map(|sums| sums.kurtosis()));
+        for &channel in &self.flagging.masked {
+            (levels[usize::from(channel)], kurtoses[usize::from(channel)]) = (0.0, 1.0);
+        }
+        let limit = self.flagging.loudest * self.quiet_level(level, &levels);
+        let mut flags: [_; CHANNELS] =
+            std::array::from_fn(|c| u8::from(!CLEAN_KURTOSIS.contains(&kurtoses[c]) || levels[c] > limit));
+        let may_be_pulse =
+            |&channel: &usize| flags[channel] == 1 && kurtoses[channel] >= *CLEAN_KURTOSIS.start();
+        let suspects: Vec<_> = (0..CHANNELS).filter(may_be_pulse).collect();
+        sweeps::swept(cast_slice(&voltages), &suspects).for_each(|channel| flags[channel] = 0);
+
+        levels.iter_mut().zip(flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
         writes.write(FLAGS, Token::from_slice(if is_gap { &[] } else { &flags }));
         writes.write(PASSED, voltages);
-        writes.write(WEIGHTS, Token::from_slice(&weights));
+        writes.write(LEVELS, Token::from_slice(&levels));
         Ok(())
     }
 }

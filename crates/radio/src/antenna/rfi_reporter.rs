@@ -4,8 +4,8 @@ use kahn_process::prelude::*;
 use crate::band::Band;
 use crate::elements::{RfiEvent, single};
 
-/// The most blocks that one report covers: just under 10 s.
-const LONGEST_REPORT: u16 = 95;
+/// The most seconds that one report covers, unless a block takes longer.
+const LONGEST_REPORT: f64 = 10.0;
 
 /// Reports an antenna's spells (quiet, storm or gap) and its narrowband events, each when it ends or has
 /// lasted 10 s.
@@ -43,6 +43,7 @@ impl Default for Unreported {
 
 impl Kind for RfiReporter {
     const NAME: &str = "rfi_reporter";
+    const VERSION: u32 = 2;
     type State = Unreported;
     /// `None` once the flags have ended.
     type Input = Option<Token>;
@@ -69,6 +70,7 @@ impl Kind for RfiReporter {
     fn fire(&mut self, state: &mut Unreported, flags: Option<Token>, writes: &mut Writes) -> Result<()> {
         let (class, flagged) = flags.as_deref().map(classify).unzip();
         let narrowband = flags.as_deref().filter(|_| class == Some(RfiEvent::QUIET));
+        let longest = ((LONGEST_REPORT / self.band.block_seconds()) as u16).max(1);
         let (antenna, end_block) = (self.antenna, state.next_block);
         let mut report = |channel, class, blocks, flagged| {
             writes.write(
@@ -79,15 +81,14 @@ impl Kind for RfiReporter {
 
         for (channel, run) in state.runs.iter_mut().enumerate() {
             let is_flagged = narrowband.is_some_and(|flags| flags[channel] != 0);
-            if *run == LONGEST_REPORT || *run > 0 && !is_flagged {
+            if *run == longest || *run > 0 && !is_flagged {
                 report(channel as u16, RfiEvent::NARROWBAND, *run, u32::from(*run));
                 *run = 0;
             }
             *run += u16::from(is_flagged);
         }
 
-        if state.spell_blocks == LONGEST_REPORT || state.spell_blocks > 0 && class != Some(state.spell_class)
-        {
+        if state.spell_blocks == longest || state.spell_blocks > 0 && class != Some(state.spell_class) {
             report(RfiEvent::WHOLE_BAND, state.spell_class, state.spell_blocks, state.spell_flagged);
             (state.spell_blocks, state.spell_flagged) = (0, 0);
         }
@@ -101,7 +102,7 @@ impl Kind for RfiReporter {
     }
 }
 
-/// A block's class, and how many of its channels have no weight.
+/// A block's class, and how many of its channels are flagged.
 fn classify(flags: &[u8]) -> (u16, usize) {
     match flags.iter().filter(|&&flag| flag != 0).count() {
         _ if flags.is_empty() => (RfiEvent::GAP, CHANNELS),

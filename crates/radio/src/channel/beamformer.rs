@@ -1,19 +1,22 @@
+use std::ops::Range;
+
 use kahn_dsp::beamform::{POWERS, form_beams, quantize_weight, scratch_bytes};
 use kahn_dsp::{Ci8, SPECTRA};
 use kahn_process::prelude::*;
 
 use super::antenna_rows;
 use crate::band::Band;
-use crate::elements::Sample;
-use crate::selected_isa;
-use crate::sky::{Field, Layout, steering};
+use crate::elements::{Quality, Sample};
+use crate::sky::{Field, Layout, steady_blocks, steering};
 use crate::units::PACKET_ANTENNAS;
+use crate::{check_integration, selected_isa, takes_solution};
 
-/// Under a turning sky, the beams are steered afresh after this many blocks.
+/// Under a turning sky, the beams are steered afresh after this many blocks, or sooner in a large array.
 const STEERING_BLOCKS: u64 = 8;
 
 /// The second half of the corner turn: reads one channel's packet from each packer, writes the beams' powers
-/// as `[beam][time]`, and passes the packets on.
+/// as `[beam][time]`, and passes the packets on. From the third integration on, it reads the antennas' weights at
+/// the start of each.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Beamformer {
@@ -26,31 +29,48 @@ pub struct Beamformer {
     pub layout: Layout,
     /// The beams.
     pub field: Field,
-    /// The weights, and the run of [`STEERING_BLOCKS`] that they are for.
+    /// Blocks in an integration.
+    pub integration: u64,
+    /// The weights, and the blocks that they are for.
     #[serde(skip)]
-    pub steered: Option<(u64, Vec<Ci8>)>,
+    pub steered: Option<(Range<u64>, Vec<Ci8>)>,
 }
 
-pub const PACKERS: In<Sample> = In::new(0, "packer");
+pub const WEIGHTS: In<u16> = In::new(0, "weights");
+pub const PACKERS: In<Sample> = In::new(1, "packer");
 pub const PACKETS: Out<Sample> = Out::new(0, "packets");
 pub const BEAMS: Out<f32> = Out::new(1, "powers");
 
+#[derive(Default, Serialize, Deserialize)]
+pub struct Forming {
+    next_block: u64,
+    /// Each antenna's [`Quality::beam_weight`], or none before the first solution.
+    shares: Token<u16>,
+}
+
 impl Beamformer {
-    fn weights(&mut self, block: u64) -> &[Ci8] {
-        let is_turning = matches!(&self.field, Field::Listed(catalogue) if catalogue.pole.is_some());
-        let run = if is_turning { block / STEERING_BLOCKS } else { 0 };
-        self.steered.take_if(|(steered, _)| *steered != run);
+    fn weights(&mut self, &Forming { next_block: block, ref shares }: &Forming) -> &[Ci8] {
+        self.steered.take_if(|(blocks, _)| !blocks.contains(&block));
         let (_, weights) = self.steered.get_or_insert_with(|| {
             let (catalogue, positions) = (self.field.catalogue(), self.layout.positions());
-            let seconds = (run as f64 + 0.5) * STEERING_BLOCKS as f64 * self.band.block_seconds();
+            let run = match catalogue.pole {
+                Some(_) => (steady_blocks(self.band, &positions) / 4).clamp(1, STEERING_BLOCKS),
+                None => u64::MAX,
+            };
+            let first = block / run * run;
+            let seconds = (first as f64 + run as f64 / 2.0) * self.band.block_seconds();
             let frequency = catalogue.phase_frequency(self.band, self.channel);
+            let full = Quality::FULL_BEAM_WEIGHT;
             let mut weights = Vec::with_capacity(catalogue.beams.len() * positions.len());
             for &beam in &catalogue.beams {
                 let direction = catalogue.turned(beam, seconds);
-                let phases = positions.iter().map(|&position| steering(position, direction, frequency));
-                weights.extend(phases.map(|phase| quantize_weight(phase.re as f32, -phase.im as f32)));
+                weights.extend(positions.iter().enumerate().map(|(antenna, &position)| {
+                    let share = f64::from(*shares.get(antenna).unwrap_or(&full)) / f64::from(full);
+                    let weight = steering(position, direction, frequency) * share;
+                    quantize_weight(weight.re as f32, -weight.im as f32)
+                }));
             }
-            (run, weights)
+            (first..first + run, weights)
         });
         weights
     }
@@ -58,36 +78,53 @@ impl Beamformer {
 
 impl Kind for Beamformer {
     const NAME: &str = "beamformer";
-    /// The next block.
-    type State = u64;
-    type Input = Vec<Token<Sample>>;
+    const VERSION: u32 = 2;
+    type State = Forming;
+    type Input = (Vec<Token<Sample>>, Option<Token<u16>>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        crate::check_size(self.layout.antennas(), self.field.beams())?;
+        crate::check_channel(self.channel)?;
+        check_integration(self.integration)?;
         let (antennas, beams) = (self.layout.antennas(), self.field.beams());
         let packers = antennas.div_ceil(PACKET_ANTENNAS);
         let (row_bytes, power_bytes) = (SPECTRA * size_of::<Sample>(), beams * POWERS * size_of::<f32>());
+        declare.input(WEIGHTS);
         declare.input_row(PACKERS, packers);
         (declare.output(PACKETS, Size::Exactly(antennas.min(PACKET_ANTENNAS) * row_bytes)))
             .tokens(packers as u32)
             .traffic(self.band.per_second(antennas * row_bytes));
         declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(self.band.per_second(power_bytes));
+        declare.state_bytes = antennas * size_of::<u16>();
         declare.table_bytes = beams * antennas * size_of::<Ci8>();
         declare.scratch_bytes = scratch_bytes(antennas, beams);
         declare.cost = self.band.cost(2.0 + antennas as f64 * (0.5 + 0.02 * beams as f64));
         Ok(())
     }
 
-    fn read(&self, _: &u64, reads: &mut Reads) -> Read<Self::Input> {
-        reads.read_row(PACKERS, reads.input_count())
+    fn read(&self, state: &Forming, reads: &mut Reads) -> Read<Self::Input> {
+        let is_due = takes_solution(state.next_block, self.integration);
+        Ok((
+            reads.read_row(PACKERS, reads.input_count() - 1)?,
+            is_due.then(|| reads.read(WEIGHTS)).transpose()?,
+        ))
     }
 
-    fn fire(&mut self, block: &mut u64, packets: Self::Input, writes: &mut Writes) -> Result<()> {
+    fn fire(
+        &mut self,
+        state: &mut Forming,
+        (packets, shares): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        if let Some(shares) = shares.filter(|shares| **shares != *state.shares) {
+            (state.shares, self.steered) = (shares, None);
+        }
         let rows = antenna_rows(&packets, self.layout.antennas())?;
         let mut powers = Token::zeroed(self.field.beams() * POWERS);
-        form_beams(selected_isa()?, &rows, self.weights(*block), powers.make_mut());
+        form_beams(selected_isa()?, &rows, self.weights(state), powers.make_mut());
         writes.write(BEAMS, powers);
         packets.into_iter().for_each(|packet| writes.write(PACKETS, packet));
-        *block += 1;
+        state.next_block += 1;
         Ok(())
     }
 }

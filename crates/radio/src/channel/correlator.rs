@@ -24,9 +24,7 @@ pub struct Correlator {
 
 pub const PACKETS: In<Sample> = In::new(0, "packets");
 pub const VISIBILITIES: Out<Cf32> = Out::new(0, "visibilities");
-/// The same visibilities again, for the solver.
-pub const MEASURED: Out<Cf32> = Out::new(1, "measured");
-pub const PRESENCE: Out<Presence> = Out::new(2, "presence");
+pub const PRESENCE: Out<Presence> = Out::new(1, "presence");
 
 /// An integration that has begun.
 #[derive(Serialize, Deserialize)]
@@ -63,18 +61,19 @@ impl Correlator {
 
 impl Kind for Correlator {
     const NAME: &str = "correlator";
+    const VERSION: u32 = 2;
     type State = Option<Integration>;
     /// No packets once they have ended.
     type Input = Vec<Token<Sample>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        crate::check_size(self.antennas, 1)?;
         check_integration(self.integration)?;
         declare.input(PACKETS).tokens(self.packers() as u32);
         let baselines = baseline_count(self.antennas);
         let (bytes, presence_bytes) = (baselines * size_of::<Cf32>(), self.antennas * size_of::<Presence>());
         let traffic = |bytes| self.band.per_second(bytes) / self.integration as f64;
         declare.output(VISIBILITIES, Size::Exactly(bytes)).traffic(traffic(bytes));
-        declare.output(MEASURED, Size::Exactly(bytes)).traffic(traffic(bytes));
         declare.output(PRESENCE, Size::Exactly(presence_bytes)).traffic(traffic(presence_bytes));
         // A carry takes two bytes, in memory and serialized: its magnitude stays under 200.
         declare.state_bytes =
@@ -101,8 +100,7 @@ impl Kind for Correlator {
         if let Some(Integration { mut sums, mut carries, presence, .. }) = state.take_if(|_| is_over) {
             let mut visibilities = Token::zeroed(baseline_count(self.antennas));
             read_out(self.antennas, sums.make_mut(), &mut carries, cast_slice_mut(visibilities.make_mut()));
-            writes.write(VISIBILITIES, visibilities.clone());
-            writes.write(MEASURED, visibilities);
+            writes.write(VISIBILITIES, visibilities);
             writes.write(PRESENCE, presence);
         }
         Ok(())

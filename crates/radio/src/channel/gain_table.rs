@@ -1,13 +1,14 @@
 use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
+use super::solution::Solution;
 use crate::band::Band;
 use crate::check_integration;
-use crate::elements::{Cf32, gathered};
+use crate::elements::{Cf32, Quality, gathered};
 use crate::units::STATION_ANTENNAS;
 
-/// Turns each integration's solutions from channel order to antenna order. It writes the whole table, and to
-/// each station a token for each of its antennas.
+/// Turns each integration's solutions from channel order to antenna order. It writes the tables of gains and of their
+/// qualities, and to each station a token for each of its antennas.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GainTable {
@@ -20,21 +21,26 @@ pub struct GainTable {
     pub integration: u64,
 }
 
-pub const SOLUTIONS: In<Cf32> = In::new(0, "channel");
-pub const TABLE: Out<Cf32> = Out::new(0, "table");
-pub const STATIONS: Out<Cf32> = Out::new(1, "station");
+pub const SOLUTIONS: In<Solution> = In::new(0, "channel");
+pub const GAINS: Out<Cf32> = Out::new(0, "gains");
+pub const QUALITIES: Out<Quality> = Out::new(1, "qualities");
+pub const STATIONS: Out<Solution> = Out::new(2, "station");
 
 impl Kind for GainTable {
     const NAME: &str = "gain_table";
+    const VERSION: u32 = 2;
     type State = ();
-    type Input = Vec<Token<Cf32>>;
+    type Input = Vec<Token<Solution>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        crate::check_size(self.antennas, 1)?;
         check_integration(self.integration)?;
-        let (bytes, blocks) = (CHANNELS * size_of::<Cf32>(), self.integration as f64);
+        let (bytes, blocks) = (CHANNELS * size_of::<Solution>(), self.integration as f64);
         declare.input_row(SOLUTIONS, CHANNELS);
-        let table_bytes = self.antennas * bytes;
-        declare.output(TABLE, Size::Exactly(table_bytes)).traffic(self.band.per_second(table_bytes) / blocks);
+        let [gains, qualities] =
+            [size_of::<Cf32>(), size_of::<Quality>()].map(|size| self.antennas * CHANNELS * size);
+        declare.output(GAINS, Size::Exactly(gains)).traffic(self.band.per_second(gains) / blocks);
+        declare.output(QUALITIES, Size::Exactly(qualities)).traffic(self.band.per_second(qualities) / blocks);
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
             .traffic(self.band.per_second(STATION_ANTENNAS * bytes) / blocks);
@@ -48,9 +54,13 @@ impl Kind for GainTable {
 
     fn fire(&mut self, (): &mut (), solutions: Self::Input, writes: &mut Writes) -> Result<()> {
         let antennas: Vec<_> = (0..self.antennas).map(|antenna| gathered(&solutions, antenna, 1)).collect();
-        writes.write(TABLE, gathered(&antennas, 0, CHANNELS));
-        for (antenna, gains) in antennas.into_iter().enumerate() {
-            writes.write(STATIONS.nth(antenna / STATION_ANTENNAS), gains);
+        let all = antennas.iter().flat_map(|solutions| solutions.iter());
+        let (gains, qualities): (Vec<_>, Vec<_>) =
+            all.map(|solution| (Cf32(solution.gain), solution.quality)).unzip();
+        writes.write(GAINS, Token::from_slice(&gains));
+        writes.write(QUALITIES, Token::from_slice(&qualities));
+        for (antenna, solutions) in antennas.into_iter().enumerate() {
+            writes.write(STATIONS.nth(antenna / STATION_ANTENNAS), solutions);
         }
         Ok(())
     }

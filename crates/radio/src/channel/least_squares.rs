@@ -1,5 +1,5 @@
 //! Finds the gains `g` that best fit `V[i][j] = n[i][j] g[i] conj(g[j]) M[i][j]`, where `M` is the model's
-//! visibility for one block and `n` counts the blocks that both antennas had.
+//! visibility for one block and `n` counts the blocks that both antennas had. A baseline counts by its noise.
 //!
 //! Each round solves every antenna's gain with the others held fixed. Sums run in [`LANES`] fixed lanes, which
 //! the compiler may put in vectors of any width without changing a bit.
@@ -7,22 +7,58 @@
 use std::array::from_fn;
 use std::cell::RefCell;
 
+use kahn_dsp::SPECTRA;
 use kahn_dsp::correlate::{baseline_count, baseline_index};
 use num_complex::Complex32;
 
+use super::sky_model::ModelSource;
 use crate::elements::Presence;
+use crate::units::BLOCK_FLUX;
 
-/// Each round cuts the error by about the second source's flux over the first's.
-const ROUNDS: usize = 8;
+/// Enough for a large array. In a small one the gains may swing, so later rounds go only half of the way.
+const FULL_ROUNDS: usize = 8;
+
+/// The rounds end when one changes the gains by less than 1e-4 of their size, or at this much work.
+const SETTLED: f32 = 1e-8;
+const MOST_BASELINE_ROUNDS: usize = 2_000_000;
+
+/// Gains that have not settled are taken to be this many last steps from where they would.
+const STEPS_LEFT: f32 = 20.0;
 
 /// With fewer, the gains' amplitudes are not determined.
-const FEWEST_ANTENNAS: usize = 3;
+pub const FEWEST_ANTENNAS: usize = 3;
+
+/// The variance of one block's visibility between two antennas of power 1.
+const THERMAL: f32 = BLOCK_FLUX * BLOCK_FLUX / SPECTRA as f32;
 
 const LANES: usize = 8;
 type Lanes = [f32; LANES];
 
-/// One source's voltage at each antenna, so scaled that `v[i] conj(v[j])` is its visibility for one block.
-pub type ModelSource = Vec<Complex32>;
+/// What one integration says of one antenna.
+#[derive(Clone, Copy, Debug)]
+pub struct Fit {
+    /// Up to a phase that all antennas share.
+    pub gain: Complex32,
+    /// The gain's variance, from the noise or from the misfit if that is more. Infinite if there is no fit.
+    pub variance: f32,
+    /// The antenna's power, where noise of gain 1 has 1.
+    pub power: f32,
+    /// What its baselines leave unexplained, where noise leaves 1.
+    pub misfit: f32,
+}
+
+impl Fit {
+    /// The same for the samples as they were before they were divided by `applied`.
+    pub fn before(self, applied: Complex32) -> Self {
+        let square = applied.norm_sqr();
+        Self {
+            gain: self.gain * applied,
+            variance: self.variance * square,
+            power: self.power * square,
+            ..self
+        }
+    }
+}
 
 /// A complex and a real number for each of [`LANES`] antennas. For a run of baselines they are `V conj(M)` and
 /// `n |M|^2`; for gains, `g` and `|g|^2`; for a round's sums, the numerator and the denominator.
@@ -43,17 +79,60 @@ pub fn scratch_bytes(antennas: usize) -> usize {
     (baseline_count(antennas) / LANES + antennas) * size_of::<Terms>()
 }
 
-/// The gains, up to a common phase. An antenna that cannot be solved gets 0.
-pub fn solve(measured: &[Complex32], presence: &[Presence], model: &[ModelSource]) -> Vec<Complex32> {
-    let is_present = |&presence: &Presence| presence.shared_with(presence) > 0;
-    if presence.iter().filter(|presence| is_present(presence)).count() < FEWEST_ANTENNAS {
-        return vec![Complex32::ZERO; presence.len()];
+/// Each antenna's fit, or `None` if it had no block.
+pub fn solve(measured: &[Complex32], presence: &[Presence], model: &[ModelSource]) -> Vec<Option<Fit>> {
+    let unfitted = |(antenna, &own): (usize, &Presence)| {
+        let power =
+            measured[baseline_index(antenna, antenna)].re / (own.shared_with(own) as f32 * BLOCK_FLUX);
+        (power > 0.0).then_some(Fit { gain: Complex32::ONE, variance: f32::INFINITY, power, misfit: 0.0 })
+    };
+    let mut fits: Vec<_> = presence.iter().enumerate().map(unfitted).collect();
+    let present = fits.iter().flatten().count();
+    if present < FEWEST_ANTENNAS || model.is_empty() {
+        return fits;
     }
-    let start = presence.iter().map(|presence| Complex32::from(f32::from(is_present(presence)))).collect();
-    BASELINES.with_borrow_mut(|baselines| {
-        weigh(measured, presence, model, baselines);
-        (0..ROUNDS).fold(start, |gains: Vec<_>, _| improve(baselines, &gains))
-    })
+    let weights: Vec<_> = fits.iter().map(|fit| fit.map_or(0.0, |fit| 1.0 / fit.power)).collect();
+    let start = fits.iter().map(|fit| Complex32::from(fit.map_or(0.0, |fit| fit.power.sqrt()))).collect();
+    let (squares, (sums, change)) = BASELINES.with_borrow_mut(|baselines| {
+        (weigh(measured, presence, &weights, model, baselines), settle(baselines, start))
+    });
+
+    // Of an antenna's `present - 1` baselines, the gains use up about two.
+    let freedom = present as f32 - 3.0 + 1.0 / present as f32;
+    for ((fit, (numerator, denominator)), square) in fits.iter_mut().zip(sums).zip(squares) {
+        if let Some(fit) = fit.as_mut().filter(|_| denominator > 0.0) {
+            fit.gain = numerator / denominator;
+            fit.misfit = (square - fit.gain.norm_sqr() * denominator).max(0.0) / (freedom * THERMAL);
+            let unsettled = STEPS_LEFT * STEPS_LEFT * change * fit.gain.norm_sqr();
+            fit.variance = fit.misfit.max(1.0) * THERMAL / denominator + unsettled;
+        }
+    }
+    fits
+}
+
+/// The last round's sums, and the square of the relative change that it made.
+fn settle(baselines: &[Terms], mut gains: Vec<Complex32>) -> (Vec<(Complex32, f32)>, f32) {
+    let most_rounds = (MOST_BASELINE_ROUNDS / baseline_count(gains.len())).clamp(32, 1000);
+    let power = |gains: &[Complex32]| gains.iter().map(Complex32::norm_sqr).sum::<f32>();
+    let quotient = |&(numerator, denominator): &(Complex32, f32)| match denominator > 0.0 {
+        true => numerator / denominator,
+        false => Complex32::ZERO,
+    };
+    let mut round = 0;
+    loop {
+        round += 1;
+        let sums = sum_baselines(baselines, &gains);
+        let improved: Vec<_> = sums.iter().map(quotient).collect();
+        let (before, after) = (power(&gains), power(&improved));
+        let change =
+            gains.iter().zip(&improved).map(|(old, new)| (new - old).norm_sqr()).sum::<f32>() / before;
+        if after == 0.0 || round >= FULL_ROUNDS && change < SETTLED || round == most_rounds {
+            return (sums, change);
+        }
+        // Gains that are all too large give ones that are too small by the same factor: take the geometric mean.
+        let (scale, stride) = ((before / after).sqrt().sqrt(), if round < FULL_ROUNDS { 1.0 } else { 0.5 });
+        gains.iter_mut().zip(improved).for_each(|(gain, new)| *gain += (new * scale - *gain) * stride);
+    }
 }
 
 fn in_lanes(values: &[Complex32]) -> impl Iterator<Item = Terms> {
@@ -64,10 +143,19 @@ fn in_lanes(values: &[Complex32]) -> impl Iterator<Item = Terms> {
     })
 }
 
-fn weigh(measured: &[Complex32], presence: &[Presence], model: &[ModelSource], baselines: &mut Vec<Terms>) {
-    let columns: Vec<Vec<Terms>> = model.iter().map(|source| in_lanes(source).collect()).collect();
+/// Fills `baselines`, and returns for each antenna the weighted sum of its baselines' `|V|^2 / n`.
+fn weigh(
+    measured: &[Complex32],
+    presence: &[Presence],
+    weights: &[f32],
+    model: &[ModelSource],
+    baselines: &mut Vec<Terms>,
+) -> Vec<f32> {
+    let runs = presence.len().div_ceil(LANES);
+    let columns: Vec<Vec<Terms>> = model.iter().map(|source| in_lanes(&source.voltages).collect()).collect();
+    let (mut column_weights, mut squares) = (vec![[0.0; LANES]; runs], vec![[0.0; LANES]; runs]);
     // Neighbours mostly have the same blocks, so their counts are worked out again only when that changes.
-    let mut shared = vec![[0.0; LANES]; presence.len().div_ceil(LANES)];
+    let mut shared = vec![[0.0; LANES]; runs];
     let mut counted = Vec::<(Presence, Vec<Lanes>)>::new();
     baselines.clear();
     baselines.reserve_exact(scratch_bytes(presence.len()) / size_of::<Terms>());
@@ -80,27 +168,46 @@ fn weigh(measured: &[Complex32], presence: &[Presence], model: &[ModelSource], b
             counted.push((own, shared.clone()));
             counted.len() - 1
         });
+        let mut own_squares = [0.0; LANES];
         for (run, visibility) in in_lanes(&measured[baseline_index(row, 0)..][..row]).enumerate() {
-            let (mut re, mut im) = ([0.0; LANES], [0.0; LANES]);
-            for (source, columns) in model.iter().zip(&columns) {
-                let (own, other) = (source[row], &columns[run]);
-                re = from_fn(|lane| re[lane] + (own.re * other.re[lane] + own.im * other.im[lane]));
-                im = from_fn(|lane| im[lane] + (own.im * other.re[lane] - own.re * other.im[lane]));
-            }
-            let blocks = counted[known].1[run];
+            let [re, im] = predict(model, &columns, row, run);
+            let (blocks, weight) =
+                (counted[known].1[run], column_weights[run].map(|other| other * weights[row]));
             baselines.push(Terms {
-                re: from_fn(|lane| visibility.re[lane] * re[lane] + visibility.im[lane] * im[lane]),
-                im: from_fn(|lane| visibility.im[lane] * re[lane] - visibility.re[lane] * im[lane]),
-                power: from_fn(|lane| blocks[lane] * (re[lane] * re[lane] + im[lane] * im[lane])),
+                re: from_fn(|k| weight[k] * (visibility.re[k] * re[k] + visibility.im[k] * im[k])),
+                im: from_fn(|k| weight[k] * (visibility.im[k] * re[k] - visibility.re[k] * im[k])),
+                power: from_fn(|k| weight[k] * blocks[k] * (re[k] * re[k] + im[k] * im[k])),
             });
+            let square: Lanes = from_fn(|k| weight[k] * visibility.power[k] / blocks[k].max(1.0));
+            own_squares = from_fn(|k| own_squares[k] + square[k]);
+            squares[run] = from_fn(|k| squares[run][k] + square[k]);
         }
-        if let Some(last) = baselines.last_mut().filter(|_| row % LANES > 0) {
-            last.power[row % LANES..].fill(0.0);
-        }
+        // Until now its weight was 0, which blanks the lanes on and beyond the diagonal.
+        column_weights.as_flattened_mut()[row] = weights[row];
+        squares.as_flattened_mut()[row] = own_squares.iter().sum();
     }
+    squares.into_flattened()
 }
 
-fn improve(mut baselines: &[Terms], gains: &[Complex32]) -> Vec<Complex32> {
+/// The model's real and imaginary parts for one run of a row's baselines.
+fn predict(model: &[ModelSource], columns: &[Vec<Terms>], row: usize, run: usize) -> [Lanes; 2] {
+    let (mut re, mut im) = ([0.0; LANES], [0.0; LANES]);
+    for (source, columns) in model.iter().zip(columns) {
+        let (own, other) = (source.voltages[row], &columns[run]);
+        let kept: Lanes = match source.smears.get(row) {
+            Some(own) => {
+                from_fn(|k| source.smears.get(run * LANES + k).map_or(0.0, |&other| own.kept(other)))
+            }
+            None => [1.0; LANES],
+        };
+        re = from_fn(|k| re[k] + kept[k] * (own.re * other.re[k] + own.im * other.im[k]));
+        im = from_fn(|k| im[k] + kept[k] * (own.im * other.re[k] - own.re * other.im[k]));
+    }
+    [re, im]
+}
+
+/// For each antenna, the numerator and the denominator of the gain that fits best while the others are `gains`.
+fn sum_baselines(mut baselines: &[Terms], gains: &[Complex32]) -> Vec<(Complex32, f32)> {
     let columns: Vec<Terms> = in_lanes(gains).collect();
     let mut sums = vec![Terms::default(); columns.len()];
     for (row, &gain) in gains.iter().enumerate() {
@@ -111,15 +218,11 @@ fn improve(mut baselines: &[Terms], gains: &[Complex32]) -> Vec<Complex32> {
         sum.im[lane] += own.im.iter().sum::<f32>();
         sum.power[lane] += own.power.iter().sum::<f32>();
     }
-    let fitted = |antenna: usize| match (&sums[antenna / LANES], antenna % LANES) {
-        (sum, lane) if sum.power[lane] > 0.0 => Complex32::new(sum.re[lane], sum.im[lane]) / sum.power[lane],
-        _ => Complex32::ZERO,
+    let of_antenna = |antenna: usize| {
+        let (sum, lane) = (&sums[antenna / LANES], antenna % LANES);
+        (Complex32::new(sum.re[lane], sum.im[lane]), sum.power[lane])
     };
-    let improved: Vec<Complex32> = (0..gains.len()).map(fitted).collect();
-    // Gains that are all too large give ones that are too small by the same factor: take the geometric mean.
-    let power = |gains: &[Complex32]| gains.iter().map(Complex32::norm_sqr).sum::<f32>();
-    let scale = if power(&improved) > 0.0 { (power(gains) / power(&improved)).sqrt().sqrt() } else { 0.0 };
-    improved.into_iter().map(|gain| gain * scale).collect()
+    (0..gains.len()).map(of_antenna).collect()
 }
 
 /// Adds a row's baselines to the sums of the antennas in its columns, and returns the sums for its own.
@@ -147,20 +250,24 @@ mod tests {
     fn it_finds_gains_of_any_phase_from_baselines_of_uneven_weight() {
         const ANTENNAS: usize = 45;
         let scattered = |step: f32| (0..ANTENNAS).map(move |n| Complex32::cis(step * (n * n) as f32));
-        let model =
-            [scattered(0.7).map(|v| v * 3.0).collect(), scattered(1.9).map(|v| v * 1.5).collect::<Vec<_>>()];
+        let model = [(0.7, 300.0), (1.9, 150.0)].map(|(step, size)| ModelSource {
+            voltages: scattered(step).map(|v| v * size).collect(),
+            smears: Vec::new(),
+        });
         let gains: Vec<_> =
             scattered(2.3).enumerate().map(|(n, gain)| gain * (0.5 + n as f32 / 40.0)).collect();
         // Antenna 0 has no block at all, and the others have more patterns than `weigh` remembers.
         let presence: Vec<_> = (0..ANTENNAS as u64).map(|n| Presence([n % 20 * 37, n])).collect();
         let pairs = (0..ANTENNAS).flat_map(|i| (0..=i).map(move |j| (i, j)));
         let measured = pairs.map(|(i, j)| {
-            let sky: Complex32 = model.iter().map(|source| source[i] * source[j].conj()).sum();
+            let sky: Complex32 =
+                model.iter().map(|source| source.voltages[i] * source.voltages[j].conj()).sum();
             gains[i] * gains[j].conj() * sky * presence[i].shared_with(presence[j]) as f32
         });
 
         let solved = solve(&measured.collect::<Vec<_>>(), &presence, &model);
-        assert_eq!(solved[0], Complex32::ZERO);
+        assert!(solved[0].is_none());
+        let solved: Vec<_> = solved.iter().map(|fit| fit.map_or(Complex32::ZERO, |fit| fit.gain)).collect();
         let turn = Complex32::cis((gains[1] / solved[1]).arg());
         for (solved, gain) in solved.iter().zip(&gains).skip(1) {
             assert!((solved * turn - gain).norm() < 0.01, "{} for {gain}", solved * turn);

@@ -2,8 +2,11 @@
 
 pub mod beamformer;
 pub mod correlator;
+mod estimates;
 pub mod gain_table;
 mod least_squares;
+mod sky_model;
+pub mod solution;
 pub mod solver;
 
 use kahn_dsp::{Ci8, SPECTRA};

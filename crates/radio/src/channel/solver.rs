@@ -1,23 +1,22 @@
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 use bytemuck::cast_slice;
-use kahn_dsp::correlate::baseline_count;
+use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_process::prelude::*;
-use num_complex::Complex32;
 
-use super::least_squares::{self, ModelSource};
+use super::estimates::{Estimate, Estimates};
+use super::least_squares;
+use super::sky_model::sky_model;
+use super::solution::Solution;
 use crate::band::Band;
 use crate::check_integration;
 use crate::elements::{Cf32, Presence};
-use crate::sky::{Field, Layout, steering};
-use crate::units::{BLOCK_FLUX, SOLUTION_DELAY};
+use crate::sky::{Field, Layout};
+use crate::units::SOLUTION_DELAY;
 
-/// A gain whose power is outside these limits is taken for a failed solution.
-const CREDIBLE_POWER: RangeInclusive<f32> = 1.0 / 256.0..=256.0;
-
-/// Solves each integration of one channel for the antennas' gains, against the sky model. An antenna that
-/// cannot be solved keeps the gain that was applied to it.
+/// Fits each integration of one channel to the sky model, adds that to what is known of the antennas' gains, and
+/// writes for each antenna the gain to apply and its quality. It passes the visibilities on, with zeros for those
+/// that have no weight.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Solver {
@@ -36,78 +35,88 @@ pub struct Solver {
 
 pub const MEASURED: In<Cf32> = In::new(0, "measured");
 pub const PRESENCE: In<Presence> = In::new(1, "presence");
-pub const GAINS: Out<Cf32> = Out::new(0, "gains");
+pub const SOLUTIONS: Out<Solution> = Out::new(0, "solutions");
+/// Each antenna's [`Quality::beam_weight`](crate::elements::Quality::beam_weight).
+pub const BEAM_WEIGHTS: Out<u16> = Out::new(1, "beam_weights");
+pub const VISIBILITIES: Out<Cf32> = Out::new(2, "visibilities");
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Solutions {
+pub struct Solving {
     count: u64,
-    /// The last [`SOLUTION_DELAY`], oldest first: what the calibrators divide the coming integrations by.
-    latest: VecDeque<Token<Cf32>>,
-}
-
-impl Solver {
-    /// The sources that are up in the middle of an integration.
-    fn model(&self, integration: u64) -> Vec<ModelSource> {
-        let (catalogue, positions) = (self.field.catalogue(), self.layout.positions());
-        let seconds = (integration as f64 + 0.5) * self.integration as f64 * self.band.block_seconds();
-        let frequency = catalogue.phase_frequency(self.band, self.channel);
-        let sources =
-            catalogue.sources.iter().map(|source| (catalogue.turned(source.direction, seconds), source.flux));
-        let model = sources.filter(|(direction, _)| direction[2] > 0.0).map(|(direction, flux)| {
-            let amplitude = (flux * f64::from(BLOCK_FLUX)).sqrt();
-            let voltages =
-                positions.iter().map(|&position| steering(position, direction, frequency) * amplitude);
-            voltages.map(|voltage| Complex32::new(voltage.re as f32, voltage.im as f32)).collect()
-        });
-        model.collect()
-    }
+    estimates: Estimates,
+    /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations.
+    latest: VecDeque<Token<Solution>>,
 }
 
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
-    type State = Solutions;
+    const VERSION: u32 = 2;
+    type State = Solving;
     type Input = (Token<Cf32>, Token<Presence>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        crate::check_size(self.layout.antennas(), self.field.beams())?;
+        crate::check_channel(self.channel)?;
         check_integration(self.integration)?;
         let (antennas, blocks) = (self.layout.antennas(), self.integration as f64);
-        let bytes = antennas * size_of::<Cf32>();
+        let [solution_bytes, weight_bytes] =
+            [size_of::<Solution>(), size_of::<u16>()].map(|size| antennas * size);
+        let traffic = |bytes| self.band.per_second(bytes) / blocks;
         declare.input(MEASURED);
         declare.input(PRESENCE);
-        declare.output(GAINS, Size::Exactly(bytes)).traffic(self.band.per_second(bytes) / blocks);
-        declare.state_bytes = SOLUTION_DELAY as usize * (bytes + 16);
+        declare.output(SOLUTIONS, Size::Exactly(solution_bytes)).traffic(traffic(solution_bytes));
+        declare.output(BEAM_WEIGHTS, Size::Exactly(weight_bytes)).traffic(traffic(weight_bytes));
+        let visibility_bytes = baseline_count(antennas) * size_of::<Cf32>();
+        declare.output(VISIBILITIES, Size::Exactly(visibility_bytes)).traffic(traffic(visibility_bytes));
+        declare.state_bytes =
+            antennas * (size_of::<Estimate>() + SOLUTION_DELAY as usize * size_of::<Solution>());
         declare.scratch_bytes = least_squares::scratch_bytes(antennas);
-        declare.cost = self.band.cost((10.0 + 0.015 * baseline_count(antennas) as f64) / blocks);
+        declare.cost = self.band.cost((20.0 + 0.016 * baseline_count(antennas) as f64) / blocks);
         Ok(())
     }
 
-    fn read(&self, _: &Solutions, reads: &mut Reads) -> Read<Self::Input> {
+    fn read(&self, _: &Solving, reads: &mut Reads) -> Read<Self::Input> {
         Ok((reads.read(MEASURED)?, reads.read(PRESENCE)?))
     }
 
-    fn fire(&mut self, state: &mut Solutions, input: Self::Input, writes: &mut Writes) -> Result<()> {
-        let (measured, presence) = input;
-        let applied = if state.count >= SOLUTION_DELAY { state.latest.pop_front() } else { None };
-        let mut gains =
-            applied.unwrap_or_else(|| Token::from_slice(&vec![Cf32(Complex32::ONE); presence.len()]));
-        let residuals = least_squares::solve(cast_slice(&measured), &presence, &self.model(state.count));
-        correct(bytemuck::cast_slice_mut(gains.make_mut()), &residuals);
-        writes.write(GAINS, gains.clone());
-        state.latest.push_back(gains);
+    fn fire(
+        &mut self,
+        state: &mut Solving,
+        (mut measured, presence): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        let (first, span) = (state.count * self.integration, Presence::span(&presence));
+        let blocks = first + span.start..first + span.end;
+        let model =
+            sky_model(self.band, self.channel, &self.field.catalogue(), &self.layout.positions(), blocks);
+        let mut fits = least_squares::solve(cast_slice(&measured), &presence, &model);
+        let applied = match state.count >= SOLUTION_DELAY {
+            true => state.latest.pop_front().context("the applied gains are lost")?,
+            false => Token::repeat_with(fits.len(), || Solution::NONE.in_channel(self.channel)),
+        };
+        for (antenna, (fit, solution)) in fits.iter_mut().zip(applied.iter()).enumerate() {
+            *fit = fit.map(|fit| fit.before(solution.gain));
+            if solution.quality.weight == 0 {
+                zero_baselines(measured.make_mut(), antenna, applied.len());
+            }
+        }
+        writes.write(VISIBILITIES, measured);
+        state.estimates.update(fits, (self.integration as f64 * self.band.block_seconds()) as f32);
+
+        let (solutions, weights): (Vec<_>, Vec<_>) = (state.estimates.solutions().into_iter())
+            .map(|solution| (solution.in_channel(self.channel), solution.quality.beam_weight))
+            .unzip();
+        let solutions = Token::from_slice(&solutions);
+        writes.write(SOLUTIONS, solutions.clone());
+        writes.write(BEAM_WEIGHTS, Token::from_slice(&weights));
+        state.latest.push_back(solutions);
         state.count += 1;
         Ok(())
     }
 }
 
-/// Multiplies the applied gains by what was left of them. Visibilities cannot show a phase that all antennas
-/// share, so it is chosen to make the sum of the solved gains real and positive.
-fn correct(gains: &mut [Complex32], residuals: &[Complex32]) {
-    let solved = gains.iter().zip(residuals).map(|(gain, residual)| gain * residual);
-    let solved: Vec<_> =
-        solved.map(|gain| CREDIBLE_POWER.contains(&gain.norm_sqr()).then_some(gain)).collect();
-    let sum: Complex32 = solved.iter().flatten().sum();
-    let turn = if sum.norm_sqr() > 0.0 { sum.conj() / sum.norm_sqr().sqrt() } else { Complex32::ONE };
-    for (gain, solved) in gains.iter_mut().zip(solved) {
-        *gain = solved.map_or(*gain, |solved| solved * turn);
+fn zero_baselines(visibilities: &mut [Cf32], antenna: usize, antennas: usize) {
+    for other in 0..antennas {
+        visibilities[baseline_index(antenna.max(other), antenna.min(other))] = bytemuck::Zeroable::zeroed();
     }
 }

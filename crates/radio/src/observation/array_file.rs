@@ -8,8 +8,11 @@ use kahn_process::prelude::*;
 
 use super::inputs::Input;
 use super::{Instrument, Site, Tuning, check_size};
+use crate::Flagging;
 use crate::band::{Band, Sideband};
-use crate::sky::{Catalogue, Field, Layout, Source};
+use crate::search::SearchRequest;
+use crate::sky::{Catalogue, Field, Layout, Source, steady_blocks};
+use crate::units::FULL_INTEGRATION;
 
 const VERSION: u32 = 1;
 const MOST_SOURCES: usize = 64;
@@ -24,6 +27,8 @@ pub struct ArrayFile {
     longitude: f64,
     #[serde(default)]
     height: f64,
+    #[serde(default)]
+    ut1_offset: f64,
     /// A TOML date and time, or a string that holds one.
     start: Option<toml::Value>,
     sample_rate: Option<f64>,
@@ -31,6 +36,10 @@ pub struct ArrayFile {
     centre_frequency: Option<f64>,
     sideband: Option<Sideband>,
     wideband: Option<bool>,
+    #[serde(default)]
+    search: SearchRequest,
+    #[serde(default)]
+    flagging: Flagging,
     antennas: Vec<Antenna>,
     #[serde(default)]
     sources: Vec<SkySource>,
@@ -106,26 +115,31 @@ impl ArrayFile {
         &self,
         band: Band,
         start: Option<Timestamp>,
-        integration: u64,
+        integration: Option<u64>,
         is_wideband: bool,
     ) -> Result<Instrument> {
         let site = self.site(start.context("it has no `start`; add one, or give --start")?)?;
         let position = |antenna: &Antenna| std::array::from_fn(|axis| antenna.position[axis]);
+        let positions: Vec<_> = self.antennas.iter().map(position).collect();
+        self.flagging.check().context("in `flagging`")?;
         Ok(Instrument {
             band,
-            layout: Layout::Listed(self.antennas.iter().map(position).collect()),
+            integration: integration.unwrap_or(steady_blocks(band, &positions).min(FULL_INTEGRATION)),
+            layout: Layout::Listed(positions),
             field: Field::Listed(self.catalogue(site, self.wideband.unwrap_or(is_wideband))?),
-            integration,
+            search: self.search.settle(band).context("in `search`")?,
+            flagging: self.flagging.clone(),
             site: Some(site),
         })
     }
 
     fn site(&self, start: Timestamp) -> Result<Site> {
-        let &Self { latitude, longitude, height, .. } = self;
+        let &Self { latitude, longitude, height, ut1_offset, .. } = self;
         ensure!(latitude.abs() <= 90.0, "`latitude` is in degrees, from -90 to 90");
         ensure!(longitude.abs() <= 360.0, "`longitude` is in degrees, from -360 to 360");
         ensure!(height.abs() <= FARTHEST, "`height` is in metres, up to 100 km");
-        Ok(Site { latitude, longitude, height, start: start.as_duration().as_secs_f64() })
+        ensure!(ut1_offset.abs() <= 100.0, "`ut1_offset` is UT1 less UTC, in seconds, up to 100");
+        Ok(Site { latitude, longitude, height, ut1_offset, start: start.as_duration().as_secs_f64() })
     }
 
     fn catalogue(&self, site: Site, wideband: bool) -> Result<Catalogue> {

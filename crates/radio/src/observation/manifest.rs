@@ -6,9 +6,10 @@ use kahn_process::prelude::*;
 
 use super::Site;
 use crate::band::{Band, Sideband};
-use crate::search::dedisperser::{TRIALS, trial_measure};
+use crate::elements::Quality;
 use crate::sky::{Catalogue, Field, Layout, Position};
-use crate::units::{BLOCK_FLUX, STATION_ANTENNAS};
+use crate::units::{ALIASED_CHANNEL, BLOCK_FLUX, STATION_ANTENNAS};
+use crate::{Flagging, Search};
 
 /// The contents of the `manifest` sink.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +37,12 @@ pub struct Manifest {
     pub block_flux: f32,
     /// The dispersion measures that each beam is searched at.
     pub trial_measures: Vec<f64>,
+    /// What is searched for. Observations without a `gain_quality` sink have none.
+    #[serde(default)]
+    pub search: Option<Search>,
+    /// The mask, and the limit on power.
+    #[serde(default)]
+    pub flagging: Flagging,
     /// Where and when, unless the array is seeded.
     pub site: Option<Site>,
     /// The sky model and the beams.
@@ -43,6 +50,37 @@ pub struct Manifest {
     pub catalogue: Catalogue,
     /// Each antenna's position.
     pub positions: Vec<Position>,
+}
+
+impl Manifest {
+    /// Says for people how much of one integration's `gain_quality` is unsolved.
+    pub fn describe_gains(&self, table: &[Quality]) -> String {
+        const MOST_NAMED: usize = 10;
+        if self.catalogue.sources.is_empty() {
+            return "gains: none are solved, as the sky model has no source".into();
+        }
+        let wanted: Vec<_> = (0..CHANNELS)
+            .filter(|&c| c != ALIASED_CHANNEL && !self.flagging.masked.contains(&(c as u8)))
+            .collect();
+        let unsolved = |row: &[Quality]| wanted.iter().filter(|&&c| !row[c].is_solved()).count();
+        let counts: Vec<_> = table.chunks(CHANNELS).map(unsolved).collect();
+        let (total, all) = (counts.iter().sum::<usize>(), counts.len() * wanted.len());
+        let worst = (0..counts.len()).filter(|&antenna| 2 * counts[antenna] > wanted.len());
+        let worst: Vec<_> = worst.map(|antenna| antenna.to_string()).collect();
+        let detail = match worst.len() {
+            0 => String::new(),
+            count if count == counts.len() => {
+                "; solving takes three antennas, and a source of the sky model that is up and bright enough"
+                    .into()
+            }
+            1..=MOST_NAMED => format!(", with most of those of antenna {}", worst.join(", ")),
+            count => format!(", with most of those of {count} antennas"),
+        };
+        match total {
+            0 => format!("gains: all {all} are solved at the end"),
+            _ => format!("gains: {total} of {all} are unsolved at the end, and flagged in products{detail}"),
+        }
+    }
 }
 
 /// Writes the manifest of an observation, as one line of JSON.
@@ -58,6 +96,10 @@ pub struct Instrument {
     pub field: Field,
     /// Blocks in an integration.
     pub integration: u64,
+    /// What is searched for.
+    pub search: Search,
+    /// The mask, and the limit on power.
+    pub flagging: Flagging,
     /// Where and when.
     pub site: Option<Site>,
 }
@@ -66,8 +108,9 @@ pub const TEXT: Out = Out::new(0, "manifest");
 
 impl Instrument {
     /// What it writes.
-    pub fn manifest(&self) -> Manifest {
-        Manifest {
+    pub fn manifest(&self) -> Result<Manifest> {
+        let grid = self.search.grid(self.band)?;
+        Ok(Manifest {
             version: 1,
             sample_rate: self.band.sample_rate,
             centre_frequency: self.band.centre_frequency,
@@ -78,25 +121,29 @@ impl Instrument {
             integration_blocks: self.integration,
             station_antennas: STATION_ANTENNAS,
             block_flux: BLOCK_FLUX,
-            trial_measures: (0..TRIALS).map(trial_measure).collect(),
+            trial_measures: grid.sweeps.iter().map(|&sweep| grid.measure(sweep)).collect(),
+            search: Some(self.search),
+            flagging: self.flagging.clone(),
             site: self.site,
             catalogue: self.field.catalogue(),
             positions: self.layout.positions(),
-        }
+        })
     }
 
     fn line(&self) -> Result<String> {
-        Ok(serde_json::to_string(&self.manifest())? + "\n")
+        Ok(serde_json::to_string(&self.manifest()?)? + "\n")
     }
 }
 
 impl Kind for Instrument {
     const NAME: &str = "instrument";
+    const VERSION: u32 = 2;
     /// Whether it has been written.
     type State = bool;
     type Input = ();
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        crate::check_size(self.layout.antennas(), self.field.beams())?;
         declare.output(TEXT, Size::Exactly(self.line()?.len())).traffic(1.0);
         declare.cost = Some(1e-6);
         Ok(())

@@ -24,9 +24,10 @@ pub use self::site::Site;
 pub use self::truth::{StormTruth, Truth};
 pub use self::tuning::Tuning;
 use crate::band::Band;
+use crate::search::SearchRequest;
 use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius};
 use crate::units::FULL_INTEGRATION;
-use crate::{check_integration, selected_isa};
+use crate::{Flagging, check_integration, check_size, selected_isa};
 
 const DEFAULT_NAME: &str = "observation";
 const DEFAULT_SEED: u64 = 1;
@@ -35,8 +36,6 @@ const DEFAULT_ANTENNAS: usize = 48;
 const DEFAULT_BLOCKS: u64 = 6 * FULL_INTEGRATION;
 const FULL_BEAMS: usize = 32;
 
-const MOST_ANTENNAS: usize = 4096;
-const MOST_BEAMS: usize = 256;
 /// A year. Records count blocks in 32 bits.
 const MOST_SECONDS: f64 = 365.0 * 86_400.0;
 
@@ -58,9 +57,9 @@ pub struct Observation {
     /// The job's name
     #[arg(long, default_value = DEFAULT_NAME)]
     pub name: String,
-    /// Blocks in an integration, up to 96 (10.07 s)
-    #[arg(long, value_name = "BLOCKS", default_value_t = FULL_INTEGRATION)]
-    pub integration: u64,
+    /// Blocks in an integration, up to 96 (10.07 s) [default: 96, or fewer if fringes turn on long baselines]
+    #[arg(long, value_name = "BLOCKS")]
+    pub integration: Option<u64>,
     /// How many beams to form [default: one for every 8 antennas, up to 32]
     #[arg(long, value_name = "N")]
     pub beams: Option<usize>,
@@ -86,7 +85,7 @@ impl Default for Observation {
             seed: DEFAULT_SEED,
             pace: None,
             name: DEFAULT_NAME.into(),
-            integration: FULL_INTEGRATION,
+            integration: None,
             beams: None,
             input: None,
             array: None,
@@ -134,7 +133,7 @@ impl Plan {
 impl Observation {
     /// The network that makes the observation.
     pub fn network(&self) -> Result<Network> {
-        Ok(wiring::network(&self.name, &self.plan()?))
+        wiring::network(&self.name, &self.plan()?)
     }
 
     /// What the request allows, but probably doesn't mean.
@@ -144,7 +143,7 @@ impl Observation {
 
     /// What generators put in the sky.
     pub fn truth(&self) -> Result<Truth> {
-        Ok(Truth::of(&self.plan()?))
+        Truth::of(&self.plan()?)
     }
 
     /// Writes what generators would give as one new file for each antenna, for [`Observation::input`].
@@ -180,7 +179,7 @@ impl Observation {
     }
 
     fn plan(&self) -> Result<Plan> {
-        check_integration(self.integration)?;
+        self.integration.map(check_integration).transpose()?;
         ensure!(
             self.pace.is_none_or(|pace| pace > 0.0 && pace.is_finite()),
             "--pace must be a number above 0"
@@ -273,17 +272,10 @@ impl Observation {
             band,
             layout: Layout::Seeded { seed: self.seed, antennas },
             field: Field::Seeded { seed: self.seed, beams },
-            integration: self.integration,
+            integration: self.integration.unwrap_or(FULL_INTEGRATION),
+            search: SearchRequest::SEEDED.settle(band)?,
+            flagging: Flagging::default(),
             site: None,
         })
     }
-}
-
-fn check_size(antennas: usize, beams: usize) -> Result<()> {
-    ensure!(
-        (1..=MOST_ANTENNAS).contains(&antennas),
-        "an array has 1 to {MOST_ANTENNAS} antennas, not {antennas}"
-    );
-    ensure!((1..=MOST_BEAMS).contains(&beams), "an array has 1 to {MOST_BEAMS} beams, not {beams}");
-    Ok(())
 }

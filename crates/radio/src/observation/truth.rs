@@ -1,5 +1,6 @@
 //! What the generators put in the sky, to check results against.
 
+use kahn_process::Result;
 use serde::Serialize;
 
 use super::{Manifest, Plan};
@@ -36,7 +37,7 @@ pub struct StormTruth {
 }
 
 impl Truth {
-    pub(super) fn of(plan: &Plan) -> Self {
+    pub(super) fn of(plan: &Plan) -> Result<Self> {
         let (simulation, blocks) = (plan.simulated[0].simulation, plan.simulated_blocks());
         let integration = plan.instrument.integration;
         let reach = |storm: Storm| {
@@ -51,14 +52,14 @@ impl Truth {
                 (0..simulation.antennas).map(|antenna| simulation.gain(antenna).at(simulation.band, middle));
             gains.map(|gain| [gain.re, gain.im]).collect()
         };
-        Self {
-            manifest: plan.instrument.manifest(),
+        Ok(Self {
+            manifest: plan.instrument.manifest()?,
             seed: simulation.seed,
             blocks,
             pulses: simulation.pulses(0..blocks, plan.instrument.field.beams()).collect(),
             storms: simulation.storms(0..blocks).map(reach).collect(),
             tones: (0..blocks).flat_map(starting).collect(),
             gains: (0..blocks).step_by(integration as usize).map(gains_from).collect(),
-        }
+        })
     }
 }

@@ -3,7 +3,7 @@
 use kahn_dsp::CHANNELS;
 use kahn_kinds::{Deal, Fork, Gather, Merge, Sink};
 use kahn_network::{Network, Outlet, ProcessHandle};
-use kahn_process::Element;
+use kahn_process::{Element, Result};
 
 use super::{Instrument, Plan, manifest};
 use crate::antenna::calibrator::{self, Calibrator};
@@ -12,15 +12,19 @@ use crate::antenna::gate::{self, DumpGate};
 use crate::antenna::packer::{self, Packer};
 use crate::antenna::rfi_filter::{self, RfiFilter};
 use crate::antenna::rfi_reporter::{self, RfiReporter};
+use crate::antenna::weigher::{self, Weigher};
 use crate::channel::beamformer::{self, Beamformer};
 use crate::channel::correlator::{self, Correlator};
 use crate::channel::gain_table::{self, GainTable};
 use crate::channel::solver::{self, Solver};
+use crate::search::Grid;
+use crate::search::baseline::{self, Baseline};
 use crate::search::beam::{self, BeamAssembler};
-use crate::search::dedisperser::{self, Dedisperser, TRIALS};
+use crate::search::dedisperser::{self, Dedisperser};
+use crate::search::filter::{self, BoxcarFilter};
 use crate::search::sifter::{self, Sifter};
-use crate::search::strongest::{self, Strongest};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
+use crate::search::verifier::{self, Verifier};
 use crate::units::{PACKET_ANTENNAS, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
@@ -30,7 +34,7 @@ struct Wiring<'a> {
     gain_table: ProcessHandle,
     rfi_merge: ProcessHandle,
     verdict_fork: ProcessHandle,
-    strongest: ProcessHandle,
+    sifter: ProcessHandle,
     subbands: Vec<ProcessHandle>,
     packers: Vec<ProcessHandle>,
 }
@@ -43,7 +47,7 @@ struct Station {
     events: ProcessHandle,
 }
 
-pub fn network(name: &str, plan: &Plan) -> Network {
+pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     let (antennas, integration) = (plan.inputs.len(), plan.instrument.integration);
     let band = plan.instrument.band;
     let mut network = Network::new(name);
@@ -53,7 +57,7 @@ pub fn network(name: &str, plan: &Plan) -> Network {
         gain_table: network.add("gain_table", GainTable { band, antennas, integration }),
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
-        strongest: network.add("strongest", Strongest { band }),
+        sifter: network.add("sifter", Sifter { band, search: plan.instrument.search, grid: Grid::default() }),
         subbands: (0..CHANNELS / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
@@ -66,8 +70,9 @@ pub fn network(name: &str, plan: &Plan) -> Network {
         (0..antennas.div_ceil(STATION_ANTENNAS)).map(|number| wiring.station(number)).collect();
     (0..antennas).for_each(|number| wiring.antenna(number, &stations[number / STATION_ANTENNAS]));
     (0..CHANNELS).for_each(|number| wiring.channel(number));
-    (0..plan.instrument.field.beams()).for_each(|number| wiring.beam(number));
-    wiring.finish()
+    let groups = plan.instrument.search.grid(band)?.groups();
+    (0..plan.instrument.field.beams()).for_each(|number| wiring.beam(number, groups));
+    Ok(wiring.finish())
 }
 
 impl Wiring<'_> {
@@ -104,26 +109,30 @@ impl Wiring<'_> {
         let (member, integration) = (number % STATION_ANTENNAS, self.plan.instrument.integration);
         let source = self.plan.inputs[number].add_to(&mut self.network, self.plan, number);
         let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer { band });
-        let filter = self.network.add(format!("rfi_filter_{number}"), RfiFilter { band });
+        let filter = self.network.add(
+            format!("rfi_filter_{number}"),
+            RfiFilter { band, flagging: self.plan.instrument.flagging.clone() },
+        );
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
-        let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band, integration });
+        let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band });
+        let weigher = self.network.add(format!("weigher_{number}"), Weigher { band, integration });
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
-        let weights = self.fork(format!("weight_fork_{number}"), filter.output(rfi_filter::WEIGHTS));
 
         let network = &mut self.network;
         network.connect(raw(0), channelizer.input(channelizer::RAW));
         network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
         network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
-        network.connect(weights(0), calibrator.input(calibrator::WEIGHTS));
-        network.connect(station.gains.output(Deal::OUT.nth(member)), calibrator.input(calibrator::GAINS));
+        network.connect(filter.output(rfi_filter::LEVELS), weigher.input(weigher::LEVELS));
+        network.connect(weigher.output(weigher::FACTORS), calibrator.input(calibrator::FACTORS));
+        network.connect(station.gains.output(Deal::OUT.nth(member)), weigher.input(weigher::SOLUTIONS));
         network.connect(
             calibrator.output(calibrator::CALIBRATED),
             self.packers[number / PACKET_ANTENNAS].input(packer::ANTENNAS.nth(number % PACKET_ANTENNAS)),
         );
 
-        network.connect(weights(1), station.weights.input(Gather::IN.nth(member)));
+        network.connect(weigher.output(weigher::WEIGHTS), station.weights.input(Gather::IN.nth(member)));
         network.connect(filter.output(rfi_filter::FLAGS), reporter.input(rfi_reporter::FLAGS));
         network.connect(reporter.output(rfi_reporter::EVENTS), station.events.input(Merge::IN.nth(member)));
 
@@ -137,7 +146,7 @@ impl Wiring<'_> {
         let network = &mut self.network;
         let correlator = Correlator { band, antennas: layout.antennas(), integration };
         let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
-        let beamformer = Beamformer { band, channel, layout, field, steered: None };
+        let beamformer = Beamformer { band, channel, layout, field, integration, steered: None };
         let beamformer = network.add(format!("beamformer_{channel}"), beamformer);
         let correlator = network.add(format!("correlator_{channel}"), correlator);
         let solver = network.add(format!("solver_{channel}"), solver);
@@ -149,50 +158,55 @@ impl Wiring<'_> {
         let (subband, member) = (self.subbands[channel / SUBBAND_CHANNELS], channel % SUBBAND_CHANNELS);
         network.connect(beamformer.output(beamformer::BEAMS), subband.input(subband::CHANNELS.nth(member)));
         network.connect(beamformer.output(beamformer::PACKETS), correlator.input(correlator::PACKETS));
-        network.connect(correlator.output(correlator::MEASURED), solver.input(solver::MEASURED));
+        network.connect(correlator.output(correlator::VISIBILITIES), solver.input(solver::MEASURED));
         network.connect(correlator.output(correlator::PRESENCE), solver.input(solver::PRESENCE));
-        network
-            .connect(solver.output(solver::GAINS), self.gain_table.input(gain_table::SOLUTIONS.nth(channel)));
-        self.save(format!("visibilities_{channel}"), correlator.output(correlator::VISIBILITIES));
+        network.connect(
+            solver.output(solver::SOLUTIONS),
+            self.gain_table.input(gain_table::SOLUTIONS.nth(channel)),
+        );
+        network.connect(solver.output(solver::BEAM_WEIGHTS), beamformer.input(beamformer::WEIGHTS));
+        self.save(format!("visibilities_{channel}"), solver.output(solver::VISIBILITIES));
     }
 
-    fn beam(&mut self, number: usize) {
-        let band = self.plan.instrument.band;
+    fn beam(&mut self, number: usize, groups: usize) {
+        let Instrument { band, search, .. } = self.plan.instrument;
         let assembler = self.network.add(format!("assembler_{number}"), BeamAssembler { band });
-        let best = self.network.add(format!("beam_peak_{number}"), Strongest { band });
-        let deviations = self.fork(format!("beam_fork_{number}"), assembler.output(beam::DEVIATIONS));
+        let baseline = self.network.add(format!("baseline_{number}"), Baseline { band, search, reach: 0 });
+        let deviations = self.fork(format!("beam_fork_{number}"), baseline.output(baseline::DEVIATIONS));
         self.save(format!("beam_{number}"), assembler.output(beam::SPECTRA));
 
         let network = &mut self.network;
+        let dedisperser = Dedisperser { band, search, tree: Default::default() };
+        let dedisperser = network.add(format!("dedisperser_{number}"), dedisperser);
+        let verifier =
+            network.add(format!("verifier_{number}"), Verifier { band, search, grid: Grid::default() });
         for (index, subband) in self.subbands.iter().enumerate() {
             network.connect(
                 subband.output(subband::BEAMS.nth(number)),
                 assembler.input(beam::SUBBANDS.nth(index)),
             );
         }
-        for trial in 0..TRIALS {
-            let dedisperser = Dedisperser { band, beam: number as u16, trial, delays: Vec::new() };
-            let dedisperser = network.add(format!("dedisperser_{number}_{trial}"), dedisperser);
-            network.connect(deviations(trial.into()), dedisperser.input(dedisperser::DEVIATIONS));
-            network.connect(
-                dedisperser.output(dedisperser::PEAKS),
-                best.input(strongest::PEAKS.nth(trial.into())),
-            );
+        network.connect(assembler.output(beam::SERIES), baseline.input(baseline::POWERS_IN));
+        network.connect(deviations(0), dedisperser.input(dedisperser::DEVIATIONS));
+        network.connect(deviations(1), verifier.input(verifier::DEVIATIONS));
+        for group in 0..groups {
+            let filter = BoxcarFilter { band, search, trials: group, tables: Default::default() };
+            let filter = network.add(format!("boxcars_{number}_{group}"), filter);
+            network.connect(dedisperser.output(dedisperser::SERIES.nth(group)), filter.input(filter::SERIES));
+            network.connect(filter.output(filter::HITS), verifier.input(verifier::HITS.nth(group)));
         }
-        network
-            .connect(best.output(strongest::STRONGEST), self.strongest.input(strongest::PEAKS.nth(number)));
+        network.connect(verifier.output(verifier::EVENTS), self.sifter.input(sifter::EVENTS.nth(number)));
     }
 
-    /// Adds the sifter, and the sinks of the shared processes.
+    /// Adds the sinks of the shared processes.
     fn finish(mut self) -> Network {
-        let band = self.plan.instrument.band;
-        let sifter = self.network.add("sifter", Sifter { band });
-        let instrument = self.network.add("instrument", self.plan.instrument.clone());
-        self.network.connect(self.strongest.output(strongest::STRONGEST), sifter.input(sifter::PEAKS));
+        let (sifter, instrument) =
+            (self.sifter, self.network.add("instrument", self.plan.instrument.clone()));
         self.network.connect(sifter.output(sifter::VERDICTS), self.verdict_fork.input(Fork::IN));
         self.save("verdicts", self.verdict_fork.output(Fork::OUT));
         self.save("candidates", sifter.output(sifter::CANDIDATES));
-        self.save("gains", self.gain_table.output(gain_table::TABLE));
+        self.save("gains", self.gain_table.output(gain_table::GAINS));
+        self.save("gain_quality", self.gain_table.output(gain_table::QUALITIES));
         self.save("rfi_log", self.rfi_merge.output(Merge::OUT));
         self.save("manifest", instrument.output(manifest::TEXT));
         self.network

@@ -1,128 +1,159 @@
-use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::POWERS;
+use kahn_dsp::{CHANNELS, Isa, sum_rows};
 use kahn_process::prelude::*;
 
+use super::settings::{delay, sweep_shares};
+use super::subband::SUBBAND_CHANNELS;
+use super::{BLOCK_VALUES, Grid, Search};
 use crate::band::Band;
-use crate::elements::{Peak, single};
+use crate::selected_isa;
 
-/// Trial dispersion measures for each beam, evenly spaced from 0 to 300.
-pub const TRIALS: u8 = 48;
-
-/// Boxcars are 1, 2, 4 and so on up to this many values wide.
-const WIDEST: usize = 32;
-
-/// A trial's dispersion measure.
-pub fn trial_measure(trial: u8) -> f64 {
-    300.0 * f64::from(trial) / f64::from(TRIALS - 1)
-}
-
-fn delay(band: Band, trial: u8, channel: usize) -> usize {
-    (band.dispersion_delay(trial_measure(trial), channel) / band.power_seconds()).round() as usize
-}
-
-/// How many later blocks a trial must read before it has searched a block.
-pub fn lag_blocks(band: Band, trial: u8) -> usize {
-    (delay(band, trial, 0) + WIDEST - 1).div_ceil(POWERS)
-}
-
-/// Sums one beam's channels along one dispersion sweep, and writes each block's strongest boxcar as soon as
-/// the sweep has passed.
+/// Sums one beam's channels along every trial sweep, and writes to each group of trials its `[trial][time]`.
+///
+/// It is a tree of two levels. Within a subband the trials of a group differ by less than a value, so they share the
+/// subbands' sums, and each trial adds 16 rows instead of 256.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Dedisperser {
     /// What the antennas sample.
     #[serde(default, skip_serializing_if = "Band::is_seeded")]
     pub band: Band,
-    /// The beam's number.
-    pub beam: u16,
-    /// Which of the 48 dispersion measures, from 0 to 300.
-    pub trial: u8,
-    /// Each channel's delay, in beam values.
+    /// What is searched for.
+    pub search: Search,
     #[serde(skip)]
-    pub delays: Vec<u16>,
+    pub tree: Tree,
 }
 
-pub const DEVIATIONS: In<f32> = In::new(0, "deviations");
-pub const PEAKS: Out<Peak> = Out::new(0, "peaks");
+pub const DEVIATIONS: In<i16> = In::new(0, "deviations");
+pub const SERIES: Out<i32> = Out::new(0, "series");
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Sweep {
-    blocks_read: u64,
-    /// The blocks that `sums` has moved on by, which goes on after the input has ended.
-    steps: u64,
-    /// The dedispersed series so far, from the block that is searched next to the one that is read next.
-    sums: Token<f32>,
+pub struct History {
+    /// Each channel's latest deviations, one channel after another. The higher a channel, the more it needs.
+    rows: Token<i16>,
+    /// The blocks of zeros that have followed the input's end.
+    flushed: usize,
 }
 
-impl Dedisperser {
-    fn strongest(&self, block: u64, series: &[f32]) -> Peak {
-        let mut boxcars: [f32; POWERS + WIDEST - 1] = std::array::from_fn(|time| series[time]);
-        let mut best = Peak { snr: f32::MIN, ..Peak::default() };
-        for width in (0..=WIDEST.ilog2()).map(|doublings| 1 << doublings) {
-            let scale = 1.0 / ((CHANNELS * width) as f32).sqrt();
-            for (start, sum) in (block * POWERS as u64..).zip(&boxcars[..POWERS]) {
-                let (beam, trial) = (self.beam, self.trial);
-                best = best.or_stronger(Peak { start, snr: sum * scale, beam, trial, width: width as u8 });
-            }
-            for time in 0..boxcars.len() - width {
-                boxcars[time] += boxcars[time + width];
-            }
+/// Where each sum finds its terms.
+#[derive(Default)]
+pub struct Tree {
+    /// Where each channel's row ends in [`History::rows`].
+    row_ends: Vec<usize>,
+    groups: Vec<Group>,
+    flush_blocks: usize,
+}
+
+struct Group {
+    /// The length of a subband's sum: a block, and the spread of the trials' delays.
+    span: usize,
+    /// For each channel, where its part of its subband's sum starts in the history.
+    channels: Vec<usize>,
+    /// For each trial and subband, where its part starts among the subbands' sums.
+    subbands: Vec<usize>,
+}
+
+const SUBBANDS: usize = CHANNELS / SUBBAND_CHANNELS;
+
+impl Tree {
+    fn new(grid: &Grid, shares: &[f64]) -> Self {
+        let middle = |subband: usize| shares[subband * SUBBAND_CHANNELS + SUBBAND_CHANNELS / 2];
+        let mut row_lengths = [POWERS; CHANNELS];
+        let group = |group| {
+            let (sweeps, lag) = (&grid.sweeps[grid.group(group)], grid.group_lag(group));
+            let (first, shared, last) = (sweeps[0], sweeps[sweeps.len() / 2], sweeps[sweeps.len() - 1]);
+            let offset =
+                |sweep, subband| (delay(sweep, middle(subband)) - delay(first, middle(subband))) as usize;
+            let span = POWERS + (0..SUBBANDS).map(|subband| offset(last, subband)).fold(0, usize::max);
+            let age = |channel: usize| {
+                let middle = middle(channel / SUBBAND_CHANNELS);
+                let delay = delay(first, middle) + delay(shared, shares[channel]) - delay(shared, middle);
+                let age = (POWERS as i32 + lag - delay) as usize;
+                row_lengths[channel] = row_lengths[channel].max(age);
+                age
+            };
+            let channels = (0..CHANNELS).map(age).collect();
+            let parts = |&sweep| (0..SUBBANDS).map(move |subband| subband * span + offset(sweep, subband));
+            Group { span, channels, subbands: sweeps.iter().flat_map(parts).collect() }
+        };
+        let mut groups: Vec<_> = (0..grid.groups()).map(group).collect();
+        let ends = row_lengths.iter().scan(0, |end, length| {
+            *end += length;
+            Some(*end)
+        });
+        let row_ends: Vec<_> = ends.collect();
+        for group in &mut groups {
+            group.channels.iter_mut().zip(&row_ends).for_each(|(age, end)| *age = end - *age);
         }
-        best
+        Self { row_ends, groups, flush_blocks: grid.sweep_blocks() }
+    }
+
+    /// A sum may run past the end of its rows, into values that no trial uses, so the last row is padded.
+    fn history_len(&self) -> usize {
+        self.row_ends[CHANNELS - 1] + self.groups.iter().map(|group| group.span).fold(0, usize::max)
+    }
+
+    fn append(&self, rows: &mut [i16], block: &[i16]) {
+        let mut start = 0;
+        for (&end, latest) in self.row_ends.iter().zip(block.chunks(POWERS)) {
+            rows.copy_within(start + POWERS..end, start);
+            rows[end - POWERS..end].copy_from_slice(latest);
+            start = end;
+        }
+    }
+}
+
+impl Group {
+    fn series(&self, isa: Isa, rows: &[i16], subbands: &mut Vec<i32>) -> Token<i32> {
+        subbands.resize(SUBBANDS * self.span, 0);
+        sum_rows(isa, rows, &self.channels, SUBBAND_CHANNELS, subbands);
+        let mut series = Token::zeroed(self.subbands.len() / SUBBANDS * POWERS);
+        sum_rows(isa, subbands, &self.subbands, SUBBANDS, series.make_mut());
+        series
     }
 }
 
 impl Kind for Dedisperser {
     const NAME: &str = "dedisperser";
-    type State = Sweep;
-    /// `None` once the input has ended, while the last blocks are searched.
-    type Input = Option<Token<f32>>;
+    const VERSION: u32 = 2;
+    type State = History;
+    /// `None` once the input has ended, while the last sweeps are completed with zeros.
+    type Input = Option<Token<i16>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        ensure!(self.trial < TRIALS, "`trial` must be under {TRIALS}");
+        let grid = self.search.grid(self.band)?;
+        let (trials, groups) = (grid.sweeps.len(), grid.groups());
+        let bytes = trials.div_ceil(groups) * POWERS * size_of::<i32>();
         declare.input(DEVIATIONS);
-        declare
-            .output(PEAKS, Size::Exactly(size_of::<Peak>()))
-            .traffic(self.band.per_second(size_of::<Peak>()));
-        declare.state_bytes = (lag_blocks(self.band, self.trial) + 1) * POWERS * size_of::<f32>() + 32;
-        declare.table_bytes = CHANNELS * size_of::<u16>();
-        declare.cost = self.band.cost(5.0);
+        declare.output_row(SERIES, groups, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
+        declare.state_bytes = Tree::new(&grid, &sweep_shares(self.band)).history_len() * size_of::<i16>();
+        declare.table_bytes = (groups * CHANNELS + trials * SUBBANDS) * size_of::<usize>();
+        declare.cost = self.band.cost(4.0 * groups as f64);
         Ok(())
     }
 
     fn open(&mut self) -> Result<()> {
-        self.delays = (0..CHANNELS).map(|channel| delay(self.band, self.trial, channel) as u16).collect();
+        self.tree = Tree::new(&self.search.grid(self.band)?, &sweep_shares(self.band));
         Ok(())
     }
 
-    fn read(&self, sweep: &Sweep, reads: &mut Reads) -> Read<Self::Input> {
+    fn read(&self, history: &History, reads: &mut Reads) -> Read<Self::Input> {
         match reads.read_or_none(DEVIATIONS)? {
-            None if sweep.steps == sweep.blocks_read + lag_blocks(self.band, self.trial) as u64 => {
-                reads.end()
-            }
+            None if history.flushed == self.tree.flush_blocks => reads.end(),
             deviations => Ok(deviations),
         }
     }
 
-    fn fire(&mut self, sweep: &mut Sweep, deviations: Self::Input, writes: &mut Writes) -> Result<()> {
-        let lag = lag_blocks(self.band, self.trial);
-        if sweep.steps == 0 {
-            sweep.sums = Token::zeroed((lag + 1) * POWERS);
+    fn fire(&mut self, history: &mut History, deviations: Self::Input, writes: &mut Writes) -> Result<()> {
+        if history.rows.is_empty() {
+            history.rows = Token::zeroed(self.tree.history_len());
         }
-        let sums = sweep.sums.make_mut();
-        if let Some(deviations) = deviations {
-            for (channel, &delay) in deviations.as_chunks::<POWERS>().0.iter().zip(&self.delays) {
-                let sums = &mut sums[lag * POWERS - usize::from(delay)..][..POWERS];
-                sums.iter_mut().zip(channel).for_each(|(sum, deviation)| *sum += deviation);
-            }
-            sweep.blocks_read += 1;
+        history.flushed += usize::from(deviations.is_none());
+        self.tree.append(history.rows.make_mut(), &deviations.unwrap_or_else(|| Token::zeroed(BLOCK_VALUES)));
+        let (isa, mut subbands) = (selected_isa()?, Vec::new());
+        for (number, group) in self.tree.groups.iter().enumerate() {
+            writes.write(SERIES.nth(number), group.series(isa, &history.rows, &mut subbands));
         }
-        if let Some(block) = sweep.steps.checked_sub(lag as u64) {
-            writes.write(PEAKS, single(self.strongest(block, sums)));
-        }
-        sums.copy_within(POWERS.., 0);
-        sums[lag * POWERS..].fill(0.0);
-        sweep.steps += 1;
         Ok(())
     }
 }

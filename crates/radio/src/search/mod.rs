@@ -1,7 +1,27 @@
 //! From the channels' beams to a verdict on every block.
+//!
+//! Each beam's powers become deviations from a [`baseline`]. The [`dedisperser`] sums them along every trial sweep,
+//! and boxcar [`filter`]s note where those sums are high. The [`verifier`] goes back to the deviations to tell pulses
+//! from interference and from each other's side lobes. One [`sifter`] joins the beams and decides what to dump.
 
+pub mod baseline;
 pub mod beam;
+mod boxcar;
 pub mod dedisperser;
+pub mod filter;
+mod settings;
 pub mod sifter;
-pub mod strongest;
 pub mod subband;
+pub mod verifier;
+mod waterfall;
+
+use boxcar::Boxcar;
+use kahn_dsp::CHANNELS;
+use kahn_dsp::beamform::POWERS;
+pub use settings::{Grid, Search, SearchRequest};
+
+/// The values in one block of a beam.
+const BLOCK_VALUES: usize = CHANNELS * POWERS;
+
+/// Deviations are whole numbers, so that every sum of them is exact. This many make one standard deviation.
+const DEVIATION_STEPS: f64 = 8.0;

@@ -1,33 +1,34 @@
+use std::ops::Range;
+
 use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
-use super::dedisperser::{TRIALS, lag_blocks, trial_measure};
+use super::{Boxcar, Grid, Search};
 use crate::band::Band;
-use crate::elements::{Candidate, Peak, single};
+use crate::elements::{Candidate, single};
 
-/// The most blocks of sky that a verdict takes, its own and the sweep included: 6 s.
-pub const LONGEST_VERDICT: u64 = 57;
+/// The most seconds of sky that a verdict takes while echoes go on, its own block and the sweep included.
+const LONGEST_VERDICT: f64 = 6.0;
 
-/// The signal-to-noise ratio of a detection. Noise reaches it less than once in a year of 32 beams.
-const THRESHOLD: f32 = 8.0;
+/// The most candidates that are open at once. Beyond it, the weakest new events are dropped.
+const MOST_OPEN: usize = 1024;
 
-/// A candidate closes after this many blocks without a detection.
-const QUIET_BLOCKS: u64 = 8;
-
-/// A candidate that peaks at a lower dispersion measure is taken for interference.
-const LEAST_MEASURE: f64 = 20.0;
-
-/// Reads each block's strongest peak and gives a verdict on the block: 1 to dump it, or 0. A detection opens a
-/// candidate, and verdicts wait until that closes.
+/// Reads each block's events from every beam, logs them as candidates, and gives a verdict on the block: 1 to dump
+/// it, or 0. What several beams see of one event is one candidate, and so are a pulse and its echoes. Verdicts wait
+/// while a pulse's candidate is open.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Sifter {
     /// What the antennas sample.
     #[serde(default, skip_serializing_if = "Band::is_seeded")]
     pub band: Band,
+    /// What is searched for.
+    pub search: Search,
+    #[serde(skip)]
+    pub grid: Grid,
 }
 
-pub const PEAKS: In<Peak> = In::new(0, "peaks");
+pub const EVENTS: In<Boxcar> = In::new(0, "beam");
 pub const VERDICTS: Out = Out::new(0, "verdicts");
 pub const CANDIDATES: Out<Candidate> = Out::new(1, "candidates");
 
@@ -35,91 +36,173 @@ pub const CANDIDATES: Out<Candidate> = Out::new(1, "candidates");
 pub struct Sifting {
     blocks_read: u64,
     verdicts_given: u64,
-    open: Option<Open>,
-    /// The second block of the last confirmed pulse, whose verdict may still be to come.
-    owed: Option<u64>,
+    open: Vec<Open>,
+    /// For each block from the next verdict's on, whether a pulse has claimed it.
+    claimed: Vec<bool>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Open {
-    strongest: Peak,
-    last_detection: u64,
+    strongest: Boxcar,
+    beam: u16,
+    first_block: u64,
+    last_block: u64,
+    /// Its verdict could wait no longer. It stays open to take in the rest of its echoes.
+    is_logged: bool,
 }
 
-impl Sifting {
-    /// The blocks of sky that the oldest verdict still to give has taken so far.
-    fn verdict_blocks(&self, band: Band) -> u64 {
-        self.blocks_read - self.verdicts_given + lag_blocks(band, TRIALS - 1) as u64
+/// How far a dump reaches beyond a boxcar of this width, for the pulse's wings and the error of its fit.
+fn margin(width: i32) -> i64 {
+    i64::from(width / 4 + 4)
+}
+
+/// How many blocks before its own an event may claim, and how many later another beam may report it.
+fn slack_blocks(grid: &Grid) -> u64 {
+    (margin(grid.widest()) as u64).div_ceil(POWERS as u64)
+}
+
+/// The blocks of sky that a verdict takes when no candidate is open.
+fn shortest_verdict(grid: &Grid) -> u64 {
+    (grid.baseline_reach() + grid.sweep_blocks()) as u64 + slack_blocks(grid) + 1
+}
+
+impl Sifter {
+    fn longest_verdict(&self, grid: &Grid) -> u64 {
+        let blocks = (LONGEST_VERDICT / self.band.block_seconds()) as u64;
+        blocks.min(4096).max(shortest_verdict(grid) + slack_blocks(grid))
     }
 
-    fn candidate(&self, band: Band, peak: Peak) -> Candidate {
-        let measure = trial_measure(peak.trial);
-        Candidate {
-            time: (peak.start as f64 + f64::from(peak.width) / 2.0) * band.power_seconds(),
-            measure: measure as f32,
-            snr: peak.snr,
-            peak_block: (peak.start / POWERS as u64) as u32,
-            first_block: self.verdicts_given as u32,
-            verdict_blocks: self.verdict_blocks(band) as u16,
-            beam: peak.beam,
-            width: peak.width.into(),
-            confirmed: u16::from(measure >= LEAST_MEASURE),
+    /// Whether an event is a candidate's own: seen in another beam, or an echo, or more of the same interference.
+    fn takes(&self, open: &Open, event: Boxcar, beam: u16) -> bool {
+        let known = open.strongest;
+        let reach = i64::from(known.width + event.width) + 4;
+        // Twice the time at the middle of the band, where a fit errs least.
+        let middle = |boxcar: Boxcar| boxcar.start + boxcar.end() + i64::from(boxcar.sweep);
+        let is_simultaneous = (middle(known) - middle(event)).abs() <= reach;
+        match (known.is_pulse(), event.is_pulse()) {
+            _ if open.is_logged && event.snr > known.snr => false,
+            (true, true) => {
+                i64::from(known.sweep - event.sweep).abs() <= 2 * reach
+                    && (self.search.echo_gap > 0.0 || is_simultaneous && beam != open.beam)
+            }
+            (false, false) => is_simultaneous,
+            _ => false,
         }
     }
+
+    fn take_in(&self, state: &mut Sifting, beams: &[Token<Boxcar>]) {
+        let of_beam =
+            |(beam, events): (u16, &Token<Boxcar>)| events.iter().map(|&event| (beam, event)).collect();
+        let mut events = (0..).zip(beams).map(of_beam).collect::<Vec<Vec<_>>>().concat();
+        events.sort_by(|(_, one), (_, other)| other.snr.total_cmp(&one.snr));
+        let block = state.blocks_read;
+        for (beam, event) in events {
+            if let Some(open) = state.open.iter_mut().find(|open| self.takes(open, event, beam)) {
+                open.last_block = block;
+                if event.snr > open.strongest.snr {
+                    (open.strongest, open.beam) = (event, beam);
+                }
+            } else if state.open.len() < MOST_OPEN {
+                let (first_block, last_block) = (block, block);
+                state.open.push(Open { strongest: event, beam, first_block, last_block, is_logged: false });
+            }
+        }
+        state.blocks_read += 1;
+    }
+
+    fn candidate(&self, open: &Open, verdict_blocks: u64) -> Candidate {
+        let event = open.strongest;
+        Candidate {
+            time: (event.start + event.end()) as f64 / 2.0 * self.band.power_seconds(),
+            measure: self.grid.measure(event.sweep) as f32,
+            snr: event.snr as f32,
+            peak_block: block_of(event.start) as u32,
+            first_block: open.first_block as u32,
+            verdict_blocks: verdict_blocks as u16,
+            beam: open.beam,
+            width: event.width as u16,
+            confirmed: event.is_pulse().into(),
+        }
+    }
+
+    fn dump(&self, pulse: Boxcar) -> Range<u64> {
+        // It takes 1/256 of its sweep to cross the lowest channel.
+        let last = pulse.end() + i64::from(pulse.sweep + pulse.sweep / 256) + margin(pulse.width);
+        match self.search.dump_blocks {
+            Some(blocks) => block_of(pulse.start)..block_of(pulse.start) + u64::from(blocks),
+            None => block_of(pulse.start - margin(pulse.width))..block_of(last) + 1,
+        }
+    }
+}
+
+fn block_of(time: i64) -> u64 {
+    time.max(0) as u64 / POWERS as u64
 }
 
 impl Kind for Sifter {
     const NAME: &str = "sifter";
+    const VERSION: u32 = 2;
     type State = Sifting;
-    /// `None` once the input has ended, which closes a candidate.
-    type Input = Option<Peak>;
+    /// `None` once the inputs have ended, which closes every candidate.
+    type Input = Option<Vec<Token<Boxcar>>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        declare.input(PEAKS);
+        let verdicts = self.longest_verdict(&self.search.grid(self.band)?) as u32;
+        declare.input_row(EVENTS, declare.connected.inputs.max(1));
+        declare.output(VERDICTS, Size::Exactly(1)).tokens(verdicts).traffic(self.band.per_second(1));
         declare
-            .output(VERDICTS, Size::Exactly(1))
-            .tokens(LONGEST_VERDICT as u32)
-            .traffic(self.band.per_second(1));
-        declare.output(CANDIDATES, Size::Exactly(size_of::<Candidate>())).traffic(2.0);
-        declare.cost = self.band.cost(1.0);
+            .output(CANDIDATES, Size::Exactly(size_of::<Candidate>()))
+            .tokens(MOST_OPEN as u32)
+            .traffic(2.0);
+        declare.state_bytes = 2 * MOST_OPEN * size_of::<Open>();
+        declare.cost = self.band.cost(20.0);
         Ok(())
     }
 
-    fn read(&self, state: &Sifting, reads: &mut Reads) -> Read<Option<Peak>> {
-        match reads.read_or_none(PEAKS)? {
-            None if state.open.is_none() => reads.end(),
-            peak => Ok(peak.map(|peak| peak[0])),
+    fn open(&mut self) -> Result<()> {
+        self.grid = self.search.grid(self.band)?;
+        Ok(())
+    }
+
+    fn read(&self, state: &Sifting, reads: &mut Reads) -> Read<Self::Input> {
+        match reads.read_or_none(EVENTS)? {
+            None if state.verdicts_given == state.blocks_read => reads.end(),
+            None => Ok(None),
+            Some(first) => {
+                Ok(Some([vec![first], reads.read_row(EVENTS.nth(1), reads.input_count() - 1)?].concat()))
+            }
         }
     }
 
-    fn fire(&mut self, state: &mut Sifting, peak: Option<Peak>, writes: &mut Writes) -> Result<()> {
-        let block = state.blocks_read;
-        state.blocks_read += u64::from(peak.is_some());
-        if let Some(peak) = peak.filter(|peak| peak.snr >= THRESHOLD) {
-            let strongest = state.open.map_or(peak, |open| open.strongest.or_stronger(peak));
-            state.open = Some(Open { strongest, last_detection: block });
-        }
+    fn fire(&mut self, state: &mut Sifting, beams: Self::Input, writes: &mut Writes) -> Result<()> {
+        beams.iter().for_each(|beams| self.take_in(state, beams));
+        let Sifting { blocks_read, verdicts_given, open, claimed } = state;
+        let slack = slack_blocks(&self.grid);
+        let quiet = slack.max((self.search.echo_gap / self.band.block_seconds()).ceil() as u64);
+        let is_over = |open: &Open| beams.is_none() || *blocks_read - open.last_block > quiet;
 
-        let mut pulse_block = None;
-        if let Some(open) = state.open {
-            let is_live = peak.is_some() && block - open.last_detection < QUIET_BLOCKS;
-            if is_live && state.verdict_blocks(self.band) < LONGEST_VERDICT {
-                return Ok(());
+        open.sort_by_key(|open| open.strongest.start);
+        for open in open.iter_mut().filter(|open| !open.is_logged) {
+            let taken = shortest_verdict(&self.grid) + *blocks_read - 1 - open.first_block;
+            if is_over(open) || taken >= self.longest_verdict(&self.grid) {
+                open.is_logged = true;
+                writes.write(CANDIDATES, single(self.candidate(open, taken)));
+                let dump = if open.strongest.is_pulse() { self.dump(open.strongest) } else { 0..0 };
+                let [first, end] =
+                    [dump.start, dump.end].map(|block| block.saturating_sub(*verdicts_given) as usize);
+                claimed.resize(claimed.len().max(end), false);
+                claimed[first..end].fill(true);
             }
-            let candidate = state.candidate(self.band, open.strongest);
-            pulse_block = (candidate.confirmed == 1).then_some(u64::from(candidate.peak_block));
-            writes.write(CANDIDATES, single(candidate));
-            state.open = None;
         }
+        open.retain(|open| !is_over(open));
 
-        for block in state.verdicts_given..state.blocks_read {
-            let is_dumped = pulse_block == Some(block) || state.owed == Some(block);
-            if pulse_block == Some(block) {
-                state.owed = Some(block + 1);
-            }
-            writes.write(VERDICTS, single(u8::from(is_dumped)));
-        }
-        state.verdicts_given = state.blocks_read;
+        let undecided = open.iter().filter(|open| open.strongest.is_pulse() && !open.is_logged);
+        let earliest = undecided.map(|open| open.first_block).fold(*blocks_read, u64::min);
+        let decided = if beams.is_some() { earliest.saturating_sub(slack) } else { *blocks_read };
+        let count = decided.saturating_sub(*verdicts_given) as usize;
+        claimed.resize(claimed.len().max(count), false);
+        claimed.drain(..count).for_each(|is_dumped| writes.write(VERDICTS, single(u8::from(is_dumped))));
+        *verdicts_given += count as u64;
         Ok(())
     }
 }
@@ -129,35 +212,54 @@ mod tests {
     use kahn_network::Trial;
 
     use super::*;
+    use crate::search::SearchRequest;
 
-    /// Sifts 80 blocks with these detections (block, strength, trial). Gives the dumped blocks and the candidates.
-    fn sift(detections: &[(u64, f32, u8)]) -> (Vec<usize>, Vec<Candidate>) {
-        let peaks = (0..80).map(|block| {
-            let (_, snr, trial) =
-                detections.iter().copied().find(|found| found.0 == block).unwrap_or_default();
-            [Peak { start: block * POWERS as u64, snr, trial, ..Peak::default() }]
-        });
-        let outcome = Trial::new(Sifter { band: Band::SEEDED }).feed(PEAKS, peaks).check().unwrap();
+    /// Sifts 80 blocks of two beams with these events (block, beam, strength, sweep). Gives the dumped blocks and
+    /// the candidates.
+    fn sift(request: SearchRequest, events: &[(i64, usize, f64, i32)]) -> (Vec<usize>, Vec<Candidate>) {
+        let of_beam = |beam| {
+            (0..80).map(move |block| {
+                let found = events.iter().filter(|event| (event.0, event.1) == (block, beam));
+                let boxcar = |event: &(_, _, _, _)| Boxcar::across_band(block * 64 + 30, 2, event.3, event.2);
+                found.map(boxcar).collect::<Vec<_>>()
+            })
+        };
+        let band = Band::SEEDED;
+        let sifter = Sifter { band, search: request.settle(band).unwrap(), grid: Grid::default() };
+        let outcome =
+            Trial::new(sifter).feed(EVENTS, of_beam(0)).feed(EVENTS.nth(1), of_beam(1)).check().unwrap();
         let verdicts = outcome.tokens(VERDICTS).concat();
         assert_eq!(verdicts.len(), 80);
         ((0..80).filter(|&block| verdicts[block] == 1).collect(), outcome.tokens(CANDIDATES).concat())
     }
 
     #[test]
-    fn a_candidate_without_dispersion_is_logged_and_not_dumped() {
-        let (dumped, candidates) = sift(&[(5, 9.0, 20), (6, 30.0, 0)]);
-        assert_eq!((dumped, candidates.len(), candidates[0].confirmed), (vec![], 1, 0));
+    fn interference_is_logged_and_hides_no_pulse() {
+        let (dumped, candidates) = sift(SearchRequest::SEEDED, &[(5, 0, 9.0, 200), (6, 0, 30.0, 0)]);
+        assert_eq!(
+            (dumped, candidates.iter().map(|found| found.confirmed).collect()),
+            (vec![5, 6], vec![1, 0])
+        );
     }
 
     #[test]
-    fn a_peak_at_the_deadline_still_has_two_blocks_dumped() {
-        let rising: Vec<_> = (0..38).map(|block| (block, 10.0 + block as f32, 20)).collect();
-        let (dumped, candidates) = sift(&rising);
-        assert_eq!((dumped, u64::from(candidates[0].verdict_blocks)), (vec![37, 38], LONGEST_VERDICT));
+    fn beams_share_a_candidate_only_for_the_same_pulse() {
+        let events = [(5, 0, 9.0, 200), (5, 1, 30.0, 201), (5, 0, 12.0, 100), (6, 1, 30.0, 200)];
+        let (dumped, candidates) = sift(SearchRequest::default(), &events);
+        let found: Vec<_> =
+            candidates.iter().map(|found| (found.peak_block, found.beam, found.snr)).collect();
+        assert_eq!((dumped, found), ((5..=9).collect(), vec![(5, 1, 30.0), (5, 0, 12.0), (6, 1, 30.0)]));
+    }
+
+    #[test]
+    fn echoes_hold_a_verdict_for_six_seconds_and_no_longer() {
+        let train: Vec<_> = (0..15).map(|echo| (3 + 4 * echo, 0, 40.0 - echo as f64, 200)).collect();
+        let (dumped, candidates) = sift(SearchRequest::SEEDED, &train);
+        assert_eq!((dumped, candidates.len(), candidates[0].verdict_blocks), (vec![3, 4], 1, 57));
     }
 
     #[test]
     fn the_end_closes_a_candidate() {
-        assert_eq!(sift(&[(77, 9.0, 20)]).0, [77, 78]);
+        assert_eq!(sift(SearchRequest::SEEDED, &[(77, 1, 9.0, 200)]).0, [77, 78]);
     }
 }

@@ -27,7 +27,7 @@ fn array(directory: &Path, input: &str) -> Observation {
         format!("{SITE}antennas = [{{ position = [0, 0, 0], input = {input} }}, {}]", others.join(", "));
     let path = directory.join("array.toml");
     std::fs::write(&path, text).unwrap();
-    Observation { array: Some(path), integration: 4, ..Observation::default() }
+    Observation { array: Some(path), integration: Some(4), ..Observation::default() }
 }
 
 const GENERATOR: &str = "{ kind = 'generator' }";
@@ -40,7 +40,7 @@ fn directions_agree_with_astropy() {
         [(0.0, [0.191548, 0.742594, 0.641766]), (3600.0, [-0.050391, 0.750967, 0.658414])]
     {
         let direction = catalogue.turned(catalogue.sources[0].direction, seconds);
-        assert!((0..3).all(|axis| (direction[axis] - expected[axis]).abs() < 2e-4), "{direction:?}");
+        assert!((0..3).all(|axis| (direction[axis] - expected[axis]).abs() < 1e-5), "{direction:?}");
     }
 }
 
@@ -50,7 +50,9 @@ fn gains_and_beams_track_the_turning_sky() {
     let night = Night::of(&Observation { seconds: seconds(60), ..array(directory.path(), GENERATOR) });
     let errors = night.gain_errors(14);
     assert!(errors.iter().all(|&error| error < 0.03), "{errors:?}");
-    let (found, pulse) = (night.saved::<Candidate>("candidates")[0], night.truth.pulses[0]);
+    let found =
+        night.saved::<Candidate>("candidates").into_iter().find(|found| found.confirmed == 1).unwrap();
+    let pulse = night.truth.pulses[0];
     assert!((found.time - pulse.time).abs() < 0.025 && found.snr > 30.0, "{found:?} for {pulse:?}");
 }
 
@@ -107,7 +109,31 @@ fn gaps_in_a_live_feed_have_no_weight_and_its_end_ends_the_observation() {
     let gains: Vec<Complex32> = night.saved("gains");
     let first_antenna: Vec<_> = gains.chunks(4 * CHANNELS).map(|table| &table[..CHANNELS]).collect();
     assert_eq!(first_antenna.len(), 4);
-    assert_eq!(first_antenna[2], first_antenna[0], "a silent antenna keeps the gains that were applied");
+    let sizes = first_antenna[2].iter().zip(first_antenna[1]).map(|(now, before)| (now / before).norm());
+    assert!(sizes.into_iter().all(|size| (size - 1.0).abs() < 1e-5), "a silent antenna keeps its gains");
+}
+
+#[test]
+fn a_network_file_cannot_give_a_stage_any_size() {
+    let observation = Observation { antennas: Some(4), ..Observation::default() };
+    for (process, count) in [
+        ("antenna_0", "/field/seeded/beams"),
+        ("beamformer_0", "/field/seeded/beams"),
+        ("beamformer_0", "/channel"),
+        ("solver_0", "/layout/seeded/antennas"),
+        ("correlator_0", "/antennas"),
+        ("gain_table", "/antennas"),
+        ("instrument", "/layout/seeded/antennas"),
+        ("boxcars_0_0", "/trials"),
+    ] {
+        let mut network = observation.network().unwrap();
+        let params = &mut network.processes.iter_mut().find(|spec| spec.name == process).unwrap().params;
+        let mut changed = serde_json::to_value(&*params).unwrap();
+        *changed.pointer_mut(count).unwrap() = 1_000_000_000_000u64.into();
+        *params = serde_json::from_value(changed).unwrap();
+        let message = network.resolve(&crate::registry()).err().unwrap().to_string();
+        assert!(message.contains(process), "{message}");
+    }
 }
 
 #[test]
@@ -122,9 +148,25 @@ fn bad_requests_are_refused_with_their_cause() {
     assert_refused(Observation { beams: Some(1 << 40), ..default() }, "1 to 256 beams");
     assert_refused(Observation { seconds: Some(f64::NAN), ..default() }, "--seconds");
     assert_refused(Observation { pace: Some(0.0), ..default() }, "--pace");
-    assert_refused(Observation { integration: 97, ..default() }, "1 to 96 blocks");
+    assert_refused(Observation { integration: Some(97), ..default() }, "1 to 96 blocks");
     assert_refused(array(directory.path(), "{ path = 'a.vdif' }"), "antenna 0: `input` needs a `kind`");
     assert_refused(array(directory.path(), "{ kind = 'live', size = 8 }"), "unknown field `size`");
+
+    for (line, cause) in [
+        ("search.measures = [300, 20]", "`measures` is the least and the greatest"),
+        ("search.measures = [20, 1e9]", "from 0 to 4383."),
+        ("search.measures = [20, 300, 400]", "expected two numbers"),
+        ("search.widths = [2, 200]", "width in seconds"),
+        ("search.threshold = nan", "`threshold` is from 6"),
+        ("search.treshold = 9", "unknown field `treshold`"),
+        ("flagging.masked = [256]", "masked"),
+        ("flagging.loudest = 1", "`loudest` is a ratio"),
+    ] {
+        let observation = array(directory.path(), GENERATOR);
+        let path = observation.array.as_ref().unwrap();
+        std::fs::write(path, format!("{}\n{line}", std::fs::read_to_string(path).unwrap())).unwrap();
+        assert_refused(observation, cause);
+    }
 
     let played = || Observation { input: Some(directory.path().to_owned()), ..default() };
     assert_refused(played(), "has no antenna_0.vdif");

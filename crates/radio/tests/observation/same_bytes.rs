@@ -16,7 +16,7 @@ static OBSERVATION: LazyLock<Observation> = LazyLock::new(|| {
     let observations = (0..).map(|seed| Observation {
         antennas: Some(4),
         seconds: seconds(30),
-        integration: 8,
+        integration: Some(8),
         seed,
         ..Observation::default()
     });

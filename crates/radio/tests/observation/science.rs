@@ -21,7 +21,7 @@ static NIGHT: LazyLock<Night> = LazyLock::new(|| {
     let observations = (0..).map(|seed| Observation {
         antennas: Some(14),
         seconds: seconds(BLOCKS),
-        integration: INTEGRATION,
+        integration: Some(INTEGRATION),
         seed,
         ..Observation::default()
     });
@@ -110,8 +110,8 @@ fn assert_pulses_are_found_and_dumped(night: &Night) {
     let mut dumped = Vec::new();
     for (found, pulse) in candidates.iter().zip(pulses) {
         assert_eq!((found.confirmed, usize::from(found.beam)), (1, pulse.beam));
-        assert!((found.time - pulse.time).abs() < 0.025, "{found:?} for {pulse:?}");
-        assert!((f64::from(found.measure) - pulse.measure).abs() < 6.4, "{found:?} for {pulse:?}");
+        assert!((found.time - pulse.time).abs() < 0.005, "{found:?} for {pulse:?}");
+        assert!((f64::from(found.measure) - pulse.measure).abs() < 1.0, "{found:?} for {pulse:?}");
         assert_eq!(found.verdict_blocks == 57, pulse.echoes > 0, "{found:?} for {pulse:?}");
         dumped.extend([0, 1].map(|later| u64::from(found.peak_block) + later));
         assert!(dumped.contains(&((pulse.time / crate::BLOCK_SECONDS + 0.1) as u64)));
@@ -153,7 +153,10 @@ fn injected_interference_is_flagged_and_little_else() {
         let tones: Vec<_> = NIGHT.truth.tones.iter().filter(|tone| tone.blocks.contains(&block)).collect();
         for channel in 0..CHANNELS {
             let weight = NIGHT.weight(block, antenna, channel);
-            if is_stormy(&NIGHT.truth, block, antenna) || tones.iter().any(|tone| tone.channel == channel) {
+            if channel == 0
+                || is_stormy(&NIGHT.truth, block, antenna)
+                || tones.iter().any(|tone| tone.channel == channel)
+            {
                 assert_eq!(weight, 0, "block {block}, antenna {antenna}, channel {channel}");
             } else {
                 clean += 1;
@@ -184,8 +187,10 @@ fn the_log_is_in_time_order_and_reports_every_spell_within_ten_seconds() {
                 "{spell:?}"
             );
             let zeros =
-                |block| (0..CHANNELS).filter(|&channel| NIGHT.weight(block, antenna, channel) == 0).count();
-            assert_eq!(spell.flagged as usize, blocks.map(zeros).sum::<usize>());
+                |block| (1..CHANNELS).filter(|&channel| NIGHT.weight(block, antenna, channel) == 0).count();
+            // Channel 0 has no weight whether it is flagged or not.
+            let in_others = blocks.map(zeros).sum::<usize>();
+            assert!((in_others..=in_others + usize::from(spell.blocks)).contains(&(spell.flagged as usize)));
         }
         assert_eq!(next_block, BLOCKS);
         let in_quiet =

@@ -1,4 +1,4 @@
-"""Times and coordinates as file formats want them. No table is needed: UT1 and TT are taken to be UTC."""
+"""Times and coordinates as file formats want them. No table is needed: TT is taken to be UTC."""
 
 import erfa
 import numpy as np
@@ -19,8 +19,9 @@ def julian_date(site: Site, seconds: float) -> float:
 
 
 def sidereal_time(site: Site, seconds: float) -> float:
-    """The local mean sidereal time, in radians."""
-    greenwich = erfa.gmst82(erfa.DJM0, modified_julian_date(site, seconds))
+    """The local sidereal time, in radians: apparent, or mean if the manifest's directions are."""
+    formula = erfa.gmst82 if site.ut1_offset is None else erfa.gst94
+    greenwich = formula(erfa.DJM0, modified_julian_date(site, seconds + (site.ut1_offset or 0)))
     return float(erfa.anp(greenwich + np.radians(site.longitude)))
 
 
@@ -33,7 +34,8 @@ def earth_axes(site: Site) -> NDArray[np.float64]:
 
 def _celestial_axes(site: Site, seconds: float) -> NDArray[np.float64]:
     """East, north and up at the site, as rows of J2000 coordinates."""
-    precession = erfa.pmat76(erfa.DJM0, modified_julian_date(site, seconds))
+    formula = erfa.pmat76 if site.ut1_offset is None else erfa.pnm80
+    precession = formula(erfa.DJM0, modified_julian_date(site, seconds))
     rotation = erfa.rz(sidereal_time(site, seconds) - np.radians(site.longitude), precession)
     return np.asarray(earth_axes(site) @ rotation)
 
@@ -47,5 +49,9 @@ def direction_at(manifest: Manifest, direction: NDArray[np.float64], seconds: fl
 
 def equatorial(site: Site, direction: NDArray[np.float64]) -> tuple[float, float]:
     """The J2000 right ascension and declination, in degrees, of one of the manifest's directions."""
-    right_ascension, declination = np.degrees(erfa.c2s(direction @ _celestial_axes(site, 0)))
+    celestial = direction @ _celestial_axes(site, 0)
+    if site.ut1_offset is not None:
+        _, earth = erfa.epv00(erfa.DJM0, modified_julian_date(site, 0))
+        celestial -= earth["v"] / erfa.DC
+    right_ascension, declination = np.degrees(erfa.c2s(celestial))
     return right_ascension % 360, declination

@@ -6,9 +6,12 @@ import signal
 import sys
 from pathlib import Path
 
+import numpy as np
+
 from ..cluster import Cluster
 from ..errors import BadInput, KahnError
 from .filterbank import write_filterbanks
+from .manifest import SOLUTION_DELAY
 from .observation import Observation
 from .uvh5 import write_uvh5
 
@@ -84,6 +87,7 @@ def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
     start, stop = _overlapping(arguments, manifest.integration_blocks * manifest.block_seconds)
     count = write_uvh5(observation, arguments.output, start, stop, telescope=arguments.telescope)
     print(f"{arguments.output}: integrations {start} to {start + count - 1}, {manifest.baselines} baselines")
+    _report_calibration(observation, range(start, start + count))
 
 
 def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None:
@@ -92,6 +96,35 @@ def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None
     written = write_filterbanks(observation, arguments.output, start, stop, beams=arguments.beam)
     for path, count in written.items():
         print(f"{path}: {count} samples, {count * manifest.value_seconds:.2f} s")
+    values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
+    integrations = range(observation.integrations)[
+        start // values : -(-(start + max(written.values())) // values)
+    ]
+    _report_calibration(observation, integrations)
+
+
+def _report_calibration(observation: Observation, integrations: range) -> None:
+    manifest = observation.manifest
+    if not len(manifest.sources):
+        print("note: there is no sky model, so nothing is calibrated", file=sys.stderr)
+        return
+    if integrations.start < SOLUTION_DELAY:
+        seconds = SOLUTION_DELAY * manifest.integration_blocks * manifest.block_seconds
+        print(f"note: the observation's first {seconds:.1f} s are uncalibrated", file=sys.stderr)
+    later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
+    unsolved = np.zeros(manifest.antennas)
+    step = max(1, 16_384 // manifest.antennas)
+    for first in later[::step]:
+        is_wrong = np.delete(
+            ~observation.calibrated(first, min(first + step, later.stop)), manifest.masked, axis=2
+        )
+        unsolved += is_wrong.mean(axis=2).sum(axis=0) / len(later)
+    if unsolved.max() >= 0.001:
+        print(
+            f"warning: {unsolved.mean():.1%} of the gains after the first two integrations are unsolved or did not "
+            f"hold; antenna {unsolved.argmax()} has the most, with {unsolved.max():.1%}",
+            file=sys.stderr,
+        )
 
 
 def _plot(observation: Observation, arguments: argparse.Namespace) -> None:

@@ -21,6 +21,7 @@ CANDIDATE = np.dtype(
     [("time", "<f8"), ("measure", "<f4"), ("snr", "<f4"), ("peak_block", "<u4"), ("first_block", "<u4")]
     + [(name, "<u2") for name in ("verdict_blocks", "beam", "width", "confirmed")]
 )
+GAIN_QUALITY = np.dtype([("error", "<f4"), ("weight", "<u2"), ("beam_weight", "<u2")])
 RFI_EVENT = np.dtype(
     [("channel", "<u2"), ("antenna", "<u2"), ("end_block", "<u4")]
     + [("blocks", "<u2"), ("class", "<u2"), ("flagged", "<u4")]
@@ -35,6 +36,8 @@ class Site:
     longitude: float
     height: float
     start: float
+    ut1_offset: float | None = None
+    """UT1 less UTC, in seconds. A manifest without it has mean directions, with no nutation or aberration."""
 
 
 NOMINAL_SITE = Site(latitude=0.0, longitude=0.0, height=0.0, start=946_728_000.0)
@@ -47,6 +50,8 @@ class Manifest:
 
     sample_rate: float
     centre_frequency: float
+    sideband: str
+    """Which way the spectrum of a dump runs: `upper` or `lower`. Channels always rise."""
     channels: int
     block_spectra: int
     beam_spectra: int
@@ -57,6 +62,8 @@ class Manifest:
     site: Site
     is_seeded: bool
     """If so the site is `NOMINAL_SITE`, and the sky does not turn."""
+    masked: tuple[int, ...]
+    """The channels that never have weight."""
     positions: NDArray[np.float64]
     beams: NDArray[np.float64]
     sources: NDArray[np.float64]
@@ -68,9 +75,11 @@ class Manifest:
             raise BadInput(f"the manifest has version {json.get('version')}; this package reads {VERSION}")
         site = json.get("site")
         converted: dict[str, Any] = {
+            "sideband": "upper",
             **json,
-            "site": Site(*(site[field.name] for field in fields(Site))) if site else NOMINAL_SITE,
+            "site": Site(*(site.get(field.name) for field in fields(Site))) if site else NOMINAL_SITE,
             "is_seeded": site is None,
+            "masked": (0, *json["flagging"]["masked"]) if "flagging" in json else (),
             "positions": np.array(json["positions"], float),
             "beams": np.array(json["beams"], float),
             "sources": np.array([source["direction"] for source in json["sources"]], float).reshape(-1, 3),

@@ -15,9 +15,12 @@ from ..cluster import Cluster
 from ..errors import BadInput, KahnError
 from ..job import Job
 from ..network import Network
-from .manifest import CANDIDATE, RFI_EVENT, SOLUTION_DELAY, Manifest
+from .manifest import CANDIDATE, GAIN_QUALITY, RFI_EVENT, SOLUTION_DELAY, Manifest
 
 VISIBILITY = np.dtype("<c8")
+
+GAIN_JUMP = 0.2
+"""An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""
 
 
 def observation_network(cluster: Cluster, **flags: object) -> Network:
@@ -28,6 +31,24 @@ def observation_network(cluster: Cluster, **flags: object) -> Network:
 def truth(cluster: Cluster, **flags: object) -> dict[str, Any]:
     """What the generators put in the sky of that network."""
     return dict(json.loads(cluster.binary.call("observe", truth=True, **flags)))
+
+
+def _held(gains: NDArray[np.complex64], qualities: NDArray[np.void]) -> NDArray[np.bool_]:
+    """For all but the last `SOLUTION_DELAY` solutions: whether the integration that it was applied to bore it out."""
+    is_solved = np.isfinite(qualities["error"])
+    applied, own = slice(-SOLUTION_DELAY), slice(SOLUTION_DELAY, None)
+    both = is_solved[applied] & is_solved[own]
+    change = gains[own] / gains[applied]
+    # The phase that the antennas share means nothing. Those that jumped have little say in it.
+    turn = np.exp(1j * np.angle((change / abs(change) * both).sum(axis=1, keepdims=True)))
+    for _ in range(3):
+        turn = np.exp(
+            1j * np.angle((both * change / (0.01 + abs(change - turn) ** 2)).sum(axis=1, keepdims=True))
+        )
+    error = np.hypot(qualities["error"][applied], qualities["error"][own])
+    return np.asarray(
+        both & (qualities["weight"][applied] == 1) & (abs(change - turn) <= np.maximum(GAIN_JUMP, 5 * error))
+    )
 
 
 class Observation:
@@ -63,12 +84,13 @@ class Observation:
         has_ended = any(sinks[sink].ended and length == self.blocks for sink, length in lengths.items())
         whole, rest = divmod(self.blocks, manifest.integration_blocks)
         visibilities = min(sinks[f"visibilities_{c}"].saved_bytes for c in range(manifest.channels))
+        solutions = {"gains", "gain_quality"} & sinks.keys()
         self.integrations = min(
             whole + (has_ended and rest > 0),
             visibilities // (manifest.baselines * VISIBILITY.itemsize),
-            len(self._rows("gains", self._gains_row)) + SOLUTION_DELAY,
+            *(sinks[sink].saved_bytes // self._gains_row.itemsize for sink in solutions),
         )
-        """The integrations whose visibilities, weights and applied gains are all saved."""
+        """The integrations whose visibilities, weights and solutions are all saved."""
 
     def blocks_of(self, integration: int) -> range:
         """The blocks that an integration sums. The last may have fewer than the others."""
@@ -102,7 +124,7 @@ class Observation:
             yield paths
 
     def weights(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
-        """`[block][antenna][channel]`: 1, or 0 where the data was zeroed."""
+        """`[block][antenna][channel]`: 1, or 0 where the data was flagged or its gain was poor."""
         blocks, channels = range(self.blocks)[start:stop], self.manifest.channels
         result = np.empty((len(blocks), self.manifest.antennas, channels), np.uint8)
         # The last station may be smaller, and then its blocks are at other offsets.
@@ -125,6 +147,22 @@ class Observation:
         solved = self.solved_gains(first, last)
         unsolved = np.ones((len(integrations) - len(solved), *solved.shape[1:]), np.complex64)
         return np.concatenate([unsolved, solved])
+
+    def gain_qualities(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
+        """`[integration][antenna][channel]`: the `error`, `weight` and `beam_weight` of each of `solved_gains`."""
+        return self._read("gain_quality", (GAIN_QUALITY, self._gains_row.shape), start, stop)
+
+    def calibrated(self, start: int = 0, stop: int | None = None) -> NDArray[np.bool_]:
+        """`[integration][antenna][channel]`: whether the applied gain was solved, and still held in that integration."""
+        integrations = range(self.integrations)[start:stop]
+        result = np.zeros((len(integrations), *self._gains_row.shape), bool)
+        later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
+        if later and len(self.manifest.sources):
+            rows = later.start - SOLUTION_DELAY, later.stop
+            has_qualities = "gain_quality" in self.status.sinks
+            held = _held(self.solved_gains(*rows), self.gain_qualities(*rows)) if has_qualities else True
+            result[-len(later) :] = held
+        return result
 
     def beam_values(self, beam: int) -> range:
         """The numbers of the values that a beam has saved."""

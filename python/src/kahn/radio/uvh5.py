@@ -67,6 +67,7 @@ class _Batch:
         self.integrations, self.blocks = integrations, _blocks_of(observation, integrations)
         self.weights = observation.weights(self.blocks.start, self.blocks.stop)
         self.gains = observation.applied_gains(integrations.start, integrations.stop)
+        self.calibrated = observation.calibrated(integrations.start, integrations.stop)
         self._first_row = integrations.start * observation.manifest.baselines
         self._cleanup, channels = ExitStack(), range(observation.manifest.channels)
         paths = self._cleanup.enter_context(observation.visibility_files(integrations, channels, scratch))
@@ -98,11 +99,13 @@ class _Writer:
         self._gains = file.create_dataset(
             "Kahn/applied_gains", (len(integrations), antennas, channels), "<c8"
         )
+        self._calibrated = file.create_dataset("Kahn/calibrated", self._gains.shape, bool)
         file["Kahn"].attrs["version"] = 1
 
     def write(self, batch: _Batch, pool: Executor) -> None:
         self._weights[_within(batch.blocks, self._first_block)] = batch.weights
         self._gains[_within(batch.integrations, self._first_integration)] = batch.gains
+        self._calibrated[_within(batch.integrations, self._first_integration)] = batch.calibrated
         for integration in batch.integrations:
             blocks = self._observation.blocks_of(integration)
             coverage = Coverage(batch.weights[_within(blocks, batch.blocks.start)])
@@ -118,7 +121,12 @@ class _Writer:
         scales = np.float32(1 / manifest.block_flux) / np.maximum(counts, 1)
         place = _within(rows, self._first_integration * manifest.baselines)
         self._means[place] = np.multiply(batch.sums(rows).T[..., None], scales, order="C")
-        self._flags[place] = counts == 0
+        flags = counts == 0
+        # Without a sky model nothing is calibrated, and nothing is meant to be.
+        if len(manifest.sources):
+            is_wrong = ~batch.calibrated[integration - batch.integrations.start]
+            flags[..., 0] |= np.concatenate([is_wrong[: i + 1] | is_wrong[i] for i in antennas])
+        self._flags[place] = flags
         self._fractions[place] = counts / np.float32(coverage.blocks)
 
 

@@ -18,6 +18,10 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
     history = f"Integrations {integrations[0]} to {integrations[-1]} of the kahn job {observation.job.name}."
     if manifest.is_seeded:
         history += " The array is simulated: its site and start are nominal, and its sky does not turn."
+    if len(manifest.sources):
+        history += " Uncalibrated data is flagged, which includes the job's integrations 0 and 1."
+    else:
+        history += " There is no sky model, so nothing is calibrated."
     if not manifest.wideband:
         history += " Every channel has the geometric phases of the centre frequency."
     fields = {

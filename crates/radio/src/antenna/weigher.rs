@@ -1,0 +1,94 @@
+use kahn_dsp::{CHANNELS, NOISE_GAIN, SPECTRA};
+use kahn_process::prelude::*;
+
+use crate::band::Band;
+use crate::channel::solution::Solution;
+use crate::elements::Cf32;
+use crate::units::{CALIBRATED_DEVIATION, MOST_POWER, RAW_DEVIATION};
+use crate::{check_integration, takes_solution};
+
+/// Brings a channel of an antenna whose gain is 1 to [`CALIBRATED_DEVIATION`].
+const SCALE: f32 = CALIBRATED_DEVIATION / (RAW_DEVIATION * NOISE_GAIN);
+
+/// The level of a channel of that antenna's noise.
+const NOISE_LEVEL: f32 = 2.0 * SPECTRA as f32 * (RAW_DEVIATION * NOISE_GAIN) * (RAW_DEVIATION * NOISE_GAIN);
+
+/// Decides for each channel of an antenna's block what the calibrator multiplies it by, and what weight it has.
+/// From the third integration on, it reads new solutions at the start of each.
+///
+/// A channel that is flagged, or would saturate, is zeroed. One whose solution has no weight is passed on all the
+/// same, or it could never be solved; the solver zeroes its visibilities.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Weigher {
+    /// What the antennas sample.
+    #[serde(default, skip_serializing_if = "Band::is_seeded")]
+    pub band: Band,
+    /// Blocks in an integration.
+    pub integration: u64,
+}
+
+pub const LEVELS: In<f32> = In::new(0, "levels");
+pub const SOLUTIONS: In<Solution> = In::new(1, "solutions");
+pub const FACTORS: Out<Cf32> = Out::new(0, "factors");
+pub const WEIGHTS: Out = Out::new(1, "weights");
+
+#[derive(Serialize, Deserialize)]
+pub struct Applied {
+    next_block: u64,
+    solutions: Token<Solution>,
+}
+
+impl Default for Applied {
+    fn default() -> Self {
+        let solutions: [_; CHANNELS] = std::array::from_fn(|channel| Solution::NONE.in_channel(channel));
+        Self { next_block: 0, solutions: Token::from_slice(&solutions) }
+    }
+}
+
+impl Kind for Weigher {
+    const NAME: &str = "weigher";
+    type State = Applied;
+    type Input = (Token<f32>, Option<Token<Solution>>);
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        check_integration(self.integration)?;
+        let factor_bytes = CHANNELS * size_of::<Cf32>();
+        declare.input(LEVELS);
+        declare.input(SOLUTIONS);
+        declare.output(FACTORS, Size::Exactly(factor_bytes)).traffic(self.band.per_second(factor_bytes));
+        declare.output(WEIGHTS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
+        declare.state_bytes = CHANNELS * size_of::<Solution>() + 16;
+        declare.cost = self.band.cost(2.0);
+        Ok(())
+    }
+
+    fn read(&self, state: &Applied, reads: &mut Reads) -> Read<Self::Input> {
+        let is_due = takes_solution(state.next_block, self.integration);
+        Ok((reads.read(LEVELS)?, is_due.then(|| reads.read(SOLUTIONS)).transpose()?))
+    }
+
+    fn fire(
+        &mut self,
+        state: &mut Applied,
+        (levels, solutions): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        if let Some(solutions) = solutions {
+            state.solutions = solutions;
+        }
+        let (mut factors, mut weights) = (Token::zeroed(CHANNELS), Token::zeroed(CHANNELS));
+        let outputs = factors.make_mut().iter_mut().zip(weights.make_mut());
+        for ((factor, weight), (solution, &level)) in outputs.zip(state.solutions.iter().zip(levels.iter())) {
+            let power = solution.gain.norm_sqr();
+            if level > 0.0 && level <= MOST_POWER * NOISE_LEVEL * power {
+                *factor = Cf32(solution.gain.conj() * (SCALE / power));
+                *weight = solution.quality.weight as u8;
+            }
+        }
+        writes.write(FACTORS, factors);
+        writes.write(WEIGHTS, weights);
+        state.next_block += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! What the catalogue's sources should add to one channel's visibilities.
+
+use std::f32::consts::PI;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use kahn_dsp::{CHANNELS, TAPS, window};
+use num_complex::Complex32;
+
+use crate::band::Band;
+use crate::sky::{Catalogue, Position, lead_seconds, steering};
+use crate::units::BLOCK_FLUX;
+
+/// Where no baseline loses more than this share of a source, the loss is not worked out.
+const NEGLIGIBLE: f32 = 0.003;
+
+/// What is left of a signal in one channel when it meets itself this many samples later.
+static COHERENCE: LazyLock<Vec<f32>> = LazyLock::new(|| {
+    let taps: Vec<f64> = (0..TAPS * CHANNELS).map(window).collect();
+    let overlap = |lag: usize| taps.iter().zip(&taps[lag..]).map(|(early, late)| early * late).sum::<f64>();
+    let whole = overlap(0);
+    (0..=taps.len()).map(|lag| (overlap(lag) / whole) as f32).collect()
+});
+
+/// One source during one integration.
+pub struct ModelSource {
+    /// Its voltage at each antenna, so scaled that `v[i] conj(v[j])` is its visibility for one block.
+    pub voltages: Vec<Complex32>,
+    /// For each antenna, or for none if the array is too small for it to matter.
+    pub smears: Vec<Smear>,
+}
+
+/// The correlator neither delays an antenna nor stops its fringes, so a baseline loses by its ends' differences.
+#[derive(Clone, Copy)]
+pub struct Smear {
+    /// By how many samples the wave is early.
+    lead: f32,
+    /// How far its phase turns during the integration.
+    turns: f32,
+}
+
+impl Smear {
+    /// The share of the source that the baseline between two antennas keeps.
+    pub fn kept(self, other: Self) -> f32 {
+        let (lag, angle) = ((self.lead - other.lead).abs(), PI * (self.turns - other.turns));
+        let Some(&[near, far]) = COHERENCE.get(lag as usize..lag as usize + 2) else { return 0.0 };
+        let square = angle * angle;
+        let mean = if square < 0.25 {
+            1.0 - square / 6.0 + square * square / 120.0
+        } else {
+            libm::sinf(angle) / angle
+        };
+        mean * (near + (far - near) * (lag - lag as usize as f32))
+    }
+}
+
+/// The sources that are up in the middle of `blocks`.
+pub fn sky_model(
+    band: Band,
+    channel: usize,
+    catalogue: &Catalogue,
+    positions: &[Position],
+    blocks: Range<u64>,
+) -> Vec<ModelSource> {
+    let [start, end] = [blocks.start, blocks.end].map(|block| block as f64 * band.block_seconds());
+    let frequency = catalogue.phase_frequency(band, channel);
+    let sample_rate = if catalogue.wideband { band.sample_rate } else { 0.0 };
+    let model = catalogue.sources.iter().filter_map(|source| {
+        let [first, middle, last] =
+            [start, start.midpoint(end), end].map(|at| catalogue.turned(source.direction, at));
+        let amplitude = (source.flux * f64::from(BLOCK_FLUX)).sqrt();
+        let voltage = |&position: &Position| {
+            let voltage = steering(position, middle, frequency) * amplitude;
+            Complex32::new(voltage.re as f32, voltage.im as f32)
+        };
+        let smear = |&position: &Position| Smear {
+            lead: (lead_seconds(position, middle) * sample_rate) as f32,
+            turns: ((lead_seconds(position, last) - lead_seconds(position, first)) * frequency) as f32,
+        };
+        (middle[2] > 0.0).then(|| ModelSource {
+            voltages: positions.iter().map(voltage).collect(),
+            smears: if_noticeable(positions.iter().map(smear).collect()),
+        })
+    });
+    model.collect()
+}
+
+fn if_noticeable(smears: Vec<Smear>) -> Vec<Smear> {
+    let extreme = |pick: fn(f32, f32) -> f32| {
+        smears
+            .iter()
+            .copied()
+            .reduce(|a, b| Smear { lead: pick(a.lead, b.lead), turns: pick(a.turns, b.turns) })
+    };
+    match extreme(f32::min).zip(extreme(f32::max)) {
+        Some((least, most)) if least.kept(most) < 1.0 - NEGLIGIBLE => smears,
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,32 @@
+use bytemuck::{Pod, Zeroable};
+use kahn_process::Element;
+use num_complex::Complex32;
+
+use crate::elements::Quality;
+use crate::units::ALIASED_CHANNEL;
+
+/// What is applied to one channel of one antenna.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct Solution {
+    pub gain: Complex32,
+    pub quality: Quality,
+}
+
+impl Solution {
+    /// What is applied while nothing is known.
+    pub const NONE: Self = Self {
+        gain: Complex32::ONE,
+        quality: Quality { error: f32::INFINITY, weight: 1, beam_weight: Quality::FULL_BEAM_WEIGHT },
+    };
+
+    /// The same as it applies to this channel.
+    pub fn in_channel(mut self, channel: usize) -> Self {
+        self.quality.weight *= u16::from(channel != ALIASED_CHANNEL);
+        self
+    }
+}
+
+impl Element for Solution {
+    const TYPE: &'static str = "solution";
+}

@@ -1,0 +1,48 @@
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use kahn_dsp::CHANNELS;
+use kahn_process::prelude::*;
+
+/// A run of times in each of a run of a beam's channels, which is later in the lower ones. Times are in beam values.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(C)]
+pub struct Boxcar {
+    /// Where it starts at the top of the band, since the observation began.
+    pub start: i64,
+    /// The signal-to-noise ratio of the sum over it.
+    pub snr: f64,
+    pub width: i32,
+    /// How much later it starts in channel 0.
+    pub sweep: i32,
+    pub first_channel: i32,
+    pub end_channel: i32,
+}
+
+impl Boxcar {
+    pub fn across_band(start: i64, width: i32, sweep: i32, snr: f64) -> Self {
+        Self { start, snr, width, sweep, first_channel: 0, end_channel: CHANNELS as i32 }
+    }
+
+    pub fn end(self) -> i64 {
+        self.start + i64::from(self.width)
+    }
+
+    pub fn channels(self) -> Range<usize> {
+        self.first_channel as usize..self.end_channel as usize
+    }
+
+    /// A verifier reports interference without a sweep.
+    pub fn is_pulse(self) -> bool {
+        self.sweep > 0
+    }
+
+    /// The stronger of the two, or `self` on a tie.
+    pub fn or_stronger(self, other: Self) -> Self {
+        if other.snr > self.snr { other } else { self }
+    }
+}
+
+impl Element for Boxcar {
+    const TYPE: &'static str = "boxcar";
+}

@@ -1,0 +1,154 @@
+//! A few seconds of one beam's deviations, in which boxcars are measured, fitted and erased.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use kahn_dsp::CHANNELS;
+use kahn_dsp::beamform::POWERS;
+use kahn_process::Token;
+
+use super::Boxcar;
+use super::Grid;
+use super::settings::delay;
+
+/// Changes to a boxcar's start, width, sweep, first channel and last channel.
+type Move = [i32; 5];
+
+/// Either edge, both, and the sweep about the top, the middle and the bottom of the band.
+const PULSE_MOVES: [Move; 6] =
+    [[1, 0, 0, 0, 0], [0, 1, 0, 0, 0], [-1, 1, 0, 0, 0], [0, 0, 1, 0, 0], [-1, 0, 2, 0, 0], [-1, 0, 1, 0, 0]];
+const BURST_MOVES: [Move; 5] =
+    [[1, 0, 0, 0, 0], [0, 1, 0, 0, 0], [-1, 1, 0, 0, 0], [0, 0, 0, 1, 0], [0, 0, 0, 0, 1]];
+
+/// A boxcar's neighbour in time with this signal-to-noise ratio is part of the same event.
+const WING: f64 = 3.0;
+
+pub struct Waterfall<'a> {
+    grid: &'a Grid,
+    shares: &'a [f64],
+    /// The times that it holds. All else counts as 0.
+    times: Range<i64>,
+    /// For each channel, the sum before each time and after the last.
+    totals: Vec<Vec<i32>>,
+}
+
+impl<'a> Waterfall<'a> {
+    /// `blocks` are `[channel][time]`, and the first starts at `first`.
+    pub fn new(grid: &'a Grid, shares: &'a [f64], first: i64, blocks: &VecDeque<Token<i16>>) -> Self {
+        let totals = |channel: usize| {
+            let (mut totals, mut total) = (Vec::with_capacity(blocks.len() * POWERS + 1), 0);
+            totals.push(0);
+            for block in blocks {
+                totals.extend(block[channel * POWERS..][..POWERS].iter().map(|&value| {
+                    total += i32::from(value);
+                    total
+                }));
+            }
+            totals
+        };
+        let times = first..first + (blocks.len() * POWERS) as i64;
+        Self { grid, shares, times, totals: (0..CHANNELS).map(totals).collect() }
+    }
+
+    /// The part of a channel that a boxcar covers, counted from the waterfall's first time.
+    pub fn span(&self, boxcar: Boxcar, channel: usize) -> Range<usize> {
+        let Range { start: first, end } = self.times;
+        let late = i64::from(delay(boxcar.sweep, self.shares[channel]));
+        let index = |time: i64| ((time + late).max(first).min(end) - first) as usize;
+        index(boxcar.start)..index(boxcar.end())
+    }
+
+    fn sum(&self, boxcar: Boxcar, channel: usize) -> i64 {
+        let (span, totals) = (self.span(boxcar, channel), &self.totals[channel]);
+        i64::from(totals[span.end]) - i64::from(totals[span.start])
+    }
+
+    /// The same boxcar, with the signal-to-noise ratio that it has here.
+    pub fn measured(&self, boxcar: Boxcar) -> Boxcar {
+        let sum: i64 = boxcar.channels().map(|channel| self.sum(boxcar, channel)).sum();
+        Boxcar { snr: sum as f64 / self.grid.noise(boxcar.channels().len(), boxcar.width), ..boxcar }
+    }
+
+    /// The best dispersed boxcar across the whole band that can be reached from `hit`.
+    pub fn fit_pulse(&self, hit: Boxcar) -> Boxcar {
+        self.climb(hit, &PULSE_MOVES, self.grid.widest())
+    }
+
+    /// The best undispersed boxcar, over any run of channels, that can be reached from where `pulse` is strongest.
+    pub fn fit_burst(&self, pulse: Boxcar) -> Boxcar {
+        let mut totals = vec![0];
+        for channel in 0..CHANNELS {
+            totals.push(totals[channel] + self.sum(pulse, channel));
+        }
+        let mut best = (f64::MIN, 0..CHANNELS);
+        for count in (0..=CHANNELS.ilog2()).map(|doublings| 1 << doublings) {
+            for first in 0..=CHANNELS - count {
+                let strength = (totals[first + count] - totals[first]) as f64 / (count as f64).sqrt();
+                if strength > best.0 {
+                    best = (strength, first..first + count);
+                }
+            }
+        }
+        let Range { start: first, end } = best.1;
+        let start = pulse.start + i64::from(delay(pulse.sweep, self.shares[first.midpoint(end)]));
+        let burst = Boxcar { start, sweep: 0, first_channel: first as i32, end_channel: end as i32, ..pulse };
+        self.climb(self.measured(burst), &BURST_MOVES, 4 * self.grid.widest())
+    }
+
+    /// Takes the best move for as long as one gains, first with long strides and then with ever shorter ones.
+    fn climb(&self, mut best: Boxcar, moves: &[Move], widest: i32) -> Boxcar {
+        let is_allowed = |boxcar: &Boxcar| {
+            (1..=widest).contains(&boxcar.width)
+                && (0..=self.grid.longest()).contains(&boxcar.sweep)
+                && (0..boxcar.end_channel).contains(&boxcar.first_channel)
+                && boxcar.end_channel <= CHANNELS as i32
+        };
+        let mut stride = 1 << best.width.max(4).ilog2();
+        while stride > 0 {
+            let moved = |step: Move| Boxcar {
+                start: best.start + i64::from(step[0]),
+                width: best.width + step[1],
+                sweep: best.sweep + step[2],
+                first_channel: best.first_channel + step[3],
+                end_channel: best.end_channel + step[4],
+                snr: 0.0,
+            };
+            let steps = moves.iter().flat_map(|step| [stride, -stride].map(|by| step.map(|part| part * by)));
+            let tried = steps.map(moved).filter(is_allowed).map(|boxcar| self.measured(boxcar));
+            match tried.fold(best, Boxcar::or_stronger) {
+                next if next.snr > best.snr => best = next,
+                _ => stride /= 2,
+            }
+        }
+        best
+    }
+
+    /// Sets an event to 0, with its wings and what the filter bank leaks of it. Returns all that it erased.
+    pub fn erase(&mut self, event: Boxcar) -> Boxcar {
+        let stride = event.width + event.sweep / CHANNELS as i32;
+        let is_lit = |start| self.measured(Boxcar { start, width: stride, ..event }).snr >= WING;
+        let (mut start, mut end) = (event.start, event.end());
+        while is_lit(start - i64::from(stride)) {
+            start -= i64::from(stride);
+        }
+        while is_lit(end) {
+            end += i64::from(stride);
+        }
+        let margin = 2 + event.width / 4 + 2 * event.sweep / CHANNELS as i32;
+        let erased = Boxcar {
+            start: start - i64::from(margin),
+            width: (end - start) as i32 + 2 * margin,
+            first_channel: (event.first_channel - 1).max(0),
+            end_channel: (event.end_channel + 1).min(CHANNELS as i32),
+            ..event
+        };
+        for channel in erased.channels() {
+            let span = self.span(erased, channel);
+            let totals = &mut self.totals[channel];
+            let (before, removed) = (totals[span.start], totals[span.end] - totals[span.start]);
+            totals[span.start..span.end].fill(before);
+            totals[span.end..].iter_mut().for_each(|total| *total -= removed);
+        }
+        erased
+    }
+}

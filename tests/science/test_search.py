@@ -1,0 +1,201 @@
+"""Injects pulses and interference into voltages that the product's generator did not make.
+
+`pytest -s` prints the table of completeness that docs/observation.md gives.
+"""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from model.units import BLOCK_SAMPLES
+from voltages import BAND, ZENITH, Band, Burst, noise, observe, sky
+
+PULSES_A_RUN, RUNS = 100, 3
+
+
+def hear(kahn, folder, bursts, seconds, antennas=1, band=BAND, seed=0, **options):
+    random = np.random.default_rng(seed)
+
+    def voltages(block):
+        if antennas == 1:
+            return [sky(random, bursts, block, band, floor=1)]
+        shared = sky(random, bursts, block, band, floor=0)
+        return [shared + noise(random) for _ in range(antennas)]
+
+    return observe(kahn, folder, int(seconds / band.block_seconds) + 1, voltages, band=band, **options)
+
+
+def pulse(time, measure, width, snr, band=BAND):
+    """One with about this signal-to-noise ratio in one antenna."""
+    smeared = max(width, band.delay(measure, band.channels[0]) / 256, band.block_seconds / 64)
+    return Burst(time, measure, width, snr * np.sqrt(smeared / band.rate) / width)
+
+
+def matches(found, burst, band=BAND):
+    """Which candidates run along the burst at both ends of the band."""
+    reach = burst.width + band.delay(burst.measure, band.channels[0]) / 100 + band.block_seconds / 20
+    early = found["time"] - burst.time
+    late = early + band.delay(found["measure"] - burst.measure, band.channels[0])
+    return (abs(early) < reach) & (abs(late) < reach)
+
+
+def reported(night, bursts, band=BAND):
+    """Each burst's signal-to-noise ratio, or 0. Every confirmed candidate must be one of them, and each only once."""
+    found = night.pulses
+    matching = np.array([matches(found, burst, band) for burst in bursts])
+    assert matching.any(axis=0).all(), found[~matching.any(axis=0)]
+    assert (matching.sum(axis=1) <= 1).all(), found[matching[matching.sum(axis=1) > 1].any(axis=0)]
+    return matching @ found["snr"]
+
+
+def ideal(night, bursts, band=BAND):
+    """What the best boxcar at each burst's true measure and time gets from the saved beam."""
+    beam, value = night.sink("beam_0", "<f4", 256), band.block_seconds / 64
+    means = beam[: len(beam) // 64 * 64].reshape(-1, 64, 256).mean(axis=1)
+    live = np.arange(1, 256)
+    deviations = np.where(beam > 0, 4 * (beam / np.median(means, axis=0).clip(1) - 1), 0)
+    ratios = []
+    for burst in bursts:
+        delays = np.rint(band.delay(burst.measure, band.channels[live]) / value).astype(int)
+        # The filter bank delays the sky by a tenth of a value.
+        middle, width = burst.time / value + 0.1, np.hypot(burst.width / value, delays.max() / 256)
+        best = 0
+        for values in {max(1, round(width * share)) for share in (0.75, 1, 1.25)}:
+            for start in round(middle - values / 2) + np.arange(-1, 2):
+                times = start + np.arange(values)[:, None] + delays
+                best = max(best, deviations[times, live].sum() / np.sqrt(times.size))
+        ratios.append(best)
+    return np.array(ratios)
+
+
+def assert_dumps_hold(night, bursts, band=BAND):
+    verdicts = night.sink("verdicts", "u1")
+    for burst in bursts:
+        arrivals = burst.time + band.delay(burst.measure, band.channels)
+        edges = np.add.outer([-0.4 * burst.width, 0.4 * burst.width], arrivals)
+        assert verdicts[(edges / band.block_seconds).astype(int)].mean() > 0.97, burst
+
+
+def random_pulses(random):
+    """They follow closely, so that several are in the band at once, but do not cross."""
+    bursts, top, bottom = [], 0.0, 0.0
+    for _ in range(PULSES_A_RUN):
+        measure, width = random.uniform(20, 300), 0.002 * 100 ** random.uniform()
+        sweep = BAND.delay(measure, BAND.channels[0])
+        time = max(top, bottom - sweep) + 2 * width + random.uniform(0.1, 0.5)
+        bursts.append(pulse(time, measure, width, 5 * 100 ** random.uniform() ** 2))
+        top, bottom = time + 2 * width, time + 2 * width + sweep
+    return bursts, bottom + 0.5
+
+
+def test_the_search_is_complete_over_its_range(kahn, tmp_path):
+    best, found, total = [], [], 0
+    for run in range(RUNS):
+        bursts, seconds = random_pulses(np.random.default_rng(run))
+        night = hear(kahn, tmp_path / str(run), bursts, seconds, seed=run)
+        ratios = reported(night, bursts)
+        assert_dumps_hold(night, [burst for burst, ratio in zip(bursts, ratios, strict=True) if ratio > 0])
+        best, found, total = np.append(best, ideal(night, bursts)), np.append(found, ratios), total + seconds
+
+    print(f"\n{len(best)} pulses in {total:.0f} s, and no other confirmed candidate")
+    for low, high in pairwise([0, 7, 8, 9, 10, 15, 50, np.inf]):
+        shares = (found / best)[(low <= best) & (best < high)]
+        seen = shares[shares > 0] if shares.any() else [np.nan]
+        print(
+            f"{low} to {high}: {np.count_nonzero(shares)} of {len(shares)}, {min(seen):.2f}, {np.median(seen):.2f}"
+        )
+    assert np.count_nonzero(best >= 10) > 150
+    assert (found >= 0.8 * best)[best >= 10].all()
+
+
+def test_noise_seldom_reaches_even_the_lowest_threshold(kahn, tmp_path):
+    night = hear(kahn, tmp_path, [], 60, settings="search.threshold = 6")
+    print(f"\n{len(night.pulses)} candidates of 6 or more in 60 s of noise")
+    assert len(night.pulses) <= 8
+    assert (night.pulses["snr"] < 7).all()
+
+
+@pytest.mark.parametrize(("measure", "width"), [(25, 0.002), (280, 0.003), (60, 0.04), (200, 0.2), (25, 0.2)])
+def test_brighter_is_never_worse(kahn, tmp_path, measure, width):
+    # The brightest stops short of saturating the raw samples, and the calibrated ones.
+    block_share, band_share = min(1, width / 0.1), min(1, width / BAND.delay(measure, BAND.channels[0]))
+    brightest = min(100, 12 / band_share, 40 / block_share)
+    bursts = [
+        Burst(0.6 + 3 * n, measure, width, power) for n, power in enumerate(np.geomspace(0.3, brightest, 5))
+    ]
+    ratios = reported(hear(kahn, tmp_path, bursts, 15, antennas=2), bursts)
+    assert ratios[0] > 0
+    assert (np.diff(ratios) > 0).all(), ratios
+
+
+@pytest.mark.parametrize("period", [0.033, 0.25])
+def test_every_pulse_of_a_pulsar_is_a_candidate(kahn, tmp_path, period):
+    bursts = [pulse(0.5 + period * turn, 57, 0.003, 25) for turn in range(21)]
+    assert reported(hear(kahn, tmp_path, bursts, 7), bursts).all()
+
+
+def test_a_far_brighter_neighbour_that_crosses_a_pulse_does_not_hide_it(kahn, tmp_path):
+    faint = [pulse(time, 150, 0.005, 15) for time in (1, 4, 7)]
+    neighbours = [pulse(1.3, 40, 0.01, 500), pulse(3.7, 290, 0.02, 500), pulse(7.4, 0, 0.01, 150)]
+    assert reported(hear(kahn, tmp_path, faint + neighbours, 9), faint + neighbours[:2]).all()
+
+
+def test_a_pulse_in_another_beam_hides_nothing(kahn, tmp_path):
+    random, east = np.random.default_rng(0), [0, 8, 16, 24]
+    bright, faint = pulse(1, 100, 0.005, 40), pulse(1.02, 50, 0.005, 5)
+    # The second beam is 3.6 degrees east, at the first's null.
+    phases = np.exp(2j * np.pi * np.arange(4) / 4)
+
+    def voltages(block):
+        first, second = (sky(random, [burst], block, BAND, floor=0) for burst in (bright, faint))
+        return [first + second * phase + noise(random) for phase in phases]
+
+    beams = f"{{ {ZENITH} }}, {{ ra = 284.0414, dec = 0 }}"
+    night = observe(kahn, tmp_path, 25, voltages, positions=[[x, 0, 0] for x in east], beams=beams)
+    assert reported(night, [bright, faint]).all()
+    assert night.pulses["beam"].tolist() == [0, 1]
+
+
+def test_undispersed_bursts_are_not_confirmed(kahn, tmp_path):
+    random, bursts = np.random.default_rng(0), []
+    for time in np.arange(0.5, 50, 0.7):
+        channels, width = int(256 ** random.uniform(0, 1.2)), 0.002 * 200 ** random.uniform()
+        lowest = BAND.channels[0] + random.uniform(0, max(256 - channels, 0)) * BAND.rate / 256
+        power = min(10 * 30 ** random.uniform() / np.sqrt(width * BAND.rate) * 256 / min(channels, 256), 300)
+        bursts.append(Burst(time, 0, width, power / 4, lowest, lowest + channels * BAND.rate / 256))
+    night = hear(kahn, tmp_path, bursts, 51, antennas=4)
+    assert night.pulses.tolist() == []
+    assert not night.sink("verdicts", "u1").any()
+
+
+def test_steps_that_vary_across_the_band_are_no_pulses(kahn, tmp_path):
+    """As when an antenna is flagged, or gets a new gain, in a beam that has a source's fringes in it."""
+    random, across = np.random.default_rng(0), np.fft.fftfreq(BLOCK_SAMPLES)
+    steps = [(0.005 * 60 ** random.uniform(), random.uniform(0, 4), random.uniform()) for _ in range(40)]
+
+    def voltages(block):
+        size, turns, phase = steps[block // 11]
+        return [
+            np.fft.ifft(
+                noise(random) * np.sqrt(1 + size * np.cos(2 * np.pi * (turns * across + phase))), norm="ortho"
+            )
+        ]
+
+    assert observe(kahn, tmp_path, 11 * len(steps), voltages).pulses.tolist() == []
+
+
+@pytest.mark.parametrize(("band", "measure"), [(Band(10e6, 408e6), 250), (Band(2.5e6, 50e6), 10)])
+def test_the_sweep_follows_from_the_band(kahn, tmp_path, band, measure):
+    bursts = [pulse(0.5, measure, 0.002, 20, band), pulse(2, measure / 2, 0.15, 20, band)]
+    night = hear(kahn, tmp_path, bursts, 4, band=band)
+    assert (reported(night, bursts, band) >= 0.8 * ideal(night, bursts, band)).all()
+    assert_dumps_hold(night, bursts, band)
+
+
+def test_the_array_file_sets_the_range_the_threshold_and_the_dump(kahn, tmp_path):
+    bursts = [pulse(0.5, 700, 0.02, 40), pulse(6, 500, 0.02, 12), pulse(10, 100, 0.02, 40)]
+    settings = "[search]\nmeasures = [400, 800]\nwidths = [0.01, 0.05]\nthreshold = 20\ndump_blocks = 3"
+    night = hear(kahn, tmp_path, bursts, 12, settings=settings)
+    assert (reported(night, bursts) > 0).tolist() == [True, False, False]
+    assert np.flatnonzero(night.sink("verdicts", "u1")).tolist() == [4, 5, 6]
