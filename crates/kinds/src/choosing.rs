@@ -36,12 +36,12 @@ impl Kind for Filter {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token<u64>> {
         reads.read(Self::IN)
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
         if (self.low..self.high.unwrap_or(self.modulus)).contains(&(value(&token) % self.modulus)) {
             writes.write(Self::OUT, token);
@@ -79,13 +79,13 @@ impl Kind for Slice {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, index: &u64, reads: &mut Reads) -> Read<Token> {
         let is_done = self.take.is_some_and(|take| index.checked_sub(self.skip) == Some(take));
         if is_done { reads.end() } else { reads.read(Self::IN) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, index: &mut u64, token: Token, writes: &mut Writes) -> Result<()> {
         if *index >= self.skip {
             writes.write(Self::OUT, token);
@@ -122,12 +122,12 @@ impl Kind for Repeat {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, held: &Self::State, reads: &mut Reads) -> Read<Option<Token>> {
         held.is_none().then(|| reads.read(Self::IN)).transpose()
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, held: &mut Self::State, read: Option<Token>, writes: &mut Writes) -> Result<()> {
         if let Some((token, times @ 1..)) = read.map(|token| (token, self.times)).or_else(|| held.take()) {
             *held = (times > 1).then(|| (token.clone(), times - 1));

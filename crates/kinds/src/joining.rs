@@ -19,12 +19,12 @@ impl Waiting {
     /// The most memory for each input, in a deque that has just doubled.
     const BYTES_PER_INPUT: usize = 2 * size_of::<usize>();
 
-    #[inline]
+    #[inline(always)]
     fn first(&self, inputs: usize) -> Option<usize> {
         if self.started < inputs { Some(self.started) } else { self.again.front().copied() }
     }
 
-    #[inline]
+    #[inline(always)]
     fn remove(&mut self, first: usize) {
         if first == self.started {
             self.started += 1;
@@ -64,13 +64,13 @@ impl Kind for Gather {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (waiting, _): &Self::State, reads: &mut Reads) -> Read<Self::Input> {
         let Some(port) = waiting.first(reads.input_count()) else { return reads.end() };
         Ok((port, reads.read_or_none(Self::IN.nth(port))?))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(
         &mut self,
         state: &mut Self::State,
@@ -116,13 +116,13 @@ impl Kind for Select {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
         let choice = value(&reads.read(Self::CONTROL)?) % (reads.input_count() as u64 - 1);
         reads.read(Self::IN.nth(choice as usize))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
         writes.write(Self::OUT, token);
         Ok(())
@@ -166,14 +166,14 @@ impl Kind for Merge {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, held: &Held, reads: &mut Reads) -> Read<Self::Input> {
         let inputs = reads.input_count();
         let Some(port) = held.waiting.first(inputs) else { return reads.end() };
         Ok((port, reads.read_or_none(Self::IN.nth(port))?, inputs))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(
         &mut self,
         held: &mut Held,

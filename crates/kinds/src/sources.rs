@@ -50,19 +50,19 @@ impl Kind for Count {
         check_rate(self.rate)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, index: &u64, reads: &mut Reads) -> Read<()> {
         if self.tokens == Some(*index) { reads.end() } else { Ok(()) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, index: &mut u64, (): (), writes: &mut Writes) -> Result<()> {
         writes.write(Self::OUT, fresh(self.start.wrapping_add(index.wrapping_mul(self.step)), self.size.0));
         *index += 1;
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn due(&self, index: &u64) -> Option<Duration> {
         due(*index, self.rate)
     }
@@ -112,12 +112,12 @@ impl Kind for Random {
         check_rate(self.rate)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, index: &u64, reads: &mut Reads) -> Read<()> {
         if self.tokens == Some(*index) { reads.end() } else { Ok(()) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, index: &mut u64, (): (), writes: &mut Writes) -> Result<()> {
         let random = mix(self.seed.wrapping_add((*index / self.run + 1).wrapping_mul(GOLDEN)));
         writes.write(Self::OUT, fresh(self.weights.pick(random), self.size.0));
@@ -125,7 +125,7 @@ impl Kind for Random {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn due(&self, index: &u64) -> Option<Duration> {
         due(*index, self.rate)
     }
@@ -161,12 +161,12 @@ impl Kind for Live {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
         reads.read(FED)
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
         writes.write(Self::OUT, token);
         Ok(())

@@ -27,12 +27,12 @@ impl Kind for Fork {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
         reads.read(Self::IN)
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
         for (port, token) in std::iter::repeat_n(token, writes.output_count()).enumerate() {
             writes.write(Self::OUT.nth(port), token);
@@ -72,12 +72,12 @@ impl Kind for Deal {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, _: &Turn, reads: &mut Reads) -> Read<Token> {
         reads.read(Self::IN)
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, turn: &mut Turn, token: Token, writes: &mut Writes) -> Result<()> {
         writes.write(Self::OUT.nth(turn.port), token);
         turn.advance(&self.counts, writes.output_count());
@@ -110,12 +110,12 @@ impl Kind for Switch {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
         Ok((value(&reads.read(Self::CONTROL)?), reads.read(Self::IN)?))
     }
 
-    #[inline]
+    #[inline(always)]
     fn fire(&mut self, (): &mut (), (control, token): Self::Input, writes: &mut Writes) -> Result<()> {
         writes.write(Self::OUT.nth((control % writes.output_count() as u64) as usize), token);
         Ok(())

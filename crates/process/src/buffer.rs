@@ -1,49 +1,150 @@
-//! The memory of long tokens.
+//! The memory of tokens that don't fit in a word.
+//!
+//! It is counted by hand, and not with an `Arc`, for the sake of light stages: a short buffer is one allocation,
+//! and a buffer with one owner is shared and dropped with no locked instruction.
 
+#![allow(unsafe_code)]
+
+use std::alloc::{Layout, alloc, alloc_zeroed, dealloc, handle_alloc_error};
 use std::fmt;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicUsize, fence};
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Pod;
 use bytes::BufMut;
 use bytes::buf::UninitSlice;
-use triomphe::Arc;
 
 const LINE_BYTES: usize = 64;
+/// Longer bytes live apart from their header, so that a power of two fills its allocation exactly.
+const APART_FROM: usize = 1024;
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(64))]
-struct Line([u8; LINE_BYTES]);
-
-#[derive(Clone)]
-struct Lines {
-    lines: Vec<Line>,
+struct Header {
+    owners: AtomicUsize,
     len: usize,
+    bytes: NonNull<u8>,
 }
 
-/// Reference-counted bytes, aligned to 64. The count lives apart from the bytes, so that a buffer whose
-/// size is a power of two fills its allocation exactly.
-#[derive(Clone)]
-pub struct Buffer(Arc<Lines>);
+/// Reference-counted bytes. They are aligned to 8, or to 64 if there are more than 64.
+pub struct Buffer(NonNull<Header>);
+
+// SAFETY: the count is atomic, and the bytes are changed only through the `&mut` of their sole owner.
+unsafe impl Send for Buffer {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Buffer {}
+
+/// The block that holds the bytes, and where in it they start. Any space before them is the header's.
+#[inline(always)]
+fn layout(len: usize) -> (Layout, usize) {
+    let (offset, align) = if len <= LINE_BYTES {
+        (size_of::<Header>(), align_of::<Header>())
+    } else {
+        (if len < APART_FROM { LINE_BYTES } else { 0 }, LINE_BYTES)
+    };
+    (Layout::from_size_align(offset + len, align).expect("a token fits in memory").pad_to_align(), offset)
+}
 
 impl Buffer {
+    /// Unless they are zeroed, the bytes must all be written before the buffer is read or shared.
+    #[inline]
+    fn allocate(len: usize, is_zeroed: bool) -> Self {
+        let (layout, offset) = layout(len);
+        // SAFETY: the layout is never empty.
+        let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
+        let block = NonNull::new(block).unwrap_or_else(|| handle_alloc_error(layout));
+        // SAFETY: the block has `offset + len` bytes.
+        let header = Header { owners: AtomicUsize::new(1), len, bytes: unsafe { block.add(offset) } };
+        if offset == 0 {
+            return Self(NonNull::from(Box::leak(Box::new(header))));
+        }
+        // SAFETY: the block is aligned for a header, and has room for one before the bytes.
+        unsafe { block.cast().write(header) };
+        Self(block.cast())
+    }
+
+    /// # Safety
+    /// It must have no other owner, and must not be used again.
+    unsafe fn free(header: NonNull<Header>) {
+        // SAFETY: this undoes `allocate`, with the same layout.
+        unsafe {
+            let (bytes, (layout, offset)) = (header.as_ref().bytes, layout(header.as_ref().len));
+            if offset == 0 {
+                drop(Box::from_raw(header.as_ptr()));
+            }
+            dealloc(bytes.sub(offset).as_ptr(), layout);
+        }
+    }
+
+    #[inline(always)]
+    fn header(&self) -> &Header {
+        // SAFETY: it lives as long as any owner.
+        unsafe { self.0.as_ref() }
+    }
+
+    #[inline(always)]
+    fn is_unique(&mut self) -> bool {
+        self.header().owners.load(Acquire) == 1
+    }
+
     /// A buffer of `len` zero bytes.
+    #[inline]
     pub fn zeroed(len: usize) -> Self {
-        Self(Arc::new(Lines { lines: bytemuck::zeroed_vec(len.div_ceil(LINE_BYTES)), len }))
+        Self::allocate(len, true)
     }
 
     /// A copy of `bytes`.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let mut filling = Filling::new(bytes.len());
-        filling.put_slice(bytes);
-        filling.finish()
+        filling.unfilled().write_copy_of_slice(bytes);
+        filling.buffer
     }
 
     /// The bytes, copied first if the buffer is shared.
     #[inline(always)]
     pub fn make_mut(&mut self) -> &mut [u8] {
-        let Lines { lines, len } = Arc::make_mut(&mut self.0);
-        &mut bytemuck::cast_slice_mut(lines)[..*len]
+        if !self.is_unique() {
+            *self = self.copy();
+        }
+        // SAFETY: the bytes are initialized, and this is their only owner.
+        unsafe { std::slice::from_raw_parts_mut(self.header().bytes.as_ptr(), self.header().len) }
+    }
+
+    #[inline(never)]
+    fn copy(&self) -> Self {
+        Self::from_bytes(self)
+    }
+
+    /// A clone, which is quicker if there was only one owner.
+    #[inline(always)]
+    pub(crate) fn share(&mut self) -> Self {
+        if !self.is_unique() {
+            return self.clone();
+        }
+        self.header().owners.store(2, Relaxed);
+        Self(self.0)
+    }
+}
+
+impl Clone for Buffer {
+    #[inline(always)]
+    fn clone(&self) -> Self {
+        // The count has 64 bits, so it cannot be made to overflow.
+        self.header().owners.fetch_add(1, Relaxed);
+        Self(self.0)
+    }
+}
+
+impl Drop for Buffer {
+    #[inline(always)]
+    fn drop(&mut self) {
+        if self.is_unique() || self.header().owners.fetch_sub(1, Release) == 1 {
+            fence(Acquire);
+            // SAFETY: this was the last owner, and the fence follows every other's use of the bytes.
+            unsafe { Self::free(self.0) }
+        }
     }
 }
 
@@ -52,7 +153,8 @@ impl Deref for Buffer {
 
     #[inline(always)]
     fn deref(&self) -> &[u8] {
-        &bytemuck::cast_slice(&self.0.lines)[..self.0.len]
+        // SAFETY: the bytes are initialized, and only a sole owner's `&mut` can change them.
+        unsafe { std::slice::from_raw_parts(self.header().bytes.as_ptr(), self.header().len) }
     }
 }
 
@@ -70,18 +172,16 @@ impl fmt::Debug for Buffer {
 
 /// A [`Buffer`] that is written from its start to its end, and so needs no clearing first.
 pub struct Filling {
-    /// Empty until it is finished: the bytes are in its spare capacity.
-    lines: Vec<Line>,
+    /// Only its first `filled` bytes are initialized.
+    buffer: Buffer,
     filled: usize,
-    len: usize,
 }
 
-#[allow(unsafe_code)]
 impl Filling {
     /// Room for exactly `len` bytes.
     #[inline]
     pub fn new(len: usize) -> Self {
-        Self { lines: Vec::with_capacity(len.div_ceil(LINE_BYTES)), filled: 0, len }
+        Self { buffer: Buffer::allocate(len, false), filled: 0 }
     }
 
     /// Writes as many elements as there is room for.
@@ -97,27 +197,25 @@ impl Filling {
     /// The buffer, in which whatever was not written is zero.
     #[inline]
     pub fn finish(mut self) -> Buffer {
-        self.unfilled().fill(MaybeUninit::new(0));
-        // SAFETY: these lines are within the capacity. Their first `filled` bytes were written, and the rest just now.
-        unsafe { self.lines.set_len(self.len.div_ceil(LINE_BYTES)) };
-        Buffer(Arc::new(Lines { lines: self.lines, len: self.len }))
+        if self.has_remaining_mut() {
+            self.unfilled().fill(MaybeUninit::new(0));
+        }
+        self.buffer
     }
 
-    /// From the first unwritten byte to the end of the last line.
-    #[inline]
+    #[inline(always)]
     fn unfilled(&mut self) -> &mut [MaybeUninit<u8>] {
-        let lines = &mut self.lines.spare_capacity_mut()[..self.len.div_ceil(LINE_BYTES)];
-        // SAFETY: it is the same memory, and a line is nothing but bytes.
-        let bytes = unsafe { std::slice::from_raw_parts_mut(lines.as_mut_ptr().cast(), size_of_val(lines)) };
-        &mut bytes[self.filled..]
+        let Header { bytes, len, .. } = *self.buffer.header();
+        // SAFETY: the buffer has `len` bytes and no other owner, and `filled` is never more.
+        unsafe { std::slice::from_raw_parts_mut(bytes.add(self.filled).as_ptr().cast(), len - self.filled) }
     }
 }
 
-#[allow(unsafe_code)]
 // SAFETY: `chunk_mut` is always the `remaining_mut` bytes that follow those written.
 unsafe impl BufMut for Filling {
+    #[inline(always)]
     fn remaining_mut(&self) -> usize {
-        self.len - self.filled
+        self.buffer.header().len - self.filled
     }
 
     unsafe fn advance_mut(&mut self, count: usize) {
@@ -126,8 +224,7 @@ unsafe impl BufMut for Filling {
     }
 
     fn chunk_mut(&mut self) -> &mut UninitSlice {
-        let remaining = self.remaining_mut();
-        UninitSlice::uninit(&mut self.unfilled()[..remaining])
+        UninitSlice::uninit(self.unfilled())
     }
 }
 
@@ -143,6 +240,23 @@ mod tests {
             filling.put_bytes(7, written);
             assert_eq!(filling.remaining_mut(), len - written);
             assert_eq!(*filling.finish(), [vec![7; written], vec![0; len - written]].concat());
+        }
+    }
+
+    #[test]
+    fn owners_on_many_threads_never_see_each_others_changes() {
+        for len in [0, 9, 64, 65, 1023, 1024, 5000] {
+            let mut original = Buffer::from_bytes(&vec![7; len]);
+            assert!(original.as_ptr().addr().is_multiple_of(if len > 64 { 64 } else { 8 }));
+            let owners = [original.share(), original.share(), original.clone(), original];
+            std::thread::scope(|scope| {
+                for (value, mut owner) in (1..).zip(owners) {
+                    scope.spawn(move || {
+                        owner.make_mut().iter_mut().for_each(|byte| *byte += value);
+                        assert_eq!(*owner, vec![7 + value; len]);
+                    });
+                }
+            });
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::ops::Deref;
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::Pod;
 use bytes::BufMut;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -21,17 +21,29 @@ macro_rules! elements {
 }
 elements!(u8 u16 u32 u64 i8 i16 i32 i64 f32 f64);
 
-const INLINE_BYTES: usize = 64;
+const WORD_BYTES: usize = 8;
 
-/// Aligned, so that a token is always moved in the same pieces and a load can follow a store at once.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, align(16))]
-pub(crate) struct Words([u64; INLINE_BYTES / 8]);
-
+/// A tag and one word, so that a token moves in two registers. Anything larger is moved through memory, in wider
+/// pieces than it was written in, and the processor stalls on each such move.
 #[derive(Clone)]
 pub(crate) enum Bytes {
-    Inline { words: Words, len: usize },
+    Word(u64),
+    /// Up to seven bytes, and then their number.
+    Short(u64),
     Shared(Buffer),
+}
+
+impl Bytes {
+    /// At most a word of zeros.
+    #[inline(always)]
+    fn inline(len: usize) -> Self {
+        if len == WORD_BYTES { Self::Word(0) } else { Self::Short(((len as u64) << 56).to_le()) }
+    }
+}
+
+#[inline(always)]
+fn short_len(word: u64) -> usize {
+    (u64::from_le(word) >> 56) as usize % WORD_BYTES
 }
 
 /// One token, seen as a slice of `T`. Clones share their bytes, so sending a token to many ports copies
@@ -53,7 +65,7 @@ impl<T: Element> Token<T> {
     #[inline(always)]
     pub fn zeroed(len: usize) -> Self {
         Self::new(match len * size_of::<T>() {
-            len @ ..=INLINE_BYTES => Bytes::Inline { words: Zeroable::zeroed(), len },
+            len @ ..=WORD_BYTES => Bytes::inline(len),
             len => Bytes::Shared(Buffer::zeroed(len)),
         })
     }
@@ -61,10 +73,11 @@ impl<T: Element> Token<T> {
     /// A token of `len` elements, each the next result of `next`. A long one needs no clearing first.
     #[inline(always)]
     pub fn repeat_with(len: usize, mut next: impl FnMut() -> T) -> Self {
-        if len * size_of::<T>() <= INLINE_BYTES {
-            let mut token = Self::zeroed(len);
-            token.make_mut().fill_with(&mut next);
-            return token;
+        if len * size_of::<T>() <= WORD_BYTES {
+            let mut word = [0u64];
+            let elements = &mut bytemuck::cast_slice_mut::<_, u8>(&mut word)[..len * size_of::<T>()];
+            bytemuck::cast_slice_mut(elements).fill_with(&mut next);
+            return Token::<u8>::from_slice(elements).cast();
         }
         let mut filling = Filling::new(len * size_of::<T>());
         filling.put_each(next);
@@ -75,18 +88,20 @@ impl<T: Element> Token<T> {
     #[inline(always)]
     pub fn from_slice(elements: &[T]) -> Self {
         let bytes: &[u8] = bytemuck::cast_slice(elements);
-        if bytes.len() > INLINE_BYTES {
-            return Self::new(Bytes::Shared(Buffer::from_bytes(bytes)));
-        }
-        let mut words = Words::zeroed();
-        bytemuck::bytes_of_mut(&mut words)[..bytes.len()].copy_from_slice(bytes);
-        Self::new(Bytes::Inline { words, len: bytes.len() })
+        Self::new(match bytes.len() {
+            WORD_BYTES => Bytes::Word(bytemuck::pod_read_unaligned(bytes)),
+            len @ ..WORD_BYTES => {
+                let word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+                Bytes::Short((word | (len as u64) << 56).to_le())
+            }
+            _ => Bytes::Shared(Buffer::from_bytes(bytes)),
+        })
     }
 
     /// A copy of `pieces`, back to back.
     pub fn from_pieces<'a>(pieces: impl Iterator<Item = &'a [T]> + Clone) -> Self {
         let len: usize = pieces.clone().map(size_of_val).sum();
-        if len <= INLINE_BYTES {
+        if len <= WORD_BYTES {
             return Self::from_slice(&pieces.flatten().copied().collect::<Vec<_>>());
         }
         let mut filling = Filling::new(len);
@@ -98,7 +113,8 @@ impl<T: Element> Token<T> {
     #[inline(always)]
     pub fn as_bytes(&self) -> &[u8] {
         match &self.bytes {
-            Bytes::Inline { words, len } => &bytemuck::bytes_of(words)[..*len],
+            Bytes::Word(word) => bytemuck::bytes_of(word),
+            Bytes::Short(word) => &bytemuck::bytes_of(word)[..short_len(*word)],
             Bytes::Shared(buffer) => buffer,
         }
     }
@@ -107,7 +123,11 @@ impl<T: Element> Token<T> {
     #[inline(always)]
     pub fn make_mut(&mut self) -> &mut [T] {
         let bytes = match &mut self.bytes {
-            Bytes::Inline { words, len } => &mut bytemuck::bytes_of_mut(words)[..*len],
+            Bytes::Word(word) => bytemuck::bytes_of_mut(word),
+            Bytes::Short(word) => {
+                let len = short_len(*word);
+                &mut bytemuck::bytes_of_mut(word)[..len]
+            }
             Bytes::Shared(buffer) => buffer.make_mut(),
         };
         let whole = bytes.len() - bytes.len() % size_of::<T>();

@@ -182,16 +182,20 @@ impl Flush {
         }
     }
 
-    /// Counts tokens that a channel has added. Returns the weight of all that it has held.
-    pub fn add_weight(&mut self, queue: QueueIndex, weight: u64) -> u64 {
+    /// Counts tokens that a channel has added.
+    pub fn add_weight(&mut self, queue: QueueIndex, weight: u64) {
         let sender = &mut self.senders[queue];
         sender.weight += weight;
-        let (index, held) = (sender.destination, sender.weight);
+        let index = sender.destination;
         self.destinations[index].bytes += weight;
         if self.destinations[index].bytes >= ENOUGH_BYTES {
             self.set_due(index, 0);
         }
-        held
+    }
+
+    /// The weight of the tokens that a channel has held.
+    pub fn weight(&self, queue: QueueIndex) -> u64 {
+        self.senders[queue].weight
     }
 
     /// Says when what a channel has held must leave at the latest.

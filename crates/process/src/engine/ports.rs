@@ -140,24 +140,15 @@ impl Ports {
 
     /// Notes firings that each passed a token from the only input to the only output.
     pub(crate) fn note_passed(&mut self, len: usize, firings: u64) {
-        self.note_edits(len, firings);
+        self.firings += firings;
+        self.outputs[0].check_length(0, len);
         self.list_written(0);
         list(&mut self.consumed, 0, &mut self.inputs[0].listed);
     }
 
-    /// Notes such firings without listing their ports, for an executor that has moved the tokens itself.
-    ///
-    /// # Panics
-    /// If the longest token is longer than was declared.
-    #[inline]
-    pub fn note_edits(&mut self, longest: usize, firings: u64) {
-        self.firings += firings;
-        self.outputs[0].check_length(0, longest);
-    }
-
     /// Has [`Ports::pop_written`] return an output.
     #[inline]
-    pub fn list_written(&mut self, port: usize) {
+    fn list_written(&mut self, port: usize) {
         list(&mut self.written, port, &mut self.outputs[port].listed);
     }
 

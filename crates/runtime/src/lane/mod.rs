@@ -146,7 +146,7 @@ impl Lanes {
 
     /// Leaves mail for a lane.
     pub fn post(&self, thread: u32, mail: impl IntoIterator<Item = Mail>) {
-        let Some(lane) = self.lanes.get(thread as usize) else { return };
+        let Some(lane) = self.lanes.get(thread as usize) else { return mail.into_iter().for_each(drop) };
         let mut state = lock(&lane.state);
         let unwanted: Vec<Mail> = mail.into_iter().filter_map(|mail| state.schedule.post(mail)).collect();
         self.wake(lane, state);
@@ -185,7 +185,7 @@ impl Lanes {
             let now = self.clock.now();
             if now >= poll_at {
                 self.peers.poll();
-                poll_at = now + POLL_GAP;
+                poll_at = self.clock.now() + POLL_GAP;
             }
             if now >= tidy_at {
                 memory::tidy();

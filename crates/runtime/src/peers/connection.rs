@@ -16,14 +16,26 @@ use kahn_shard::Message;
 use kahn_transport::Stream;
 use tokio::io::{AsyncWrite, ReadHalf, WriteHalf};
 
-use super::frames::{self, Backlog, Decoder};
+use super::frames::{self, Backlog, Decoder, SLICE_BYTES};
 use crate::lane::{Lanes, Mail, lock};
 
-/// Messages are handed to lanes in lumps of about this size.
-const LUMP_BYTES: usize = 256 << 10;
+/// After reading or writing this much, a lane gives its shards a turn.
+const BYTES_AT_A_TIME: usize = 512 << 10;
 const CHUNKS_IN_A_WRITE: usize = 256;
 
-type Receiving = Pin<Box<dyn Future<Output = io::Result<Infallible>> + Send>>;
+/// Why reading or writing has stopped.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Progress {
+    /// There is nothing more to do until the socket changes, or more is sent.
+    Blocked,
+    /// It must be served again, though the socket may not change.
+    Paused,
+}
+
+struct Receiving {
+    future: Pin<Box<dyn Future<Output = io::Result<Infallible>> + Send>>,
+    has_paused: Arc<AtomicBool>,
+}
 
 pub(crate) struct Connection {
     pub(super) key: u64,
@@ -41,8 +53,8 @@ struct Outgoing {
     backlog: Backlog,
     /// `None` until the connection is open.
     socket: Option<WriteHalf<Stream>>,
-    /// The socket was full at the last write.
-    is_blocked: bool,
+    /// The last write left something, which goes when the socket is next served.
+    is_behind: bool,
 }
 
 impl Connection {
@@ -58,9 +70,11 @@ impl Connection {
 
     pub(super) fn open(&self, stream: Stream, lanes: Arc<Lanes>) {
         let (reader, writer) = tokio::io::split(stream);
-        *lock(&self.receiving) = Some(Box::pin(receive(reader, lanes)));
+        let has_paused = Arc::<AtomicBool>::default();
+        let future = Box::pin(receive(reader, lanes, has_paused.clone()));
+        *lock(&self.receiving) = Some(Receiving { future, has_paused });
         let mut outgoing = lock(&self.outgoing);
-        (outgoing.socket, outgoing.is_blocked) = (Some(writer), true);
+        (outgoing.socket, outgoing.is_behind) = (Some(writer), true);
     }
 
     /// Closes the socket. Returns the runs that used it, with the worker's index in each.
@@ -71,21 +85,23 @@ impl Connection {
     }
 
     /// Sends messages, each to a thread. What the socket doesn't take now waits for [`Connection::serve`].
-    pub(super) fn send(&self, run: RunId, messages: impl Iterator<Item = (u32, Message)>) -> io::Result<()> {
+    pub(super) fn send(
+        &self,
+        run: RunId,
+        messages: impl Iterator<Item = (u32, Message)>,
+    ) -> io::Result<Progress> {
         let turns = frames::encode(run, messages);
         let mut outgoing = lock(&self.outgoing);
         if outgoing.users.is_some() {
             outgoing.backlog.add(run, turns);
         }
-        if outgoing.is_blocked { Ok(()) } else { outgoing.write() }
+        if outgoing.is_behind { Ok(Progress::Blocked) } else { outgoing.write() }
     }
 
-    /// Reads and writes until the socket would block.
-    pub(super) fn serve(&self) -> io::Result<()> {
+    /// Reads and writes until the socket would block, or for a while.
+    pub(super) fn serve(&self) -> io::Result<Progress> {
         let mut outgoing = lock(&self.outgoing);
-        if outgoing.is_blocked {
-            outgoing.write()?;
-        }
+        let written = if outgoing.is_behind { outgoing.write()? } else { Progress::Blocked };
         drop(outgoing);
         // If another thread is reading, it finds the news when it has done.
         self.has_news.store(true, SeqCst);
@@ -93,13 +109,18 @@ impl Connection {
             && let Ok(mut receiving) = self.receiving.try_lock()
         {
             self.has_news.store(false, SeqCst);
-            let polled = receiving.as_mut().map(|receiving| receiving.as_mut().poll(&mut context()));
-            if let Some(Poll::Ready(Err(error))) = polled {
-                *receiving = None;
-                return Err(error);
+            let Some(Receiving { future, has_paused }) = &mut *receiving else { break };
+            // A read that paused may have left the stream believing that the socket is drained.
+            for _ in 0..1 + usize::from(has_paused.swap(false, SeqCst)) {
+                if let Poll::Ready(Err(error)) = future.as_mut().poll(&mut context()) {
+                    *receiving = None;
+                    return Err(error);
+                } else if has_paused.load(SeqCst) {
+                    return Ok(Progress::Paused);
+                }
             }
         }
-        Ok(())
+        Ok(written)
     }
 }
 
@@ -109,15 +130,19 @@ fn context() -> Context<'static> {
 }
 
 impl Outgoing {
-    fn write(&mut self) -> io::Result<()> {
+    fn write(&mut self) -> io::Result<Progress> {
         let written = self.poll_write()?;
-        self.is_blocked = written.is_pending();
-        Ok(())
+        self.is_behind = written != Poll::Ready(Progress::Blocked);
+        Ok(if let Poll::Ready(progress) = written { progress } else { Progress::Blocked })
     }
 
-    fn poll_write(&mut self) -> Poll<io::Result<()>> {
+    fn poll_write(&mut self) -> Poll<io::Result<Progress>> {
         let Some(socket) = &mut self.socket else { return Poll::Pending };
+        let mut total = 0;
         while self.backlog.refill() {
+            if total >= BYTES_AT_A_TIME {
+                return Poll::Ready(Ok(Progress::Paused));
+            }
             let chunks = &mut self.backlog.chunks;
             let slices: Vec<_> =
                 chunks.iter().take(CHUNKS_IN_A_WRITE).map(|chunk| IoSlice::new(chunk)).collect();
@@ -125,6 +150,7 @@ impl Outgoing {
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
+            total += written;
             while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.len() <= written) {
                 written -= chunk.len();
             }
@@ -132,29 +158,39 @@ impl Outgoing {
                 chunk.advance(written);
             }
         }
-        Pin::new(socket).poll_flush(&mut context())
+        Pin::new(socket).poll_flush(&mut context()).map_ok(|()| Progress::Blocked)
     }
 }
 
 /// Hands what another worker sends to the lanes, until the connection fails.
-async fn receive(mut socket: ReadHalf<Stream>, lanes: Arc<Lanes>) -> io::Result<Infallible> {
-    let (mut decoder, mut lump, mut lump_bytes) = (Decoder::default(), Vec::<(u32, Mail)>::new(), 0);
+async fn receive(
+    mut socket: ReadHalf<Stream>,
+    lanes: Arc<Lanes>,
+    has_paused: Arc<AtomicBool>,
+) -> io::Result<Infallible> {
+    let (mut decoder, mut mail, mut bytes) = (Decoder::default(), Vec::<(u32, Mail)>::new(), 0);
     loop {
         let mut reading = pin!(decoder.read(&mut socket));
         let delivering = poll_fn(|context| {
-            let read = reading.as_mut().poll(context);
-            if !matches!(read, Poll::Ready(Ok(_))) || lump_bytes >= LUMP_BYTES {
-                while let Some(&(thread, _)) = lump.first() {
-                    lanes.post(thread, lump.extract_if(.., |(to, _)| *to == thread).map(|(_, mail)| mail));
-                    lump.retain(|(to, _)| *to != thread);
+            let pauses = bytes >= BYTES_AT_A_TIME;
+            let read = if pauses { Poll::Pending } else { reading.as_mut().poll(context) };
+            if !matches!(read, Poll::Ready(Ok(_))) {
+                mail.sort_by_key(|&(thread, _)| thread);
+                let mut mail = mail.drain(..).peekable();
+                while let Some(&(thread, _)) = mail.peek() {
+                    let own = std::iter::from_fn(|| mail.next_if(|(to, _)| *to == thread));
+                    lanes.post(thread, own.map(|(_, mail)| mail));
                 }
-                lump_bytes = 0;
+                bytes = 0;
+                has_paused.store(pauses, SeqCst);
             }
             read
         });
-        let (run, thread, mut message) = delivering.await?;
-        lump_bytes +=
-            size_of::<Mail>() + message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
-        lump.push((thread, Mail::Message(run, message)));
+        let Some((run, thread, mut message)) = delivering.await? else {
+            bytes += SLICE_BYTES;
+            continue;
+        };
+        bytes += size_of::<Mail>() + message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
+        mail.push((thread, Mail::Message(run, message)));
     }
 }

@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::wire;
 
 /// The most bytes of long tokens that follow one frame, and about the most in one run's turn.
-const SLICE_BYTES: usize = 512 << 10;
+pub(super) const SLICE_BYTES: usize = 512 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Frame<M> {
@@ -119,22 +119,28 @@ impl Partial {
 pub(super) struct Decoder(HashMap<RunId, Partial>);
 
 impl Decoder {
-    /// The next whole message, with its run and thread.
-    pub async fn read(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<(RunId, u32, Message)> {
+    /// Reads one frame and its slice. If that completes a message, returns it with its run and thread.
+    pub async fn read(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<(RunId, u32, Message)>> {
         let malformed = || io::Error::other("a batch of tokens is malformed");
-        loop {
-            let (run, mut partial) = match wire::read::<Frame<Message>>(socket).await? {
-                Frame::Message(run, thread, message) => {
-                    (run, Partial { thread, message, tokens: vec![], filling: None })
-                }
-                Frame::More(run) => (run, self.0.remove(&run).ok_or_else(malformed)?),
-            };
-            if partial.read_slice(socket).await? {
-                let is_whole = partial.message.batch_mut().is_none_or(|batch| batch.attach(partial.tokens));
-                return if is_whole { Ok((run, partial.thread, partial.message)) } else { Err(malformed()) };
+        let (run, mut partial) = match wire::read::<Frame<Message>>(socket).await? {
+            Frame::Message(run, thread, message) => {
+                (run, Partial { thread, message, tokens: vec![], filling: None })
             }
-            self.0.insert(run, partial);
+            Frame::More(run) => (run, self.0.remove(&run).ok_or_else(malformed)?),
+        };
+        if partial.read_slice(socket).await? {
+            let is_whole = partial.message.batch_mut().is_none_or(|batch| batch.attach(partial.tokens));
+            return if is_whole {
+                Ok(Some((run, partial.thread, partial.message)))
+            } else {
+                Err(malformed())
+            };
         }
+        self.0.insert(run, partial);
+        Ok(None)
     }
 }
 
@@ -170,7 +176,11 @@ mod tests {
         }
         let (mut decoder, mut rest) = (Decoder::default(), &bytes[..]);
         for (run, lengths) in [(2, &[4096, 0][..]), (1, &huge), (1, &[SLICE_BYTES]), (1, &[9])] {
-            let (read_run, thread, mut message) = decoder.read(&mut rest).await.unwrap();
+            let (read_run, thread, mut message) = loop {
+                if let Some(whole) = decoder.read(&mut rest).await.unwrap() {
+                    break whole;
+                }
+            };
             let read: Vec<_> = message.batch_mut().unwrap().tokens().collect();
             assert!((read_run, thread) == (run, 3) && read == tokens(lengths));
         }

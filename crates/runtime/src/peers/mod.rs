@@ -8,7 +8,7 @@ mod connection;
 mod frames;
 mod sockets;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -22,6 +22,7 @@ use kahn_transport::{Credentials, Stream};
 use tokio::runtime::Handle;
 
 pub(crate) use self::connection::Connection;
+use self::connection::Progress;
 use self::sockets::{Ready, Sockets};
 use crate::inputs::Inputs;
 use crate::lane::{Lanes, lock};
@@ -36,6 +37,8 @@ struct Connections {
     by_key: HashMap<u64, Arc<Connection>>,
     /// The one that new runs take.
     by_peer: HashMap<WorkerId, Arc<Connection>>,
+    /// Those to serve at the next poll, whatever their sockets say.
+    paused: BTreeSet<u64>,
     last_key: u64,
 }
 
@@ -104,7 +107,7 @@ impl Peers {
             self.sockets.add(&stream, connection.key)?;
             connection.open(stream, self.lanes.upgrade().expect("lanes last as long as their worker"));
             // A lane may have been told of it too early, and the end of a stream takes a second read.
-            connection.serve().and_then(|()| connection.serve())
+            connection.serve().and_then(|_| connection.serve())
         });
         self.check(connection, opened);
     }
@@ -123,7 +126,8 @@ impl Peers {
     }
 
     pub fn serve(&self, ready: Ready) {
-        for key in ready.keys() {
+        let paused = std::mem::take(&mut lock(&self.connections).paused);
+        for key in ready.keys().chain(paused) {
             let connection = lock(&self.connections).by_key.get(&key).cloned();
             if let Some(connection) = connection {
                 self.check(&connection, connection.serve());
@@ -132,14 +136,21 @@ impl Peers {
     }
 
     /// A connection that fails ends the runs that used it.
-    fn check(&self, connection: &Connection, outcome: io::Result<()>) {
-        if let Err(error) = outcome {
-            tracing::debug!("the connection with worker {:x} failed: {error}", connection.peer);
-            connection
-                .close()
-                .into_iter()
-                .for_each(|(run, peer)| self.inputs.give(Input::PeerLost(run, peer)));
-            lock(&self.connections).remove(connection);
+    fn check(&self, connection: &Connection, outcome: io::Result<Progress>) {
+        match outcome {
+            Ok(Progress::Blocked) => {}
+            Ok(Progress::Paused) => {
+                lock(&self.connections).paused.insert(connection.key);
+                self.sockets.interrupt();
+            }
+            Err(error) => {
+                tracing::debug!("the connection with worker {:x} failed: {error}", connection.peer);
+                connection
+                    .close()
+                    .into_iter()
+                    .for_each(|(run, peer)| self.inputs.give(Input::PeerLost(run, peer)));
+                lock(&self.connections).remove(connection);
+            }
         }
     }
 }

@@ -82,26 +82,34 @@ impl Channels {
             .is_some_and(|next| next <= room(outbound) || queue.head() < credit.token_limit)
         {
             let (first, before) = (queue.head(), queue.weight());
-            let batch = queue.copy(first, u64::MAX, 1, room(outbound).min(MESSAGE_WEIGHT));
-            queue.drop_below(first + batch.len());
+            let (held_before, most) = (held.weight(index), room(outbound).min(MESSAGE_WEIGHT));
+            let last = held.last_held(index).filter(|_| held_before < MESSAGE_WEIGHT);
+            let count = if let Some(ChannelMessage::Tokens(last)) = last {
+                queue.copy_to(last, first..u64::MAX, 1, most)
+            } else {
+                let batch = queue.copy(first, u64::MAX, 1, most);
+                let count = batch.len();
+                match (last, outbound.codec) {
+                    (_, None) => held.hold(index, outbound.reader, ChannelMessage::Tokens(batch)),
+                    (Some(ChannelMessage::Packed(last)), Some(codec)) => {
+                        self.codecs.pack(codec, first, &batch, last)?
+                    }
+                    (_, Some(codec)) => {
+                        let mut packed = Box::<Packed>::default();
+                        self.codecs.pack(codec, first, &batch, &mut packed)?;
+                        held.hold(index, outbound.reader, ChannelMessage::Packed(packed));
+                    }
+                }
+                count
+            };
+            queue.drop_below(first + count);
             let weight = before - queue.weight();
             outbound.sent_weight += weight;
             if outbound.reader.seat.worker != self.seat.worker {
                 self.token_bytes += weight;
             }
-            held_weight = held.add_weight(index, weight);
-            match (held.last_held(index).filter(|_| held_weight <= MESSAGE_WEIGHT), outbound.codec) {
-                (Some(ChannelMessage::Tokens(last)), None) => batch.runs().for_each(|run| last.push(run)),
-                (Some(ChannelMessage::Packed(last)), Some(codec)) => {
-                    self.codecs.pack(codec, first, &batch, last)?
-                }
-                (_, None) => held.hold(index, outbound.reader, ChannelMessage::Tokens(batch)),
-                (_, Some(codec)) => {
-                    let mut packed = Box::<Packed>::default();
-                    self.codecs.pack(codec, first, &batch, &mut packed)?;
-                    held.hold(index, outbound.reader, ChannelMessage::Packed(packed));
-                }
-            }
+            held.add_weight(index, weight);
+            held_weight = held.weight(index);
         }
         let (room, has_sent) = (room(outbound), held_weight > 0);
         let is_out_of_credit = room < sizes.heaviest();

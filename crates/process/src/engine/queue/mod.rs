@@ -2,14 +2,17 @@
 
 mod checksums;
 mod pages;
+mod reading;
 mod sizes;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::checksums::checksum;
+use self::reading::Stretch;
 pub use self::sizes::TokenSizes;
 use crate::engine::batch::PACK_BELOW;
 use crate::engine::{Batch, Run};
@@ -46,6 +49,13 @@ struct Cursor {
     passed: usize,
 }
 
+impl Cursor {
+    /// Where it is in its page, in a run of tokens of this length.
+    fn offset(self, len: usize) -> usize {
+        self.run + RUN_HEADER_BYTES + self.passed * len
+    }
+}
+
 /// A queue of tokens that knows their indexes in the channel. A token that is pushed with an index below
 /// the head is one that the reader already had before a restore, and is dropped.
 #[derive(Debug)]
@@ -59,12 +69,13 @@ pub struct Queue {
     bookmark: Cell<(u64, Cursor)>,
     head: u64,
     pushed: u64,
-    weight: u64,
+    written_weight: u64,
     consumed_weight: u64,
     lightest: u64,
-    /// How far the read phase under way has got.
-    reading: Cursor,
+    stretch: Stretch,
+    /// The tokens that the read phase under way has taken. Their place and weight are kept only beyond `stretch`.
     taken: u64,
+    reading: Cursor,
     taken_weight: u64,
     wanted: u64,
     page_bytes: usize,
@@ -86,7 +97,8 @@ impl Queue {
             bookmark: Cell::default(),
             head: 0,
             pushed: 0,
-            weight: 0,
+            written_weight: 0,
+            stretch: Stretch::default(),
             consumed_weight: 0,
             lightest: sizes.lightest(),
             reading: Cursor::default(),
@@ -129,7 +141,7 @@ impl Queue {
     /// The weight of the tokens that it holds. See [`TokenSizes::heaviest`].
     #[inline(always)]
     pub fn weight(&self) -> u64 {
-        self.weight
+        self.written_weight - self.consumed_weight
     }
 
     /// The weight of the tokens that have left it since it was made.
@@ -140,7 +152,7 @@ impl Queue {
 
     /// The weight of the tokens that have entered it since it was made.
     pub fn written_weight(&self) -> u64 {
-        self.consumed_weight + self.weight
+        self.written_weight
     }
 
     /// The weight of the first token held.
@@ -175,13 +187,20 @@ impl Queue {
     #[inline(always)]
     pub fn push(&mut self, token: Token) {
         match token.bytes {
+            Bytes::Word(word) if self.pushed >= self.head => self.pack(8, 1, &word.to_ne_bytes()),
             Bytes::Shared(buffer) if buffer.len() >= PACK_BELOW && self.pushed >= self.head => {
                 self.push_whole(buffer);
             }
-            _ if self.pushed < self.head => {
-                self.drop_pushed(Run::Packed { len: token.len(), count: 1, bytes: &token })
-            }
-            _ => self.pack(token.len(), 1, &token),
+            _ => self.push_other(token),
+        }
+    }
+
+    #[inline(never)]
+    fn push_other(&mut self, token: Token) {
+        if self.pushed < self.head {
+            self.drop_pushed(Run::Packed { len: token.len(), count: 1, bytes: &token });
+        } else {
+            self.pack(token.len(), 1, &token);
         }
     }
 
@@ -231,8 +250,16 @@ impl Queue {
     /// # Panics
     /// If the first has left the queue.
     pub fn copy(&self, first: u64, end: u64, at_least: u64, weight: u64) -> Batch {
+        let mut batch = Batch::default();
+        self.copy_to(&mut batch, first..end, at_least, weight);
+        batch
+    }
+
+    /// As [`Queue::copy`], onto the end of a batch. Returns how many tokens that is.
+    pub fn copy_to(&self, batch: &mut Batch, indexes: Range<u64>, at_least: u64, weight: u64) -> u64 {
+        let (first, end) = (indexes.start, indexes.end);
         assert!(first >= self.head, "tokens that have left cannot be copied");
-        let (mut batch, mut room) = (Batch::default(), weight);
+        let (mut copied, mut room) = (0, weight);
         let (mut index, mut cursor) = match self.bookmark.get() {
             (index, at) if self.head < index && index <= first => {
                 (index, Cursor { segment: at.segment - self.freed_segments, ..at })
@@ -248,6 +275,7 @@ impl Queue {
                 let to = run_end.min(end).min(from.saturating_add(allowed));
                 if from < to {
                     batch.push(run.slice((from - index) as usize..(to - index) as usize));
+                    copied += to - from;
                     room = room.saturating_sub((to - from) * self.weigh(len));
                 }
                 if to < run_end {
@@ -259,13 +287,13 @@ impl Queue {
             index = run_end;
             cursor.passed += count;
         }
-        batch
+        copied
     }
 
     /// Drops every token below `index`, now and when it is pushed later.
     pub fn drop_below(&mut self, index: u64) {
         // A read phase that panicked has left its count behind.
-        self.rewind();
+        (self.taken, self.taken_weight) = (0, 0);
         let mut cursor = self.front;
         while self.head + self.taken < index
             && let Some(run) = self.run_at(&mut cursor)
@@ -279,59 +307,6 @@ impl Queue {
         self.reading = cursor;
         self.remove_taken();
         self.head = self.head.max(index);
-    }
-
-    #[inline(always)]
-    pub(crate) fn taken(&self) -> u64 {
-        self.taken
-    }
-
-    /// The next token of the read phase, which must be there. It stays in the queue.
-    #[inline(always)]
-    pub(crate) fn take(&mut self) -> Token {
-        let mut cursor = self.reading;
-        let token = match self.run_at(&mut cursor).expect("the token is there") {
-            Run::Packed { len, bytes, .. } => Token::from_slice(&bytes[..len]),
-            Run::Whole(buffer) => Token::from(buffer.clone()),
-        };
-        cursor.passed += 1;
-        self.reading = cursor;
-        self.taken += 1;
-        self.taken_weight += self.weigh(token.len());
-        token
-    }
-
-    /// Says that the reader is blocked for one more token.
-    #[inline]
-    pub fn want_next(&mut self) {
-        self.wanted = self.head + self.taken + 1;
-    }
-
-    pub(crate) fn rewind(&mut self) {
-        (self.reading, self.taken, self.taken_weight) = (self.front, 0, 0);
-    }
-
-    /// Removes the tokens that the read phase took.
-    #[inline(always)]
-    pub(crate) fn consume(&mut self) {
-        if self.head + self.taken > self.summed_from {
-            self.sum_taken();
-        }
-        self.remove_taken();
-    }
-
-    #[inline(always)]
-    fn remove_taken(&mut self) {
-        self.head += self.taken;
-        self.weight -= self.taken_weight;
-        self.consumed_weight += self.taken_weight;
-        self.front = self.reading;
-        // A long token must go at once, so that the firing holds the only reference and can change it.
-        let on_whole = matches!(self.segments.get(self.front.segment), Some(Segment::Whole(_)));
-        if on_whole || self.front.segment > 0 || self.is_empty() {
-            self.free_passed_segments(on_whole);
-        }
-        self.rewind();
     }
 
     /// What a token of this length weighs in it.

@@ -32,8 +32,8 @@ impl Queue {
         }
     }
 
-    /// Moves up to `most` tokens of one length to another queue, stopping at its [`Queue::pause_above`], and has
-    /// each changed on the way. Returns their length and number.
+    /// Moves up to `most` short tokens of one length to another queue, stopping at its [`Queue::pause_above`], and
+    /// has each changed on the way. Returns their length and number.
     #[inline(always)]
     pub(crate) fn pass_on(
         &mut self,
@@ -41,47 +41,11 @@ impl Queue {
         most: u64,
         edit: impl FnMut(&mut [u8]),
     ) -> Option<(usize, u64)> {
-        match self.segments.front().filter(|_| self.summed_from == u64::MAX)? {
-            Segment::Whole(_) => self.pass_long(to, edit),
-            Segment::Page { .. } => self.pass_short(to, most, edit),
-        }
-    }
-
-    #[inline(always)]
-    fn pass_long(&mut self, to: &mut Queue, mut edit: impl FnMut(&mut [u8])) -> Option<(usize, u64)> {
-        if to.pushed < to.head {
+        if self.summed_from < u64::MAX {
             return None;
         }
-        let mut buffer = self.pop_long()?;
-        let len = buffer.len();
-        edit(buffer.make_mut());
-        to.push_whole(buffer);
-        Some((len, 1))
-    }
-
-    /// Whether its first token is a long one, with a buffer of its own.
-    #[inline(always)]
-    pub fn has_long_first(&self) -> bool {
-        matches!(self.segments.front(), Some(Segment::Whole(_)))
-    }
-
-    /// Consumes the first token, if it is a long one.
-    #[inline(always)]
-    pub fn pop_long(&mut self) -> Option<Buffer> {
-        let Segment::Whole(buffer) = self.has_long_first().then(|| self.pop_segment())?? else {
-            unreachable!()
-        };
-        let weight = self.weigh(buffer.len());
-        (self.head, self.weight, self.consumed_weight) =
-            (self.head + 1, self.weight - weight, self.consumed_weight + weight);
-        self.shrink_if_sparse();
-        Some(buffer)
-    }
-
-    #[inline(always)]
-    fn pass_short(&mut self, to: &mut Queue, most: u64, edit: impl FnMut(&mut [u8])) -> Option<(usize, u64)> {
         let Run::Packed { len: len @ 1.., count, bytes } = self.runs().next()? else { return None };
-        let room = to.pause_above.saturating_sub(to.weight) / to.weigh(len);
+        let room = to.pause_above.saturating_sub(to.weight()) / to.weigh(len);
         let count = (count as u64).min(most).min(room.saturating_add(1));
         let tokens = &bytes[..len * count as usize];
         // A well-filled page that holds just these tokens moves as it is, if that leaves no gap behind it.
@@ -91,9 +55,11 @@ impl Queue {
             let Some(Segment::Page { mut bytes, last_run }) = self.pop_segment() else { unreachable!() };
             bytes[RUN_HEADER_BYTES..].chunks_exact_mut(len).for_each(edit);
             to.segments.push_back(Segment::Page { bytes, last_run });
-            (to.pushed, to.weight) = (to.pushed + count, count * to.weigh(len));
-            (self.taken, self.taken_weight) = (count, count * self.weigh(len));
-            self.consume();
+            to.pushed += count;
+            to.written_weight += count * to.weigh(len);
+            (self.reading, self.taken, self.taken_weight) =
+                (Cursor::default(), count, count * self.weigh(len));
+            self.remove_taken();
         } else {
             let mut tokens = tokens.to_vec();
             tokens.chunks_exact_mut(len).for_each(edit);
@@ -103,6 +69,7 @@ impl Queue {
         Some((len, count))
     }
 
+    #[inline(always)]
     pub(super) fn free_passed_segments(&mut self, on_whole: bool) {
         if self.is_empty() {
             self.front = Cursor { segment: self.segments.len(), run: 0, passed: 0 };
@@ -164,14 +131,14 @@ impl Queue {
             self.page_bytes = 64;
         }
         self.pushed += 1;
-        self.weight += self.weigh(buffer.len());
+        self.written_weight += self.weigh(buffer.len());
         self.segments.push_back(Segment::Whole(buffer));
     }
 
     #[inline(always)]
     pub(super) fn pack(&mut self, len: usize, count: usize, tokens: &[u8]) {
         self.pushed += count as u64;
-        self.weight += count as u64 * self.weigh(len);
+        self.written_weight += count as u64 * self.weigh(len);
         if !self.extend_last_run(len, count, tokens) {
             self.pack_in_new_runs(len, count, tokens);
         }
@@ -191,6 +158,7 @@ impl Queue {
         fits
     }
 
+    #[inline(never)]
     fn pack_in_new_runs(&mut self, len: usize, mut count: usize, mut tokens: &[u8]) {
         while count > 0 {
             let room = |bytes: &Vec<u8>| bytes.capacity() - bytes.len();
@@ -198,7 +166,7 @@ impl Queue {
                 if room(bytes) >= RUN_HEADER_BYTES + len);
             if !has_room {
                 // Pages are as large as this queue's contents have lately been, up to half of its capacity.
-                let needed = (self.weight as usize + RUN_HEADER_BYTES).max(self.page_bytes);
+                let needed = (self.weight() as usize + RUN_HEADER_BYTES).max(self.page_bytes);
                 self.page_bytes = needed.next_power_of_two().min(largest_page(self.pause_above, len));
                 self.segments
                     .push_back(Segment::Page { bytes: Vec::with_capacity(self.page_bytes), last_run: 0 });

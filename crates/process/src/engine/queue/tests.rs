@@ -93,7 +93,7 @@ fn drops_replayed_tokens_by_index() {
 /// A checkpoint saves part of a backlog, the reader passes some on, and the next checkpoint saves the rest.
 #[test]
 fn a_copy_goes_on_from_the_right_place_after_tokens_are_passed_on() {
-    for len in [8, 2000] {
+    for len in [8, 1000] {
         let sizes = TokenSizes { largest: len as u32, uniform: true };
         let (mut from, mut to) = (Queue::new(sizes), Queue::new(sizes));
         let token = |index: u64| index.to_le_bytes().repeat(len / 8);
