@@ -176,6 +176,8 @@ backlog under 16 KiB afresh gave 70 to 72 MiB. Reserving 1,536 bytes for a queue
   reported and the deadlock stood. Five of 60,000 seeds failed with a growth that had no deadlock of its own; two were traced to this.
 - A chain that ended at a cycle was left alone, as that cycle would soon be broken. In one seed it formed again and again, and a queue on the way
   starved. Such a cycle now counts as a busy reader.
+- A scout kept its origin as its anchor for 128 waits, so one that ran into a cycle of three went round it 40 times. The simulator's bound on probes
+  caught that. A scout now has two anchors, and the second moves after 4 waits.
 - Predictions were at first applied only at roots. In the series, the best queue is written by a plain stage, so none applied: 3,678 detections
   in 40 s, against 270 in all.
 

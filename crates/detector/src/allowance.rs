@@ -9,7 +9,7 @@ use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 /// Rough costs of following one wait, and of a message at its two workers.
 const STEP_TIME: Time = 100;
 const MESSAGE_TIME: Time = 100 * MICROSECOND;
-const PROBE_BYTES: u64 = 40;
+const PROBE_BYTES: u64 = 48;
 
 /// A shard's totals since its run began.
 #[derive(Clone, Copy, Debug, Default)]

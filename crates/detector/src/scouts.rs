@@ -20,13 +20,11 @@ use crate::view::{Blocked, Local, Peer, Waits};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Scout {
-    /// It has found a cycle if it comes back here. The anchor moves up to the scout after `span` waits, and the
-    /// span then doubles, so a cycle that it only runs into is found too (Brent's method).
-    anchor: ProcessId,
+    /// It has found a cycle if it comes back to either. The second moves up to the scout after `span` waits, and
+    /// the span then doubles, so a cycle that it only runs into is found too (Brent's method).
+    origin: Anchor,
+    moving: Anchor,
     span: u32,
-    /// The waits since the anchor, and the least process among them.
-    lap: Lap,
-    least: (ProcessId, Address),
     /// How many more waits it may follow without an allowance.
     range: u32,
     /// How many more processes it gives a free scout.
@@ -35,11 +33,31 @@ pub(crate) struct Scout {
     alert_for: u16,
 }
 
+/// A process that a scout has passed, the waits since, and the least process among them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Anchor {
+    process: ProcessId,
+    lap: Lap,
+    least: (ProcessId, Address),
+}
+
+impl Anchor {
+    fn new(process: ProcessId, address: Address) -> Self {
+        Self { process, lap: Lap::default(), least: (process, address) }
+    }
+
+    fn add(&mut self, process: ProcessId, address: Address, wait_number: u32) {
+        self.lap.add(process, wait_number);
+        if process < self.least.0 {
+            self.least = (process, address);
+        }
+    }
+}
+
 impl Scout {
     fn new(cx: &Context<impl Waits>, process: Local, range: u32) -> Self {
-        let anchor = cx.id(process);
-        let least = (anchor, cx.address(process));
-        Self { anchor, span: range, lap: Lap::default(), least, range, gifts: 0, alert_for: 0 }
+        let origin = Anchor::new(cx.id(process), cx.address(process));
+        Self { origin, moving: origin, span: 4, range, gifts: 0, alert_for: 0 }
     }
 
     /// Goes once round a cycle that an inquiry has found, to bring it to its least member.
@@ -149,23 +167,22 @@ impl Scouts {
             }
             // No cycle of waits crosses a bridge, and one beyond it has roots of its own.
             let Some(blocked) = blocked.filter(|blocked| blocked.on_cycle) else { return };
-            if id == scout.anchor && scout.lap.length > 0 {
-                let (_, least) = scout.least;
-                return cx.post.send(least.seat, Body::Prove(least.index, scout.lap));
+            let is_back = |anchor: &Anchor| anchor.process == id && anchor.lap.length > 0;
+            if let Some(Anchor { lap, least: (_, least), .. }) =
+                [scout.origin, scout.moving].into_iter().find(is_back)
+            {
+                return cx.post.send(least.seat, Body::Prove(least.index, lap));
             }
             if scout.range == 0 && !cx.allowance.is_left() {
                 return;
             }
-            if scout.lap.length == scout.span {
-                let (span, lap) = (2 * scout.span, Lap::default());
-                scout = Scout { anchor: id, span, lap, least: (id, address), ..scout };
+            if scout.moving.lap.length == scout.span {
+                (scout.moving, scout.span) = (Anchor::new(id, address), 2 * scout.span);
             }
             self.search(process, &blocked).scouted_at = Some(now);
             scout.range = scout.range.saturating_sub(1);
-            scout.lap.add(id, blocked.number);
-            if id < scout.least.0 {
-                scout.least = (id, address);
-            }
+            scout.origin.add(id, address, blocked.number);
+            scout.moving.add(id, address, blocked.number);
             match blocked.peer {
                 Peer::Here(next) => process = next,
                 Peer::There(seat) => return cx.cross(seat, &blocked, Probe::Scout(scout)),
