@@ -8,6 +8,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::{LogTail, RunId};
+use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, Moment, NEVER, SECOND, Time};
 use kahn_shard::{Order, Report, ShardSeed};
@@ -198,6 +199,8 @@ pub enum Input {
     PeerLost(RunId, u32),
     /// This process has kept its shard for seconds without returning.
     Hung(RunId, ProcessId),
+    /// The counters of the machine, which this worker has to itself.
+    Machine(MachineTime),
     /// The worker is to hand its work over, and exit.
     Drain,
 }

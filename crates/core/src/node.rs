@@ -7,6 +7,7 @@ use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, News, Profile, Status, Timings};
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT};
+use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, Time};
 
@@ -50,6 +51,7 @@ pub struct Node {
     /// The links that workers keep to this one, in case it takes the lead.
     standby_links: BTreeSet<Link>,
     status_at: Time,
+    machine: Option<MachineTime>,
     is_leaving: bool,
     actions: VecDeque<Action>,
 }
@@ -80,6 +82,7 @@ impl Node {
             greeted: None,
             standby_links: BTreeSet::new(),
             status_at: 0,
+            machine: None,
             is_leaving: false,
             actions: Default::default(),
         }
@@ -134,6 +137,7 @@ impl Node {
             }
             (Input::Report(run, thread, report), _) => self.worker.take_report(io, run, thread, report),
             (Input::PeerLost(run, peer), _) => self.worker.pass_on(run, News::PeerLost(peer)),
+            (Input::Machine(time), _) => self.machine = Some(time),
             (Input::Hung(run, process), _) => self.worker.pass_on(run, News::Hung(process)),
         }
     }
@@ -219,6 +223,7 @@ impl Node {
             self.status_at = self.io.now + HEARTBEAT;
             messages.push(Control::Status(Status {
                 is_leaving: self.is_leaving,
+                machine: self.machine,
                 ..self.worker.status(self.io.now)
             }));
         }

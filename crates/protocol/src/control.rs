@@ -16,6 +16,7 @@ use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
 use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
 use crate::light::{PartId, PartSummary, Transfer};
+use crate::load::MachineTime;
 use crate::plan::{Contact, WorkerPlan};
 use crate::time::Time;
 use crate::usage::Usage;
@@ -94,6 +95,8 @@ pub struct Status {
     pub resident: u64,
     /// It wants no more runs, and exits once it has none.
     pub is_leaving: bool,
+    /// Its machine's counters, if it has a thread for every core.
+    pub machine: Option<MachineTime>,
     /// How the store treats it.
     pub store: StoreAccess,
     /// Its runs' counters.

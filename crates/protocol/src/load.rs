@@ -33,3 +33,12 @@ pub struct ProcessLoad {
     /// The weight now in its inputs, and in its own ends of channels to other shards.
     pub queued: u64,
 }
+
+/// A whole machine's time since it started, in any unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineTime {
+    /// The part in which it was not idle.
+    pub busy: u64,
+    /// All of it.
+    pub all: u64,
+}

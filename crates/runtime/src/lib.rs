@@ -13,6 +13,7 @@ mod gathering;
 mod inputs;
 mod lane;
 mod links;
+mod machine;
 mod memory;
 mod peers;
 mod requests;

@@ -28,7 +28,7 @@ use crate::lane::Lanes;
 use crate::peers::Peers;
 use crate::upkeep::keep_watch;
 use crate::wire::{self, Greeting};
-use crate::{memory, timings};
+use crate::{machine, memory, timings};
 
 /// Under the 30 s after which service managers commonly kill.
 const TERMINATION_GRACE: Duration = Duration::from_secs(25);
@@ -108,6 +108,7 @@ async fn serve(
     let puts = Arc::new(Puts::new(id, store.clone(), budget.clone()));
     bulk.spawn(accept(listener, holder, puts.clone(), lanes.peers.clone(), inputs.clone()));
 
+    bulk.spawn(machine::report(config.threads, has_runs.clone(), inputs.clone()));
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     tokio::spawn(drain_when_terminated(terminations, inputs.clone()));
     let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));

@@ -1,79 +1,117 @@
-//! Moving processes when the threads' loads are uneven.
+//! Moving processes off a thread or a machine that holds the job up. The rule is the same at every size.
 //!
-//! A move is a rollback to a checkpoint that has just been taken. It is made once the imbalance has cost as
-//! much as the move will: never more than twice as bad as knowing how long the imbalance would last.
+//! A move is a rollback. It is made once the imbalance has cost as much as the move will: never more than twice as
+//! bad as knowing how long the imbalance would last.
 
 use kahn_network::Graph;
-use kahn_network::placement::{bottleneck, place};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::load::Load;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
-use super::checkpoints::Checkpoints;
 use super::gauge::Gauge;
 use super::moves::Move;
-use super::placement::{Placement, contacts};
-use super::roster::{Layout, Roster};
+use super::placement::{LEAST_GAIN, Placement};
+use super::roster::Roster;
+use super::trial::Trial;
 use crate::leader::scope::Scope;
-use crate::plan::reservations;
 
-/// Readings are taken at the longest of these periods, so that they cost the leader under 1% of a core.
+/// Readings are taken at the longest of these periods, so that they cost the leader little.
 const LEAST_PERIOD: Time = 100 * MILLISECOND;
 const PERIOD_PER_ITEM: Time = 4 * MICROSECOND;
 /// While no thread holds the job up.
 const CALM_PERIOD: Time = SECOND;
-/// The least part of the time that a move must save.
-const LEAST_GAIN: f64 = 0.08;
 /// An imbalance that no placement would mend is left alone for this many times the price of a move, unless
 /// it gets worse.
 const RESIGNED_PRICES: f64 = 20.0;
 const LONGEST_RESIGNATION: Time = 60 * SECOND;
 /// What a new run costs beyond the time until it goes: opening connections, and filling queues.
-const LEAST_WARM_UP: Time = 50 * MILLISECOND;
-/// A shorter run is a worse guide to costs than what was known before it.
-const TELLING_RUN: Time = 5 * SECOND;
+const WARM_UP: Time = 50 * MILLISECOND;
 /// Each move doubles what the next must have to gain, up to this many times...
 const MOST_DOUBLINGS: f64 = 8.0;
 /// ...and an even load for this many times the price of a move undoes one doubling.
 const CALM_PRICES: f64 = 4.0;
+/// A move that had to be undone counts as this many more.
+const DOUBLINGS_FOR_HARM: f64 = 3.0;
+/// Slow machines are looked for in windows of this length, since a longer one would hide a change for long.
+const BRIEF: Time = 2 * SECOND;
+
+/// What a job's moves leave for its later runs.
+#[derive(Default)]
+pub(super) struct History {
+    /// How many times recent moves have doubled what the next must gain.
+    doublings: f64,
+    /// The last move, until it is known whether it helped.
+    trial: Option<Trial>,
+}
 
 /// What a run's readings have shown.
 pub(super) struct Balance {
+    history: History,
     gauge: Gauge,
     period: Time,
     read_at: Time,
     /// How long the run took to start, and the last urgent checkpoint to come.
     start_time: Time,
-    wave_time: Time,
-    doublings: f64,
-    imbalance: Option<Imbalance>,
+    checkpoint_time: Time,
+    /// Since when it has wanted a checkpoint.
+    wanted_at: Option<Time>,
+    /// When the checkpoint that a restart would go back to began, if this leader knows.
+    restorable_at: Option<Time>,
+    verdict: Verdict,
+    /// The worker that held the job up by being slow, in the last brief window.
+    slow: Option<usize>,
     /// The evenness that could not be bettered, and until when that is believed.
     resigned: (f64, Time),
 }
 
-struct Imbalance {
-    since: Time,
-    evenness: f64,
-    /// The part of the loss that a move would win back.
-    mendable: f64,
+#[derive(Clone, Copy)]
+enum Verdict {
+    Even,
+    /// `mendable` is the part of the loss that a move would win back.
+    Uneven {
+        since: Time,
+        evenness: f64,
+        mendable: f64,
+    },
+    /// The last move has left the job with this part of its pace.
+    Harmed(f64),
 }
 
 impl Balance {
-    pub fn new(now: Time, placement: &Placement, roster: &Roster, start_time: Time) -> Self {
-        let graph = placement.graph();
+    /// `start_time` is how long the run took to start, unless it is adopted.
+    pub fn new(
+        now: Time,
+        graph: &Graph,
+        roster: &Roster,
+        history: History,
+        start_time: Option<Time>,
+    ) -> Self {
         let items = (graph.processes.len() + graph.channels.len()) as Time;
         let period = LEAST_PERIOD.max(items * PERIOD_PER_ITEM);
         Self {
-            gauge: Gauge::new(now, graph, roster.shards),
+            history,
+            gauge: Gauge::new(roster.shards),
             period,
-            read_at: now + period,
-            start_time: start_time + LEAST_WARM_UP,
-            wave_time: 0,
-            doublings: placement.costs.doublings,
-            imbalance: None,
+            read_at: now,
+            start_time: start_time.unwrap_or(0) + WARM_UP,
+            checkpoint_time: 0,
+            wanted_at: None,
+            restorable_at: start_time.map(|_| now),
+            verdict: Verdict::Even,
+            slow: None,
             resigned: (1.0, 0),
         }
+    }
+
+    /// A trial goes on only in the run that its move began.
+    pub fn into_history(self, is_moving: bool) -> History {
+        History { trial: self.history.trial.filter(|_| is_moving), ..self.history }
+    }
+
+    /// The weight in each process's queues.
+    pub fn queued(&self) -> impl Iterator<Item = u64> {
+        self.gauge.latest().processes.iter().map(|load| load.queued)
     }
 
     /// The time that a move loses, at the pace that follows it.
@@ -82,33 +120,11 @@ impl Balance {
     }
 
     /// Whether the imbalance will have paid for a move by then.
-    fn is_worth_moving(&self, then: Time, replay: Time, doublings: f64) -> bool {
-        self.imbalance.as_ref().is_some_and(|&Imbalance { since, evenness, mendable }| {
-            let gain = (1.0 - evenness) * mendable;
-            self.gauge.recent().span() > 0
-                && gain * (then - since) as f64 >= self.price(replay, gain) * doublings.exp2()
-        })
-    }
-
-    /// Returns whether the load is even enough.
-    fn judge(&mut self, now: Time, threads: u32) -> bool {
-        let evenness = self.gauge.recent().evenness(threads);
-        self.read_at = now + if evenness.is_some() { self.period } else { self.period.max(CALM_PERIOD) };
-        let tolerated = if now < self.resigned.1 { self.resigned.0 } else { 1.0 };
-        match (evenness.filter(|&evenness| evenness < tolerated * (1.0 - LEAST_GAIN)), &mut self.imbalance) {
-            (None, imbalance) => *imbalance = None,
-            (Some(evenness), Some(imbalance)) => imbalance.evenness = evenness,
-            (Some(evenness), None) => {
-                self.imbalance = Some(Imbalance { since: now, evenness, mendable: 1.0 });
-                self.gauge.forget();
-            }
-        }
-        self.imbalance.is_none()
-    }
-
-    /// The weight in each process's queues.
-    pub fn queued(&self) -> impl Iterator<Item = u64> {
-        self.gauge.latest.processes.iter().map(|load| load.queued)
+    fn is_worth_moving(&self, then: Time, replay: Time) -> bool {
+        let Verdict::Uneven { since, evenness, mendable } = self.verdict else { return false };
+        let gain = (1.0 - evenness) * mendable;
+        self.gauge.recent().is_telling()
+            && gain * (then - since) as f64 >= self.price(replay, gain) * self.history.doublings.exp2()
     }
 
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
@@ -117,40 +133,125 @@ impl Balance {
         }
     }
 
-    pub fn note_checkpoint(&mut self, since_urged: Option<Time>) {
-        self.wave_time = since_urged.unwrap_or(self.wave_time);
+    /// Whether a move waits for a checkpoint.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.wanted_at.is_some()
     }
 
-    pub fn take_load(&mut self, scope: &Scope, checkpoints: &mut Checkpoints, load: Load) {
-        let now = scope.io.now;
+    /// Returns whether that completes a reading.
+    pub fn take_load(&mut self, scope: &Scope, roster: &Roster, load: Load) -> bool {
+        let (now, before) = (scope.io.now, self.gauge.latest().at);
         // A job whose checkpoints take long has long cycles, which a window must span.
-        let wave_time = self.wave_time.max(checkpoints.urged_at.map_or(0, |urged_at| now - urged_at));
-        let before = self.gauge.latest.at;
-        if !self.gauge.take(load, wave_time.max(2 * self.period)) {
+        let cycle = self.checkpoint_time.max(self.wanted_at.map_or(0, |at| now - at));
+        let members = || {
+            roster.layout.workers.iter().map(|worker| scope.members.find(worker.id).map(|(_, member)| member))
+        };
+        let machines = || members().map(|member| member?.status.machine).collect();
+        if !self.gauge.take(load, machines, cycle.max(2 * self.period)) {
+            return false;
+        }
+        self.judge(now, members().flatten().map(|member| member.profile.threads).sum());
+        // The longer a reading takes to come in, the more it costs.
+        let period = self.period.max(4 * (now - self.gauge.latest().at));
+        let is_calm = self.gauge.recent().span() > 0 && self.gauge.recent().holdup().is_none();
+        self.read_at = now + if is_calm { period.max(CALM_PERIOD) } else { period };
+        match self.verdict {
+            Verdict::Even if before > 0 => {
+                let calm = (self.gauge.latest().at - before) as f64
+                    / (CALM_PRICES * self.price(self.checkpoint_time, 0.0));
+                self.history.doublings = (self.history.doublings - calm).max(0.0);
+            }
+            Verdict::Even => {}
+            Verdict::Uneven { .. }
+                if !self.is_worth_moving(now + self.checkpoint_time, self.checkpoint_time) => {}
+            Verdict::Uneven { .. } | Verdict::Harmed(_) => _ = self.wanted_at.get_or_insert(now),
+        }
+        true
+    }
+
+    fn judge(&mut self, now: Time, threads: u32) {
+        if matches!(self.verdict, Verdict::Harmed(_)) {
             return;
         }
-        let members = scope.job.workers.iter().filter_map(|worker| scope.members.find(worker.id));
-        let threads = members.map(|(_, member)| member.profile.threads).sum();
-        if self.judge(now, threads) {
-            let calm =
-                (self.gauge.latest.at - before) as f64 / (CALM_PRICES * self.price(self.wave_time, 0.0));
-            self.doublings = (self.doublings - calm).max(0.0);
-        } else if self.is_worth_moving(now + self.wave_time, self.wave_time, self.doublings) {
-            checkpoints.urge(now);
+        let whole = self.gauge.whole();
+        if let Some(trial) = self.history.trial.as_ref().filter(|trial| whole.span() >= trial.span) {
+            match trial.harm(&whole) {
+                Some(pace) => return self.verdict = Verdict::Harmed(pace),
+                None => self.history.trial = None,
+            }
         }
+        tracing::trace!("the busiest worker and its load: {:.2?}", self.gauge.recent().busiest());
+        let tolerated = if now < self.resigned.1 { self.resigned.0 } else { 1.0 };
+        let evenness = self.gauge.recent().evenness(threads);
+        self.verdict =
+            match (evenness.filter(|&evenness| evenness < tolerated * (1.0 - LEAST_GAIN)), self.verdict) {
+                (None, _) => Verdict::Even,
+                (Some(evenness), Verdict::Uneven { since, mendable, .. }) => {
+                    Verdict::Uneven { since, evenness, mendable }
+                }
+                (Some(evenness), _) => {
+                    self.gauge.forget();
+                    Verdict::Uneven { since: now, evenness, mendable: 1.0 }
+                }
+            };
     }
 
-    /// Keeps what a run that is ending has shown, for the next.
-    pub fn hand_on(self, scope: &Scope, roster: &Roster, placement: &mut Placement) {
-        placement.costs.doublings = self.doublings;
-        let window = self.gauge.whole();
-        if placement.wish.is_none() && window.span() >= TELLING_RUN {
-            placement.learn(scope, &roster.layout, &window);
+    /// A checkpoint that began at this time has been committed, so a restart loses least now.
+    pub fn after_checkpoint(
+        &mut self,
+        scope: &Scope,
+        roster: &Roster,
+        placement: &mut Placement,
+        pieces: &[PieceEntry],
+        began: Time,
+    ) -> Option<Move> {
+        let now = scope.io.now;
+        self.checkpoint_time = self.wanted_at.take().map_or(self.checkpoint_time, |at| now - at);
+        self.restorable_at = Some(began);
+        if let Verdict::Harmed(pace) = self.verdict {
+            self.verdict = Verdict::Even;
+            self.history.doublings = (self.history.doublings + DOUBLINGS_FOR_HARM).min(MOST_DOUBLINGS);
+            placement.forget_costs();
+            let layout = self
+                .history
+                .trial
+                .take()
+                .map(|trial| trial.layout)
+                .filter(|layout| placement.fits(scope, layout, pieces))?;
+            let cause = format!("the last move left it with {:.0}% of its pace, and is undone", 100.0 * pace);
+            return Some(Move { cause, layout: Some(layout) });
         }
+        self.consider(scope, roster, placement, pieces, now - began)
     }
 
-    /// Moves the processes if that is worth it, now that a checkpoint has taken this long.
-    pub fn consider_moving(
+    /// A slow machine holds up the checkpoint too. So once waiting for that costs more than the replay will, a move
+    /// off it goes back to the last one.
+    pub fn after_reading(
+        &mut self,
+        scope: &Scope,
+        roster: &Roster,
+        placement: &mut Placement,
+        pieces: &[PieceEntry],
+    ) -> Option<Move> {
+        let (now, window) = (scope.io.now, self.gauge.take_brief(BRIEF)?);
+        let slow =
+            window.holdup().filter(|&worker| placement.has_slowed(scope, &roster.layout, &window, worker));
+        if std::mem::replace(&mut self.slow, slow).is_none() && slow.is_some() {
+            if window.span() < self.gauge.recent().span() {
+                self.gauge.keep_only(&window);
+            }
+            if let Verdict::Uneven { since, mendable, .. } = &mut self.verdict {
+                (*since, *mendable) = ((now - window.span()).max(*since), 1.0);
+            }
+            self.resigned.1 = 0;
+            return None;
+        }
+        // What little has been done since it slowed doesn't count, or waiting would only raise the price.
+        let (Some(_), Verdict::Uneven { since, .. }) = (slow, self.verdict) else { return None };
+        self.consider(scope, roster, placement, pieces, since.saturating_sub(self.restorable_at?))
+    }
+
+    fn consider(
         &mut self,
         scope: &Scope,
         roster: &Roster,
@@ -158,54 +259,33 @@ impl Balance {
         pieces: &[PieceEntry],
         replay: Time,
     ) -> Option<Move> {
-        let (now, doublings) = (scope.io.now, self.doublings);
-        if !self.is_worth_moving(now, replay, doublings) {
+        let (now, window) = (scope.io.now, self.gauge.recent());
+        let (Verdict::Uneven { since, evenness, .. }, true) =
+            (self.verdict, self.is_worth_moving(now, replay))
+        else {
+            return None;
+        };
+        placement.learn(scope, &roster.layout, &window);
+        let better = placement.improve(scope, &roster.layout, &window, pieces);
+        let gain = better.as_ref().map_or(0.0, |(_, gain)| *gain);
+        tracing::debug!("evenness is {evenness:.2}, and a move would save {gain:.2}; {replay} ns of replay");
+        self.verdict = Verdict::Uneven { since, evenness, mendable: (gain / (1.0 - evenness)).min(1.0) };
+        let Some((layout, _)) = better else {
+            let resignation = LONGEST_RESIGNATION.min((RESIGNED_PRICES * self.price(replay, 0.0)) as Time);
+            (self.verdict, self.resigned) = (Verdict::Even, (evenness, now + resignation));
+            return None;
+        };
+        if !self.is_worth_moving(now, replay) {
             return None;
         }
-        let window = self.gauge.recent();
-        placement.learn(scope, &roster.layout, &window);
-        let chosen = placement.choose(scope, Placement::candidates(scope, false));
-        let (graph, hosts, workers) = (placement.graph(), placement.hosts(scope, &chosen), contacts(&chosen));
-        // A move must never be what runs a job out of memory, nor read a large backlog back from the store.
-        let mut restored = vec![0; roster.layout.workers.len()];
-        for piece in pieces {
-            restored[roster.index_of(piece.process)] +=
-                piece.tokens.as_ref().map_or(0, |tokens| tokens.weight);
+        self.history.doublings = (self.history.doublings + 1.0).min(MOST_DOUBLINGS);
+        self.history.trial = Some(Trial::new(roster.layout.clone(), &window));
+        let mut cause = format!("the mean thread was {:.0}% as busy as the busiest", 100.0 * evenness);
+        let busiest = window.holdup().map(|worker| roster.layout.workers[worker]);
+        if let Some(worker) = busiest.filter(|worker| placement.costs.is_slow(worker.id, now)) {
+            let speed = 100.0 * placement.costs.speed(worker.id, now);
+            cause += &format!(", and worker {} had {speed:.0}% of the usual speed", worker.address);
         }
-        let most_restored = restored.into_iter().max().unwrap_or(0);
-        let is_roomy = chosen.iter().all(|(_, member)| {
-            member.status.room >= member.profile.memory / 4 && most_restored <= member.profile.memory / 16
-        });
-        let mut memory = reservations(graph, true);
-        memory
-            .iter_mut()
-            .enumerate()
-            .for_each(|(index, bytes)| *bytes += window.process(index).queued / 2 * 3);
-        let seats =
-            (is_roomy && workers.starts_with(&roster.layout.workers)).then(|| place(graph, &memory, &hosts));
-        let seats = seats.and_then(Result::ok);
-        let gain = seats.as_ref().map_or(0.0, |seats| {
-            1.0 - bottleneck(graph, seats, &hosts) / bottleneck(graph, &roster.layout.seats, &hosts)
-        });
-        let layout = seats.filter(|_| gain >= LEAST_GAIN).map(|seats| Layout { workers, seats });
-
-        let imbalance = self.imbalance.as_mut()?;
-        let evenness = imbalance.evenness;
-        tracing::debug!("evenness is {evenness:.2}, and a move would save {gain:.2}; {replay} ns of replay");
-        imbalance.mendable = (gain / (1.0 - evenness)).min(1.0);
-        match layout.filter(|layout| placement.fits(scope, layout, pieces)) {
-            None => {
-                let resignation =
-                    LONGEST_RESIGNATION.min((RESIGNED_PRICES * self.price(replay, 0.0)) as Time);
-                (self.imbalance, self.resigned) = (None, (evenness, now + resignation));
-                None
-            }
-            Some(layout) if self.is_worth_moving(now, replay, doublings) => {
-                self.doublings = (doublings + 1.0).min(MOST_DOUBLINGS);
-                let cause = format!("the mean thread was {:.0}% as busy as the busiest", 100.0 * evenness);
-                Some(Move { cause, layout: Some(layout) })
-            }
-            Some(_) => None,
-        }
+        Some(Move { cause, layout: Some(layout) })
     }
 }

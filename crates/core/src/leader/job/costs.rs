@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use kahn_network::placement::{Host, Seat};
 use kahn_network::{ChannelId, Graph, GraphProcess};
 use kahn_protocol::ledger::WorkerId;
-use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, SECOND, Time};
 
 use super::gauge::Window;
@@ -17,10 +16,19 @@ const DECLARED_PART: f64 = 0.03;
 const STEADY_FIRING: Time = 50 * MICROSECOND;
 /// Like processes on fewer workers give no majority.
 const FEWEST_WITNESSES: usize = 3;
-/// A worker whose speed is this near to what was expected is taken to have that.
+/// A worker whose speed is this near to what was expected is taken to have that. Short firings must show more.
 const SAME_SPEED: std::ops::Range<f64> = 0.9..1.11;
+const SLOW_AT_SHORT_FIRINGS: f64 = 0.5;
+/// A worker with less of its expected speed is replaced, if there is a spare.
+pub(super) const SLOW: f64 = 0.7;
+const LEAST_SPEED: f64 = 0.05;
+/// A speed is forgotten after this long, since a worker that is left idle cannot show that it has recovered.
+const SPEED_MEMORY: Time = 600 * SECOND;
 /// What a byte of a token may add to a firing by being in another core's cache.
 const SECONDS_PER_COLD_BYTE: f64 = 0.1e-9;
+/// With fewer bytes a second to and from other workers, a machine's time says nothing of what they cost.
+const TELLING_TRAFFIC: f64 = 2e6;
+const TELLING_LOAD: f64 = 0.1;
 
 /// What the leader has learnt of a job's costs.
 pub(super) struct Costs {
@@ -28,10 +36,18 @@ pub(super) struct Costs {
     declared_traffic: Vec<f64>,
     /// By process. Those of one kind, declared cost and size of tokens should take the same time over a firing.
     likeness: Vec<u32>,
-    /// Workers' speeds, over what their timings promise.
-    corrections: BTreeMap<WorkerId, f64>,
-    /// How many times recent moves have doubled what the next must gain.
-    pub doublings: f64,
+    /// Workers' speeds, over what their timings promise, and when each was measured.
+    speeds: BTreeMap<WorkerId, (f64, Time)>,
+    /// As in a [`Host`], once it is measured.
+    crossing: Option<f64>,
+}
+
+/// A worker of a run.
+pub(super) struct Machine {
+    pub id: WorkerId,
+    pub threads: u32,
+    /// What its timings promise.
+    pub speed: f64,
 }
 
 fn ports(process: &GraphProcess) -> impl Iterator<Item = ChannelId> {
@@ -50,37 +66,62 @@ impl Costs {
             declared_costs: graph.processes.iter().map(|process| process.cost).collect(),
             declared_traffic: graph.channels.iter().map(|channel| channel.traffic).collect(),
             likeness: likeness.collect(),
-            corrections: BTreeMap::new(),
-            doublings: 0.0,
+            speeds: BTreeMap::new(),
+            crossing: None,
         }
     }
 
     /// Corrects what a worker was expected to offer.
-    pub fn host(&self, worker: WorkerId, expected: Host) -> Host {
-        Host { speed: expected.speed * self.correction(worker), ..expected }
+    pub fn host(&self, worker: WorkerId, expected: Host, now: Time) -> Host {
+        let crossing = self.crossing.map_or(expected.crossing, |measured| measured.max(expected.crossing));
+        Host { speed: expected.speed * self.speed(worker, now), crossing, ..expected }
     }
 
-    pub fn is_slow(&self, worker: WorkerId) -> bool {
-        self.correction(worker) < 1.0
+    /// The part of its expected speed that a worker has.
+    pub fn speed(&self, worker: WorkerId, now: Time) -> f64 {
+        self.speeds.get(&worker).filter(|(_, at)| now < at + SPEED_MEMORY).map_or(1.0, |(speed, _)| *speed)
     }
 
-    fn correction(&self, worker: WorkerId) -> f64 {
-        self.corrections.get(&worker).copied().unwrap_or(1.0)
+    pub fn is_slow(&self, worker: WorkerId, now: Time) -> bool {
+        self.speed(worker, now) < SLOW
     }
 
-    /// Gives the graph the costs and the traffic of a window. The run's workers come with their expected speeds.
-    pub fn learn(&mut self, graph: &mut Graph, window: &Window, seats: &[Seat], workers: &[(Contact, f64)]) {
-        let corrections = self.corrections_in(window, seats, workers);
+    /// Goes back to what was declared.
+    pub fn forget(&mut self, graph: &mut Graph) {
+        graph.processes.iter_mut().zip(&self.declared_costs).for_each(|(process, &cost)| process.cost = cost);
+        graph
+            .channels
+            .iter_mut()
+            .zip(&self.declared_traffic)
+            .for_each(|(channel, &traffic)| channel.traffic = traffic);
+        self.speeds.clear();
+    }
+
+    /// Gives the graph the costs and the traffic of a window.
+    pub fn learn(
+        &mut self,
+        now: Time,
+        graph: &mut Graph,
+        window: &Window,
+        seats: &[Seat],
+        workers: &[Machine],
+    ) {
+        let speeds = self.speeds_in(window, seats, workers);
         let cost = |(index, seat): (usize, &Seat)| {
             let worker = seat.worker as usize;
             let busy = window.process(index).nanoseconds as f64 / SECOND as f64 / window.seconds();
-            busy * workers[worker].1 * corrections[worker]
+            busy * workers[worker].speed * speeds[worker].unwrap_or(self.speed(workers[worker].id, now))
         };
         let mut costs: Vec<f64> = seats.iter().enumerate().map(cost).collect();
         self.leave_out_caches(&mut costs, graph, window);
         let (measured, declared) = (costs.iter().sum::<f64>(), self.declared_costs.iter().sum::<f64>());
         if measured == 0.0 {
             return;
+        }
+        let machines = self.learn_machines(graph, window, seats, workers, &costs);
+        for ((worker, by_firings), by_machine) in workers.iter().zip(speeds).zip(machines) {
+            self.speeds
+                .extend(by_machine.or(by_firings).map(|speed| (worker.id, (speed.max(LEAST_SPEED), now))));
         }
         let scale = if declared > 0.0 { DECLARED_PART * measured / declared } else { 0.0 };
         for ((process, cost), declared) in graph.processes.iter_mut().zip(costs).zip(&self.declared_costs) {
@@ -90,7 +131,51 @@ impl Costs {
         {
             channel.traffic = window.written(index) as f64 / window.seconds() + scale * declared;
         }
-        self.corrections = workers.iter().map(|(contact, _)| contact.id).zip(corrections).collect();
+    }
+
+    /// What a machine spends outside its firings is put down to its bytes, at the median machine's price. Returns
+    /// the speed of each whose whole time is known: what its work should take, over what it took.
+    fn learn_machines(
+        &mut self,
+        graph: &Graph,
+        window: &Window,
+        seats: &[Seat],
+        workers: &[Machine],
+        costs: &[f64],
+    ) -> Vec<Option<f64>> {
+        let (mut work, mut bytes) = (vec![0.0; workers.len()], vec![0.0; workers.len()]);
+        seats.iter().zip(costs).for_each(|(seat, cost)| work[seat.worker as usize] += cost);
+        for (index, channel) in graph.channels.iter().enumerate() {
+            let ends =
+                [channel.writer, channel.reader].map(|process| seats[process as usize].worker as usize);
+            if ends[0] != ends[1] {
+                ends.into_iter()
+                    .for_each(|end| bytes[end] += window.written(index) as f64 / window.seconds());
+            }
+        }
+        let taken = |worker: usize| {
+            Some(window.machine(worker)? * f64::from(workers[worker].threads) * workers[worker].speed)
+        };
+        let telling = (0..workers.len()).filter(|&worker| bytes[worker] >= TELLING_TRAFFIC);
+        let prices: Vec<f64> = telling
+            .filter_map(|worker| Some((taken(worker)? - work[worker]).max(0.0) / bytes[worker]))
+            .collect();
+        if prices.len() >= FEWEST_WITNESSES {
+            self.crossing = Some(median(prices));
+        }
+        let due = |worker: usize| work[worker] + bytes[worker] * self.crossing.unwrap_or(0.0);
+        // A machine that is mostly idle has overheads, but no speed to measure.
+        let is_telling = |worker: usize| {
+            work[worker] > 0.0 && window.machine(worker).is_some_and(|busy| busy >= TELLING_LOAD)
+        };
+        let ratios: Vec<_> = (0..workers.len())
+            .map(|worker| Some(due(worker) / taken(worker).filter(|_| is_telling(worker))?))
+            .collect();
+        let known: Vec<f64> = ratios.iter().flatten().copied().collect();
+        let Some(usual) = (known.len() >= FEWEST_WITNESSES).then(|| median(known)) else {
+            return vec![None; workers.len()];
+        };
+        ratios.into_iter().map(|ratio| Some(rounded(ratio? / usual))).collect()
     }
 
     /// Brings each short firing's cost towards that of its like, as far as cache misses could explain the gap.
@@ -113,47 +198,64 @@ impl Costs {
         }
     }
 
-    /// Compares the time that each worker took over long firings with what like ones took elsewhere.
-    fn corrections_in(&self, window: &Window, seats: &[Seat], workers: &[(Contact, f64)]) -> Vec<f64> {
+    /// Compares the time that each worker took over its firings with what like ones took elsewhere. Short firings
+    /// count only for the worker that holds the job up: they are longer wherever bursts are short.
+    pub fn speeds_in(&self, window: &Window, seats: &[Seat], workers: &[Machine]) -> Vec<Option<f64>> {
         let mut sums = BTreeMap::<u32, BTreeMap<usize, (f64, f64)>>::new();
         let mut all = vec![0.0; workers.len()];
         for (index, seat) in seats.iter().enumerate() {
             let (load, worker) = (window.process(index), seat.worker as usize);
-            let work = load.nanoseconds as f64 * workers[worker].1;
+            let work = load.nanoseconds as f64 * workers[worker].speed;
             all[worker] += work;
-            if load.firings > 0 && load.nanoseconds >= load.firings * STEADY_FIRING {
+            if load.firings > 0 {
                 let sum = sums.entry(self.likeness[index]).or_default().entry(worker).or_default();
                 *sum = (sum.0 + load.firings as f64, sum.1 + work);
             }
         }
-        let (mut usual, mut taken) = (vec![0.0; workers.len()], vec![0.0; workers.len()]);
+        // By worker, for long firings and for all: the usual time, and the time taken.
+        let mut times = vec![[(0.0, 0.0); 2]; workers.len()];
         for alike in sums.values().filter(|alike| alike.len() >= FEWEST_WITNESSES) {
             let each = median(alike.values().map(|(firings, work)| work / firings).collect());
             for (&worker, (firings, work)) in alike {
-                usual[worker] += firings * each;
-                taken[worker] += work;
+                for (usual, taken) in &mut times[worker][usize::from(each < STEADY_FIRING as f64)..] {
+                    (*usual, *taken) = (*usual + firings * each, *taken + work);
+                }
             }
         }
-        let correction = |worker: usize| {
-            let ratio = usual[worker] / taken[worker];
-            if taken[worker] > all[worker] / 2.0 && !SAME_SPEED.contains(&ratio) { ratio } else { 1.0 }
+        let holdup = window.holdup();
+        let speed = |worker: usize| {
+            let [long, any] =
+                times[worker].map(|(usual, taken)| (taken > all[worker] / 2.0).then(|| usual / taken));
+            let any =
+                any.map(
+                    |ratio| if ratio < SLOW_AT_SHORT_FIRINGS && holdup == Some(worker) { ratio } else { 1.0 },
+                );
+            long.map(rounded).or(any.filter(|&ratio| ratio < 1.0 || holdup == Some(worker)))
         };
-        (0..workers.len()).map(correction).collect()
+        (0..workers.len()).map(speed).collect()
     }
+}
+
+fn rounded(speed: f64) -> f64 {
+    if SAME_SPEED.contains(&speed) { 1.0 } else { speed }
 }
 
 #[cfg(test)]
 mod tests {
     use kahn_network::GraphChannel;
     use kahn_process::engine::TokenSizes;
-    use kahn_protocol::load::{Load, ProcessLoad};
+    use kahn_protocol::load::{Load, MachineTime, ProcessLoad};
 
     use super::super::gauge::Gauge;
     use super::*;
 
-    /// The costs and the speeds that are learnt from like processes, each on its own worker for a second.
-    /// Each writes so many bytes to itself.
-    fn learnt(firings_and_milliseconds: [(u64, Time); 4], bytes: u64) -> ([f64; 4], [f64; 4]) {
+    /// What is learnt from like processes, each on its own worker for a second. Each writes so many bytes to the next,
+    /// and its machine may be known to have been busy for some milliseconds.
+    fn learn(
+        firings_and_milliseconds: [(u64, Time); 4],
+        bytes: u64,
+        machines: [Option<u64>; 4],
+    ) -> (Graph, Costs) {
         let process = GraphProcess {
             name: String::new(),
             kind: String::new(),
@@ -171,7 +273,7 @@ mod tests {
         let channel = |id| GraphChannel {
             writer: id,
             writer_port: 0,
-            reader: id,
+            reader: (id + 1) % 4,
             reader_port: 0,
             capacity: None,
             initial: vec![],
@@ -184,27 +286,45 @@ mod tests {
         };
         let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
         let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };
-        let (mut costs, mut gauge) = (Costs::new(&graph), Gauge::new(0, &graph, 4));
-        let places = [0, 1, 2, 3].map(|worker| Seat { worker, thread: 0 });
-        gauge.begin(SECOND, &graph);
-        for (seat, (firings, milliseconds)) in places.into_iter().zip(firings_and_milliseconds) {
-            let busy = milliseconds * SECOND / 1000;
-            let processes = vec![(seat.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
-            gauge.take(
-                Load {
-                    seat,
-                    elapsed: SECOND,
-                    busy,
-                    is_late: None,
-                    processes,
-                    written: vec![(seat.worker, bytes)],
-                },
-                SECOND,
-            );
+        let (mut costs, mut gauge) = (Costs::new(&graph), Gauge::new(4));
+        let seats = [0, 1, 2, 3].map(|worker| Seat { worker, thread: 0 });
+        for seconds in [0, 1] {
+            gauge.begin(seconds * SECOND, &graph);
+            for (seat, (firings, milliseconds)) in seats.into_iter().zip(firings_and_milliseconds) {
+                let (firings, busy) = (seconds * firings, seconds * milliseconds * SECOND / 1000);
+                let processes = vec![(seat.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
+                let written = vec![(seat.worker, seconds * bytes)];
+                let load = Load { seat, elapsed: seconds * SECOND, busy, is_late: None, processes, written };
+                let time =
+                    |busy: Option<u64>| Some(MachineTime { busy: seconds * busy?, all: seconds * 1000 });
+                gauge.take(load, || machines.map(time).into(), SECOND);
+            }
         }
-        let workers = [0, 1, 2, 3].map(|id| (Contact { id, address: ([127, 0, 0, 1], 0).into() }, 1.0));
-        costs.learn(&mut graph, &gauge.whole(), &places, &workers);
-        ([0, 1, 2, 3].map(|index| graph.processes[index].cost), [0, 1, 2, 3].map(|id| costs.correction(id)))
+        let workers = [0, 1, 2, 3].map(|id| Machine { id, threads: 1, speed: 1.0 });
+        costs.learn(0, &mut graph, &gauge.whole(), &seats, &workers);
+        (graph, costs)
+    }
+
+    /// The processes' costs, and the workers' speeds.
+    fn learnt(firings_and_milliseconds: [(u64, Time); 4], bytes: u64) -> ([f64; 4], [f64; 4]) {
+        let (graph, costs) = learn(firings_and_milliseconds, bytes, [None; 4]);
+        ([0, 1, 2, 3].map(|index| graph.processes[index].cost), [0, 1, 2, 3].map(|id| costs.speed(id, 0)))
+    }
+
+    #[test]
+    fn a_machines_time_outside_firings_prices_bytes_and_its_excess_is_its_own() {
+        let (_, costs) = learn([(10, 250); 4], 10_000_000, [450, 450, 450, 900].map(Some));
+        let hosts = [0, 3].map(|id| costs.host(id, Host::new(1, 0, 1.0), 0));
+        assert_eq!(
+            hosts.map(|host| [host.crossing * 1e9, host.speed * 100.0].map(f64::round)),
+            [[10.0, 100.0], [10.0, 50.0]]
+        );
+    }
+
+    #[test]
+    fn short_firings_show_only_a_very_slow_worker() {
+        let usual = (100_000, 200);
+        assert_eq!(learnt([usual, usual, (100_000, 600), (100_000, 800)], 0).1, [1.0, 1.0, 1.0, 0.25]);
     }
 
     #[test]
@@ -217,7 +337,7 @@ mod tests {
     #[test]
     fn a_short_firing_is_forgiven_only_what_cache_misses_explain() {
         let usual = (100_000, 250);
-        let (costs, _) = learnt([usual, usual, (100_000, 300), (100_000, 900)], 1_000_000_000);
-        assert_eq!(costs.map(|cost| (cost * 1e3).round()), [250.0, 250.0, 250.0, 800.0]);
+        let (costs, _) = learnt([usual, usual, (100_000, 300), (100_000, 700)], 1_000_000_000);
+        assert_eq!(costs.map(|cost| (cost * 1e3).round()), [250.0, 250.0, 250.0, 600.0]);
     }
 }

@@ -20,6 +20,7 @@ mod roster;
 mod run;
 mod speeds;
 mod store_waits;
+mod trial;
 
 use std::collections::BTreeSet;
 
@@ -34,6 +35,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use kahn_protocol::usage::Usage;
 
 use self::adoption::{Adopted, Adoption};
+use self::balance::History;
 use self::checkpoints::Complete;
 use self::cleanup::Cleanup;
 use self::lifecycle::{Interruption, Lifecycle, Wait};
@@ -88,6 +90,8 @@ pub(super) struct Job {
     placement: Option<Placement>,
     manifests: Manifests,
     cleanup: Cleanup,
+    /// Between runs, what the last one has left for balancing.
+    moves: History,
     audit: Option<Audit>,
     /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
     deadlocks: BTreeSet<BTreeSet<ProcessId>>,
@@ -106,6 +110,7 @@ impl Job {
             placement: None,
             manifests: Manifests::default(),
             cleanup: Cleanup::default(),
+            moves: History::default(),
             audit: None,
             deadlocks: BTreeSet::new(),
             last_usage: Usage::default(),
@@ -288,13 +293,13 @@ impl Job {
                 let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
                 self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, objects);
                 // A restart loses least now.
-                let (now, urged_at) = (scope.io.now, run.checkpoints.urged_at.take());
-                let (roster, replay) = (&run.roster, now - run.checkpoints.began);
-                let balance = run.balance.as_mut().expect("the run has started");
-                balance.note_checkpoint(urged_at.map(|at| now - at));
+                run.checkpoints.urged_at = None;
+                let (roster, began) = (&run.roster, run.checkpoints.began);
+                let (balance, replay) =
+                    (run.balance.as_mut().expect("the run has started"), scope.io.now - began);
                 let planned = moves::for_leaver(scope, roster)
                     .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
-                    .or_else(|| balance.consider_moving(scope, roster, placement, pieces, replay));
+                    .or_else(|| balance.after_checkpoint(scope, roster, placement, pieces, began));
                 self.make_move(scope, planned);
             }
             (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
@@ -353,7 +358,7 @@ impl Job {
                 tracing::info!("the run of {} is adopted", scope.name);
                 placement.last = Some(roster.layout.clone());
                 let mut run = Run::new(scope, roster);
-                run.start(scope, placement, age);
+                run.start(scope, placement, History::default(), age);
                 run.adopt(scope, &assignment);
                 self.state = State::Placed(run.into());
                 self.lifecycle.note_placed();
@@ -452,7 +457,7 @@ impl Job {
         match outcome {
             Outcome::Ready => {
                 run.findings.known_deadlocks = self.deadlocks.clone();
-                run.start(scope, placement, None);
+                run.start(scope, placement, std::mem::take(&mut self.moves), None);
                 if self.audit.is_none() {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
@@ -462,6 +467,16 @@ impl Job {
                 self.manifests.note_complete((checkpoint.run, checkpoint.wave), pieces);
                 let then = OnCommit::FollowCheckpoint(objects);
                 run.changes.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(then));
+            }
+            Outcome::Reading => {
+                let (Some(balance), Some(pieces)) = (&mut run.balance, self.manifests.pieces()) else {
+                    return;
+                };
+                if balance.wants_checkpoint() {
+                    run.checkpoints.urge(now);
+                }
+                let planned = balance.after_reading(scope, &run.roster, placement, pieces);
+                self.make_move(scope, planned);
             }
             Outcome::SourceEnded(source) => _ = self.cleanup.ended_sources.insert(source),
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
@@ -544,11 +559,9 @@ impl Job {
 
     /// Once the new run is in the log the old one can commit nothing, so what it starts from is settled.
     fn begin(&mut self, scope: &mut Scope) {
-        let ended = self.leave_state(State::Beginning);
-        if let (Some(run), Some(placement)) = (ended, &mut self.placement)
-            && let Some(balance) = run.balance
-        {
-            balance.hand_on(scope, &run.roster, placement);
+        if let Some(balance) = self.leave_state(State::Beginning).and_then(|run| run.balance) {
+            self.moves = balance
+                .into_history(self.placement.as_ref().is_some_and(|placement| placement.wish.is_some()));
         }
         self.cleanup.ended_sources.clear();
         self.run = scope.commits.new_run();

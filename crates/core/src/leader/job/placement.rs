@@ -14,7 +14,7 @@ use kahn_protocol::ledger::JobState;
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
-use super::costs::Costs;
+use super::costs::{Costs, Machine, SLOW};
 use super::gauge::Window;
 use super::lifecycle::Wait;
 use super::light::Whole;
@@ -27,7 +27,9 @@ use crate::leader::scope::Scope;
 use crate::plan::{Planner, Unfit, reservations};
 
 /// Processes stay unless the busiest thread would have this much more to do than with new places.
-pub(super) const STAYING_ALLOWANCE: f64 = 1.15;
+const STAYING_ALLOWANCE: f64 = 1.15;
+/// The least part of the time that a move must save.
+pub(super) const LEAST_GAIN: f64 = 0.08;
 /// A job that could not be placed is tried again this often, and whenever workers or memory come.
 const RETRY: Time = SECOND;
 /// If most of a job's workers go at once, they get this long to come back.
@@ -107,7 +109,7 @@ impl Placement {
     }
 
     /// Of these, the workers that a run would get now: those it had, then the least loaded and the fastest. The
-    /// leader and its standby come last.
+    /// leader and its standby come after those, and workers that have proved slow come last.
     pub fn choose<'a>(&self, scope: &Scope, mut chosen: Chosen<'a>) -> Chosen<'a> {
         let before = self.last.as_ref().map_or(&scope.job.workers, |last| &last.workers);
         let before: BTreeMap<Contact, usize> = before.iter().copied().zip(0..).collect();
@@ -117,17 +119,12 @@ impl Placement {
         let standby = scope.members.standby();
         chosen.sort_by_cached_key(|&(link, member)| {
             let (load, is_slow) =
-                (member.other_runs(scope.run).count(), self.costs.is_slow(member.contact().id));
-            (
-                index(member),
-                is_slow,
-                load,
-                link == Link::Own,
-                standby == Some(member.contact()),
-                speeds[&link],
-            )
+                (member.other_runs(scope.run).count(), self.costs.is_slow(member.contact().id, scope.io.now));
+            let rank = if is_slow { usize::MAX } else { index(member) };
+            (rank, is_slow, load, link == Link::Own, standby == Some(member.contact()), speeds[&link])
         });
         chosen.truncate(scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize));
+        chosen.sort_by_key(|(_, member)| index(member));
         // The last fill the places of those that have gone, so that the others keep theirs.
         for at in 0..chosen.len().min(before.len()) {
             if index(chosen[at].1) != at {
@@ -148,21 +145,93 @@ impl Placement {
                 memory = memory
                     .min(member.status.room + member.runs.get(&scope.run).map_or(0, |share| share.reserved));
             }
-            self.costs.host(member.contact().id, Host::new(member.profile.threads, memory, speed))
+            self.costs.host(
+                member.contact().id,
+                Host::new(member.profile.threads, memory, speed),
+                scope.io.now,
+            )
         };
         chosen.iter().zip(speeds::expected(self.graph(), chosen)).map(host).collect()
     }
 
+    /// A run's workers. One that has no processes may have gone.
+    fn machines(&self, scope: &Scope, layout: &Layout) -> Vec<Machine> {
+        let members: Chosen =
+            layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
+        let known = members.iter().zip(speeds::expected(self.graph(), &members));
+        let known: BTreeMap<_, _> =
+            known.map(|((_, member), speed)| (member.contact(), (member.profile.threads, speed))).collect();
+        let machine = |worker: &Contact| {
+            let (threads, speed) = known.get(worker).copied().unwrap_or((1, 1.0));
+            Machine { id: worker.id, threads, speed }
+        };
+        layout.workers.iter().map(machine).collect()
+    }
+
+    /// Whether the worker with this index was far slower than it was taken to be.
+    pub fn has_slowed(&self, scope: &Scope, layout: &Layout, window: &Window, worker: usize) -> bool {
+        let speed = self.costs.speeds_in(window, &layout.seats, &self.machines(scope, layout))[worker];
+        speed.is_some_and(|speed| speed < SLOW * self.costs.speed(layout.workers[worker].id, scope.io.now))
+    }
+
     /// Puts the costs of a window in the place of those known so far.
     pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) {
-        let members: Chosen = scope.members.iter().collect();
-        let contacts = members.iter().map(|(_, member)| member.contact());
-        let speeds: BTreeMap<_, _> = contacts.zip(speeds::expected(self.graph(), &members)).collect();
-        // A worker that has just died was about as fast as the rest.
-        let usual = speeds::median(speeds.values().copied().collect());
-        let speed = |&contact: &Contact| (contact, speeds.get(&contact).copied().unwrap_or(usual));
-        let workers: Vec<_> = layout.workers.iter().map(speed).collect();
-        self.costs.learn(&mut self.loaded.graph, window, &layout.seats, &workers);
+        let machines = self.machines(scope, layout);
+        self.costs.learn(scope.io.now, &mut self.loaded.graph, window, &layout.seats, &machines);
+    }
+
+    pub fn forget_costs(&mut self) {
+        self.costs.forget(&mut self.loaded.graph);
+    }
+
+    /// A layout that would be worth a move, with the part of the time that it saves. Of spares in the places of slow
+    /// workers, moving a few processes, and placing all afresh, each must clearly beat those before it.
+    pub fn improve(
+        &self,
+        scope: &Scope,
+        present: &Layout,
+        window: &Window,
+        pieces: &[PieceEntry],
+    ) -> Option<(Layout, f64)> {
+        let (graph, chosen) = (self.graph(), self.choose(scope, Self::candidates(scope, false)));
+        // A move must never be what runs a job out of memory, nor read a large backlog back from the store.
+        let mut restored = vec![0; present.workers.len()];
+        for piece in pieces {
+            let worker = present.seats[piece.process as usize].worker as usize;
+            restored[worker] += piece.tokens.as_ref().map_or(0, |tokens| tokens.weight);
+        }
+        let most_restored = restored.into_iter().max().unwrap_or(0);
+        let is_roomy = |(_, member): &(Link, &Member)| {
+            member.status.room >= member.profile.memory / 4 && most_restored <= member.profile.memory / 16
+        };
+        let mut memory = reservations(graph, true);
+        memory
+            .iter_mut()
+            .enumerate()
+            .for_each(|(index, bytes)| *bytes += window.process(index).queued / 2 * 3);
+        let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
+        let same = can_succeed(present, &workers, &hosts).then(|| present.seats.clone());
+        let others = chosen.iter().all(is_roomy).then(|| {
+            [
+                rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),
+                place(graph, &memory, &hosts).ok(),
+            ]
+        });
+
+        let old_host = |machine: Machine| {
+            self.costs.host(machine.id, Host::new(machine.threads, 0, machine.speed), scope.io.now)
+        };
+        let old_hosts: Vec<_> = self.machines(scope, present).into_iter().map(old_host).collect();
+        let before = bottleneck(graph, &present.seats, &old_hosts);
+        let mut best = (before, None);
+        for seats in same.into_iter().chain(others.into_iter().flatten().flatten()) {
+            let time = bottleneck(graph, &seats, &hosts);
+            if time <= best.0 * (1.0 - LEAST_GAIN) {
+                best = (time, Some(seats));
+            }
+        }
+        let layout = Layout { workers, seats: best.1? };
+        self.fits(scope, &layout, pieces).then(|| (layout, 1.0 - best.0 / before))
     }
 
     /// Whether the workers that the job can expect have all come. It was last interrupted at this time.
@@ -360,12 +429,12 @@ impl Plans {
     }
 }
 
-pub(super) fn contacts(chosen: &Chosen) -> Vec<Contact> {
+fn contacts(chosen: &Chosen) -> Vec<Contact> {
     chosen.iter().map(|(_, member)| member.contact()).collect()
 }
 
 /// These workers, in their order, if all are candidates.
-pub(super) fn among<'a>(candidates: &Chosen<'a>, workers: &[Contact]) -> Option<Chosen<'a>> {
+fn among<'a>(candidates: &Chosen<'a>, workers: &[Contact]) -> Option<Chosen<'a>> {
     let by_contact: BTreeMap<_, _> =
         candidates.iter().map(|&candidate| (candidate.1.contact(), candidate)).collect();
     workers.iter().map(|worker| by_contact.get(worker).copied()).collect()
@@ -373,9 +442,18 @@ pub(super) fn among<'a>(candidates: &Chosen<'a>, workers: &[Contact]) -> Option<
 
 /// The seats of a run's successor on these workers.
 fn seats_after(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> Option<Vec<Seat>> {
-    if workers.len() == last.workers.len() && can_succeed(last, workers, hosts) {
+    if can_succeed(last, workers, hosts) {
         return Some(last.seats.clone());
     }
+    let memory = reservations(graph, true);
+    let (staying, fresh) =
+        (rebalance(graph, &memory, hosts, &kept(last, workers)).ok()?, place(graph, &memory, hosts).ok()?);
+    let may_stay = bottleneck(graph, &staying, hosts) <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts);
+    Some(if may_stay { staying } else { fresh })
+}
+
+/// By process: the index of its last worker among these, or of the newcomer that has that one's place.
+fn kept(last: &Layout, workers: &[Contact]) -> Vec<Option<usize>> {
     let (indexes, before): (BTreeMap<_, _>, BTreeSet<_>) =
         (workers.iter().zip(0..).collect(), last.workers.iter().collect());
     let successor = |(at, worker): (usize, &Contact)| {
@@ -383,16 +461,14 @@ fn seats_after(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]
         indexes.get(worker).copied().or_else(|| has_newcomer().then_some(at))
     };
     let successors: Vec<_> = last.workers.iter().enumerate().map(successor).collect();
-    let kept: Vec<_> = last.seats.iter().map(|seat| successors[seat.worker as usize]).collect();
-    let memory = reservations(graph, true);
-    let (staying, fresh) =
-        (rebalance(graph, &memory, hosts, &kept).ok()?, place(graph, &memory, hosts).ok()?);
-    let may_stay = bottleneck(graph, &staying, hosts) <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts);
-    Some(if may_stay { staying } else { fresh })
+    last.seats.iter().map(|seat| successors[seat.worker as usize]).collect()
 }
 
 /// Whether each worker is the one that had its place, or has as many threads and the usual speed.
 fn can_succeed(last: &Layout, workers: &[Contact], hosts: &[Host]) -> bool {
+    if workers.len() != last.workers.len() {
+        return false;
+    }
     let mut threads = vec![0; workers.len()];
     for seat in &last.seats {
         threads[seat.worker as usize] = threads[seat.worker as usize].max(seat.thread + 1);

@@ -13,7 +13,7 @@ use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
 
-use super::balance::Balance;
+use super::balance::{Balance, History};
 use super::changes::Changes;
 use super::checkpoints::{Checkpoints, Complete};
 use super::findings::{Describer, Findings};
@@ -36,6 +36,8 @@ pub(super) enum Outcome {
     /// Every worker has restored its part.
     Ready,
     Checkpoint(Complete),
+    /// Every shard has reported its load.
+    Reading,
     SourceEnded(ProcessId),
     /// It cannot go on, for this reason, though another run could.
     Broken(String),
@@ -112,11 +114,12 @@ impl Run {
     }
 
     /// Has the workers go. Those that have been told so by an earlier leader know the job's age.
-    pub fn start(&mut self, scope: &mut Scope, placement: &Placement, age: Option<Time>) {
+    pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
         self.changes.tell_source_ends(scope, &self.roster, placement.graph());
         // A date that is behind would have paced sources wait until it reached them again.
         let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
+        let start_time = age.is_none().then_some(now - self.placed_at);
         let age = age.unwrap_or((by_date * 1e9) as Time);
         self.phase = Phase::Started { age, at: now, logged_at: now };
         self.roster.direct(scope.io, &Directive::Go(age));
@@ -124,7 +127,7 @@ impl Run {
         if self.roster.layout.workers.len() > 1 {
             self.lights.start(now);
         }
-        self.balance = Some(Balance::new(now, placement, &self.roster, now - self.placed_at));
+        self.balance = Some(Balance::new(now, placement.graph(), &self.roster, history, start_time));
         tracing::debug!("all workers of {} have restored their part", scope.name);
     }
 
@@ -252,7 +255,13 @@ impl Run {
                 self.findings.take(scope, &describe, placement.classes(), finding);
             }
             Notice::Surveyed(survey) => self.changes.take_survey(scope, graph, survey),
-            Notice::Load(load) => self.balance.as_mut()?.take_load(scope, &mut self.checkpoints, load),
+            Notice::Load(load) => {
+                return self
+                    .balance
+                    .as_mut()?
+                    .take_load(scope, &self.roster, load)
+                    .then_some(Outcome::Reading);
+            }
         }
         None
     }
