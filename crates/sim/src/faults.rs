@@ -37,6 +37,10 @@ pub enum Fault {
     /// The machine goes silent.
     PowerCut,
     CrashAll,
+    /// The leader dies. If it runs no process, nothing may be rolled back.
+    LeaderCrash,
+    /// A worker with processes takes four times as long over each firing.
+    SlowMachine,
     /// The worker is asked to leave, and a new one joins later.
     Drain,
     Pause,
@@ -50,10 +54,18 @@ pub enum Fault {
     OneWay,
     Pair,
     SlowMessages,
+    /// Connections take up to 15 s to open.
+    SlowPaths,
     LogCutOff,
     StoreCutOff,
     /// Every machine's requests fail at random, before or after they take effect, or take seconds.
     FlakyStore,
+    /// A tenth of the store's keys take 25 s.
+    SlowKeys,
+    /// The store refuses a worker with processes.
+    KeyRevoked,
+    /// A worker dies, and the store has lost the checkpoint.
+    LostCheckpoint,
     ClockJump,
     /// A process panics, and the user submits its job again.
     Panic,
@@ -96,13 +108,19 @@ impl Trap {
         let deaths =
             [Crash, Crash, Crash, PowerCut, CrashAll, Drain, Drain, Pause, Pause, Freeze, ClockJump, Cancel];
         let network = [Reset, Reset, Isolate, Halves, OneWay, Pair, SlowMessages];
+        let rare = pick(random, &[SlowMachine, SlowPaths, SlowKeys, KeyRevoked, LostCheckpoint]);
         Self {
             occasion,
             skips: spread(random, 1, most) - 1,
             delay: spread(random, 10 * MICROSECOND, 100 * MILLISECOND),
             fault: pick(
                 random,
-                &[&deaths[..], &network, &[LogCutOff, StoreCutOff, FlakyStore, Panic, Stop, Stop]].concat(),
+                &[
+                    &deaths[..],
+                    &network,
+                    &[LogCutOff, StoreCutOff, FlakyStore, Panic, Stop, Stop, LeaderCrash, rare, rare],
+                ]
+                .concat(),
             ),
             length: spread(random, 100 * MILLISECOND, 12 * SECOND),
         }
@@ -110,16 +128,27 @@ impl Trap {
 }
 
 impl Fault {
+    /// Whether it may cost time, but never a run.
+    pub fn is_harmless(self) -> bool {
+        matches!(self, Self::SlowMachine | Self::SlowPaths | Self::SlowKeys | Self::ClockJump | Self::Stop)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
-            Self::Crash | Self::PowerCut => "faults: one worker dies",
+            Self::Crash | Self::PowerCut | Self::LeaderCrash | Self::LostCheckpoint => {
+                "faults: one worker dies"
+            }
             Self::Drain => "faults: a worker is drained",
             Self::CrashAll => "faults: every worker dies",
+            Self::SlowMachine => "faults: a slow machine",
+            Self::SlowKeys => "faults: slow keys",
             Self::Pause | Self::Freeze => "faults: pause",
             Self::Reset => "faults: broken connection",
             Self::Isolate | Self::Halves | Self::OneWay | Self::Pair => "faults: partition",
-            Self::SlowMessages => "faults: slow messages",
-            Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore => "faults: log or store",
+            Self::SlowMessages | Self::SlowPaths => "faults: slow messages",
+            Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
+                "faults: log or store"
+            }
             Self::ClockJump => "faults: clock jump",
             Self::Panic => "faults: a process panics",
             Self::Stop => "faults: asked to stop",

@@ -30,6 +30,8 @@ pub struct Meter {
     /// By job and process.
     pub paces: Vec<Vec<Pace>>,
     pub spent: Time,
+    /// Whether the machine that is firing is slow.
+    pub is_slow: bool,
     /// The next process to finish a read phase panics there.
     pub has_mishap: bool,
 }
@@ -70,7 +72,9 @@ struct Timed<K> {
 
 impl<K> Timed<K> {
     fn take_time(&self) {
-        METER.with_borrow_mut(|meter| meter.spent += meter.paces[self.id[0]][self.id[1]].fire());
+        METER.with_borrow_mut(|meter| {
+            meter.spent += meter.paces[self.id[0]][self.id[1]].fire() * if meter.is_slow { 4 } else { 1 }
+        });
     }
 }
 

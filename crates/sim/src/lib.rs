@@ -16,6 +16,8 @@ macro_rules! trace {
 }
 
 mod check;
+#[cfg(test)]
+mod drills;
 mod faults;
 mod kinds;
 mod networks;

@@ -23,6 +23,8 @@ pub struct Hardware {
     pub threads: u32,
     pub memory: u64,
     pub staging: u64,
+    /// Otherwise its timings at the start are nonsense.
+    pub is_as_timed: bool,
 }
 
 /// One job.
@@ -76,14 +78,17 @@ pub struct Scenario {
 impl Scenario {
     pub fn draw(random: &mut Rng) -> Self {
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
-        // Only in so large a cluster do workers rely on a summons, and have fewer beats.
-        let machines = if random.u32(..100) == 0 { 48 } else { machines };
+        let machines = match random.u32(..1000) {
+            0 => 400,
+            1..10 => 48,
+            _ => machines,
+        };
         let (sizes, scale): (&[u64], u64) = match random.u32(..50) {
             0 => (&[8, 8, 1024, 20_000, 40_000], 6),
             _ if is_tight => (&[8, 512, 1024, 4096, 4096], 1),
             _ => (&[8, 8, 8, 8, 64, 72, 1024], 1),
         };
-        let jobs = if random.u32(..6) == 0 { 2 } else { 1 };
+        let jobs = if random.u32(..6) == 0 { pick(random, &[2, 2, 3, 5]) } else { 1 };
         let workload =
             |job| std::iter::repeat_with(|| Workload::attempt(random, job, machines, sizes)).flatten().next();
         let workloads: Vec<_> = (0..jobs).flat_map(workload).collect();
@@ -97,6 +102,7 @@ impl Scenario {
             threads: pick(random, &[1, 1, 2, 3]),
             memory: if is_tight { random.u64(tight_memory..tight_memory * 3 / 2) } else { AMPLE_MEMORY },
             staging,
+            is_as_timed: false,
         };
         Self {
             workloads,
@@ -132,6 +138,21 @@ impl Workload {
         let options =
             JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
         Some(Self { network, graph, feeds, right, paces, options })
+    }
+
+    /// A job in which every firing takes the same time.
+    #[cfg(test)]
+    pub fn with_even_pace(network: Network, firing_time: Time, options: JobOptions) -> Self {
+        let (graph, feeds) = (network.resolve(&REGISTRY).expect("the network is right"), BTreeMap::new());
+        let job: usize = network.name.parse().expect("a job is named by its index");
+        METER.set(Meter {
+            paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1],
+            ..Meter::default()
+        });
+        let right = Right::of(&graph, &feeds, &BTreeMap::new(), u64::MAX).expect("it ends");
+        let pace = |counted: &Pace| Pace { firing_time, needed: counted.fired, ..Pace::default() };
+        let paces = METER.take().paces[job].iter().map(pace).collect();
+        Self { network, graph, feeds, right, paces, options }
     }
 
     /// What it saves if its sources end at these positions. That can leave a loop running for ever.

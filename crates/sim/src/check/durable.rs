@@ -137,7 +137,14 @@ impl Checker<'_> {
                 self.right = right;
             }
             RunChange::Swept(_) => self.tally.add("runs swept", 1),
-            RunChange::DropCheckpoint => panic!("a checkpoint that can be read is dropped"),
+            RunChange::DropCheckpoint => {
+                assert!(self.checkpoint_lost_until > 0, "a checkpoint that can be read is dropped");
+                self.needed.clear();
+                self.tally.add("replays for a lost checkpoint", 1);
+            }
+            RunChange::Hold(cause) if cause.contains("workers that are left") => {
+                self.tally.add("waits for workers", 1)
+            }
             RunChange::Hold(_)
             | RunChange::Reached(_)
             | RunChange::Aged(_)

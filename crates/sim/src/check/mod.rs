@@ -5,10 +5,12 @@
 //! - `promptness`: no deadlock lasts, and no sink waits in silence.
 //! - `costs`: detection costs in proportion to the graph.
 //! - `outages`: a job that the store holds up says so.
+//! - `availability`: no job is rolled back or left idle without a cause.
 //! - `durable`: what the log and the store hold is right, and stays so.
 //! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
 //! - `tokens`: which tokens a checkpoint must hold.
 
+mod availability;
 mod causes;
 mod costs;
 mod durable;
@@ -30,6 +32,7 @@ use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
 use kahn_shard::{ChannelMessage, Message, Shard, WaveMessage};
 
+pub use self::availability::Availability;
 use self::outages::Outage;
 use self::picture::Picture;
 use self::restores::Restores;
@@ -70,6 +73,8 @@ pub struct Checker<'a> {
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
     pub is_starved_of_memory: bool,
+    /// The store hides checkpoints until then.
+    pub checkpoint_lost_until: Time,
     /// The smallest worker's budget.
     pub least_memory: u64,
 }
@@ -98,6 +103,7 @@ impl<'a> Checker<'a> {
             restores: Restores::default(),
             naps: 0..0,
             is_starved_of_memory: false,
+            checkpoint_lost_until: 0,
             least_memory: scenario.machines.iter().map(|machine| machine.memory).min().unwrap_or(0),
         }
     }

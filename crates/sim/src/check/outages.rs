@@ -41,7 +41,7 @@ impl Checker<'_> {
         self.outage.ignored = None;
     }
 
-    fn is_going(&self) -> bool {
+    pub fn is_going(&self) -> bool {
         !self.job().state.has_stopped() && self.runs.get(&self.job().run).is_some_and(|run| run.is_running())
     }
 

@@ -34,6 +34,7 @@ impl Checker<'_> {
 
     pub fn audit(&mut self, now: Time, calm_since: Time) {
         let (run, graph) = (self.job().run, &self.workload.graph);
+        let has_stall = self.job().stall.is_some();
         let Some(picture) = self.runs.get_mut(&run) else { return };
         let is_live = |&sink: &ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
         let chains: Vec<_> = graph.sinks().filter(is_live).map(|sink| picture.chain(sink)).collect();
@@ -71,6 +72,11 @@ impl Checker<'_> {
             let is_reported = is_folded || self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
             let is_overdue = now >= picture.still_since(chain).max(silent_since) + STALL_LIMIT;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
+            let is_shown = has_stall || calm_since > 0;
+            assert!(
+                is_shown || !is_overdue,
+                "the status doesn't say that {sink} waits: {chain:?} in {picture}"
+            );
             self.is_starved_of_memory |= check_starvation(picture, chain, now, free_since) && is_reported;
         }
     }

@@ -64,6 +64,7 @@ impl World<'_> {
             self.schedule(self.now + delay, Event::Boot { machine });
         }
         self.mishaps.disturb(self.now);
+        self.availability.excuse(self.now);
         for job in 0..self.checkers.len() {
             self.checkers[job].least_memory =
                 self.machines.iter().map(|machine| machine.hardware.memory).min().unwrap_or(0);

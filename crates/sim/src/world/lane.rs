@@ -161,7 +161,10 @@ impl World<'_> {
 
     fn run_shard(&mut self, worker: usize, run: RunId, shard: &mut Shard, clock: &LaneClock) -> Turn {
         let is_doomed = Some(self.worker(worker).machine) == self.mishaps.doomed;
-        METER.with_borrow_mut(|meter| meter.has_mishap = is_doomed);
+        let is_slow = self.mishaps.slow_machine.0
+            == self.workers[worker].as_ref().map(|worker| worker.machine)
+            && self.now < self.mishaps.slow_machine.1;
+        METER.with_borrow_mut(|meter| (meter.has_mishap, meter.is_slow) = (is_doomed, is_slow));
         let turn = shard.run(clock, |_| {});
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
             self.mishaps.doomed = None;

@@ -1,13 +1,16 @@
 //! Springing the traps, and what is wrong at present. Every fault heals by itself.
 
 use kahn_core::io::Input;
-use kahn_protocol::ledger::JobChange;
+use kahn_protocol::ledger::{JobChange, JobState};
 use kahn_protocol::time::{SECOND, Time};
 
+use super::storage::SLOW_KEY;
+use super::wires::SLOWEST_OPENING;
+use super::worker::Worker;
 use super::{Event, World};
 use crate::check::Checker;
 use crate::faults::{Fault, Occasion, Trap};
-use crate::scenario::Scenario;
+use crate::scenario::{AMPLE_MEMORY, Scenario};
 use crate::spread;
 
 pub(super) struct Mishaps {
@@ -20,6 +23,10 @@ pub(super) struct Mishaps {
     /// The machine on which the next process to fire panics.
     pub doomed: Option<usize>,
     pub slow_until: Time,
+    pub slow_paths_until: Time,
+    pub slow_keys_until: Time,
+    /// Which, and until when.
+    pub slow_machine: (Option<usize>, Time),
     pub flaky_until: Time,
     /// Whether the last fault cut the store off, while all else was well.
     pub is_store_alone: bool,
@@ -36,6 +43,9 @@ impl Mishaps {
             cut_off_until: vec![[0; 2]; machines],
             doomed: None,
             slow_until: 0,
+            slow_paths_until: 0,
+            slow_keys_until: 0,
+            slow_machine: (None, 0),
             flaky_until: 0,
             is_store_alone: false,
             calm_since: 0,
@@ -87,6 +97,12 @@ impl World<'_> {
 
     pub(super) fn strike(&mut self, trap @ Trap { fault, length, .. }: Trap, machine: usize) {
         let (until, count) = (self.now + length, self.machines.len());
+        let machine = match fault {
+            Fault::LeaderCrash => self.machine_where(|worker| worker.node.is_leader(), machine),
+            Fault::SlowMachine | Fault::KeyRevoked => self.machine_where(Worker::has_shards, machine),
+            _ => machine,
+        };
+        self.foresee(fault, machine, until);
         trace!(self.trace, self.now, "FAULT {fault:?} on machine {machine} for {:.3} s", length as f64 / 1e9);
         self.tally.add(fault.name(), 1);
         self.mishaps.is_store_alone =
@@ -108,6 +124,24 @@ impl World<'_> {
                 mishaps.traps.extend((sides % 4 == 0).then_some(freeze));
                 self.restart(machine, until);
             }
+            Fault::LeaderCrash => self.restart(machine, until),
+            Fault::LostCheckpoint => {
+                // Live input that has been freed cannot be replayed.
+                let jobs = self.checkers.iter_mut().zip(&self.scenario.workloads);
+                jobs.filter(|(_, job)| job.feeds.is_empty())
+                    .for_each(|(checker, _)| checker.checkpoint_lost_until = until);
+                self.restart(machine, until);
+            }
+            Fault::SlowMachine => mishaps.slow_machine = (Some(machine), until),
+            Fault::SlowPaths => {
+                mishaps.slow_paths_until = until.max(mishaps.slow_paths_until);
+                mishaps.disturb(until + SLOWEST_OPENING);
+            }
+            Fault::SlowKeys => {
+                mishaps.slow_keys_until = until.max(mishaps.slow_keys_until);
+                mishaps.disturb(until + SLOW_KEY);
+            }
+            Fault::KeyRevoked => mishaps.cut_off(until, false, |cut| cut == machine),
             Fault::Drain => {
                 worker.into_iter().for_each(|worker| worker.absence = Some(length));
                 self.machines[machine].worker.into_iter().for_each(|worker| self.give(worker, Input::Drain));
@@ -176,6 +210,38 @@ impl World<'_> {
                 self.machines[machine].skew +=
                     spread(random, 1, 100_000) as f64 * if coin { 1.0 } else { -1.0 }
             }
+        }
+    }
+
+    /// The first from `machine` on whose worker passes a test, or else that one.
+    fn machine_where(&self, test: impl Fn(&Worker) -> bool, machine: usize) -> usize {
+        let passes = |&machine: &usize| {
+            self.machines[machine]
+                .worker
+                .and_then(|worker| self.workers[worker].as_deref())
+                .is_some_and(&test)
+        };
+        (machine..self.machines.len()).chain(0..machine).find(passes).unwrap_or(machine)
+    }
+
+    /// Tells the checker what a fault that is about to strike may cost.
+    fn foresee(&mut self, fault: Fault, machine: usize, until: Time) {
+        let mut live = self.checkers.iter().filter(|checker| !checker.job().state.has_stopped()).peekable();
+        let is_running = |checker: &Checker| checker.is_going() && checker.job().state == JobState::Running;
+        let is_steady =
+            self.now >= self.mishaps.calm_since + SECOND && live.peek().is_some() && live.all(is_running);
+        let is_spare = self.machines[machine].worker.is_some_and(|worker| !self.worker(worker).has_shards());
+        let has_room = self.machines.iter().all(|machine| machine.hardware.memory == AMPLE_MEMORY);
+        match fault {
+            Fault::LeaderCrash if is_steady && is_spare && has_room => {
+                self.availability.expect_adoption(self.now)
+            }
+            Fault::ClockJump => self.availability.note_clock_jump(),
+            _ if fault.is_harmless() => self.availability.note_delay(),
+            _ => self.availability.excuse(until.max(self.mishaps.calm_since)),
+        }
+        if matches!(fault, Fault::CrashAll) && is_steady {
+            self.availability.note_blackout((until - self.now) / 8);
         }
     }
 

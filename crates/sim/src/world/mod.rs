@@ -18,7 +18,7 @@ use self::mishaps::Mishaps;
 use self::storage::Storage;
 use self::wires::Connection;
 use self::worker::Worker;
-use crate::check::Checker;
+use crate::check::{Availability, Checker};
 use crate::faults::{Occasion, Trap};
 use crate::kinds::{METER, Meter};
 use crate::scenario::{Hardware, Scenario, Workload};
@@ -94,6 +94,7 @@ pub struct World<'a> {
     mishaps: Mishaps,
     /// By job.
     checkers: Vec<Checker<'a>>,
+    availability: Availability,
     tally: Tally,
     patience: Time,
     /// When every job was first seen stopped for good.
@@ -127,6 +128,7 @@ impl<'a> World<'a> {
                 .iter()
                 .map(|workload| Checker::new(scenario, workload, log_length, trace))
                 .collect(),
+            availability: Availability::default(),
             tally: Tally::default(),
             patience: PATIENCE + scenario.workloads.iter().map(Workload::paced_time).sum::<Time>(),
             stopped_at: None,
@@ -171,6 +173,9 @@ impl<'a> World<'a> {
                 self.schedule(self.now + TICK, Event::Tick);
                 self.occasion(Occasion::Tick, None);
                 let calm_since = self.mishaps.calm_since;
+                let is_placed = |run| self.workers.iter().flatten().any(|worker| worker.has_run(run));
+                let jobs = self.checkers.iter().map(|checker| (checker.job(), is_placed(checker.job().run)));
+                self.availability.audit(self.now, calm_since, jobs);
                 for checker in &mut self.checkers {
                     checker.audit(self.now, calm_since);
                     checker.audit_outage(self.now, calm_since);

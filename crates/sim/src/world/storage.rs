@@ -13,6 +13,8 @@ use crate::check::Checker;
 use crate::faults::Occasion;
 use crate::spread;
 
+pub(super) const SLOW_KEY: Time = 25 * SECOND;
+
 pub(super) struct Storage {
     pub objects: BTreeMap<String, Bytes>,
     /// By gatherer and group: the object that takes more bytes, and until when.
@@ -65,6 +67,8 @@ impl World<'_> {
         let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
         let delay =
             if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
+        let is_slow = !is_for_log && self.now < self.mishaps.slow_keys_until && self.random.u32(..10) == 0;
+        let delay = delay + if is_slow { SLOW_KEY } else { 0 };
         let fails = (is_flaky || reachable_at > self.now) && self.random.u32(..3) > 0;
         if fails {
             let input = Box::new(Input::Answer(ticket, Err("no answer".into())));
@@ -155,6 +159,12 @@ impl World<'_> {
                 self.tally.add("puts that share an object", (start > 0).into());
                 return Reply::Stored(Stored { object, start });
             }
+            Request::Get { name, .. }
+                if name.contains("/checkpoints/")
+                    && self.now < self.checkers[job_in(&name)].checkpoint_lost_until =>
+            {
+                return Reply::Missing;
+            }
             Request::Get { name, range } => {
                 let range = range.start as usize..range.end as usize;
                 return objects.get(&name).map_or(Reply::Missing, |bytes| Reply::Bytes(bytes.slice(range)));
@@ -217,6 +227,7 @@ impl World<'_> {
             }
         }
         trace!(self.trace, self.now, "LOG {:.2000}", String::from_utf8_lossy(&record));
+        self.availability.read_record(self.now, &record, &mut self.tally);
         let read = |checker: &mut Checker| checker.read_record(self.now, &record, &self.storage.objects);
         self.checkers.iter_mut().map(read).fold(false, BitOr::bitor)
     }

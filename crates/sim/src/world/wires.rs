@@ -17,6 +17,7 @@ use super::{Event, World};
 use crate::spread;
 
 const CONNECT_TIMEOUT: Time = 3 * SECOND;
+pub(super) const SLOWEST_OPENING: Time = 15 * SECOND;
 const DEAD_PATH_TIMEOUT: Time = 5 * SECOND;
 
 enum Packet {
@@ -43,7 +44,7 @@ pub(super) struct Connection {
 
 fn machine_at(address: SocketAddr) -> usize {
     let IpAddr::V4(address) = address.ip() else { unreachable!() };
-    address.octets()[3].into()
+    (address.to_bits() & 0xffff) as usize
 }
 
 impl World<'_> {
@@ -103,7 +104,10 @@ impl World<'_> {
     }
 
     fn transmit(&mut self, index: usize, side: usize, packet: Packet) {
-        let due = self.now + self.message_delay();
+        let mut due = self.now + self.message_delay();
+        if matches!(packet, Packet::Open) && self.now < self.mishaps.slow_paths_until {
+            due += spread(&mut self.random, 10 * MILLISECOND, SLOWEST_OPENING);
+        }
         let connection = &mut self.connections[index];
         if !connection.is_broken {
             connection.packets[side].push_back((due, packet));

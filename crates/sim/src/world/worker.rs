@@ -42,6 +42,16 @@ pub(super) struct Worker {
     wake_at: Time,
 }
 
+impl Worker {
+    pub fn has_run(&self, run: RunId) -> bool {
+        self.runs.contains_key(&run)
+    }
+
+    pub fn has_shards(&self) -> bool {
+        !self.runs.is_empty()
+    }
+}
+
 impl World<'_> {
     pub(super) fn boot(&mut self, machine: usize) {
         if self.machines[machine].worker.is_some() {
@@ -52,7 +62,7 @@ impl World<'_> {
         let port = if self.random.bool() { 7000 } else { 7001 + index as u16 };
         let contact = Contact {
             id: self.random.u64(1..),
-            address: SocketAddr::from(([10, 0, 0, machine as u8], port)),
+            address: SocketAddr::from(([10, 0, (machine >> 8) as u8, machine as u8], port)),
         };
         trace!(self.trace, self.now, "w{index} starts as {contact:?}");
         let budget = Arc::new(Budget::new(hardware.memory, hardware.staging));
@@ -65,8 +75,8 @@ impl World<'_> {
             // Placement may believe anything of a machine.
             timings: Timings {
                 model: machine.to_string(),
-                plain: 1.0 + (contact.id % 3) as f64,
-                sustained: contact.id.is_multiple_of(5).then_some(4.0),
+                plain: if hardware.is_as_timed { 1.0 } else { 1.0 + (contact.id % 3) as f64 },
+                sustained: (contact.id.is_multiple_of(5) && !hardware.is_as_timed).then_some(4.0),
                 kinds: BTreeMap::new(),
             },
         };

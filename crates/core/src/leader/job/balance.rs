@@ -56,6 +56,7 @@ pub(super) struct Balance {
     checkpoint_time: Time,
     /// Since when it has wanted a checkpoint.
     wanted_at: Option<Time>,
+    has_cycled: bool,
     /// When the checkpoint that a restart would go back to began, if this leader knows.
     restorable_at: Option<Time>,
     verdict: Verdict,
@@ -97,6 +98,7 @@ impl Balance {
             start_time: start_time.unwrap_or(0) + WARM_UP,
             checkpoint_time: 0,
             wanted_at: None,
+            has_cycled: false,
             restorable_at: start_time.map(|_| now),
             verdict: Verdict::Even,
             slow: None,
@@ -196,6 +198,12 @@ impl Balance {
             };
     }
 
+    /// A durable checkpoint has been committed, which waits for the job's longest cycle.
+    pub fn note_cycle(&mut self, now: Time) {
+        self.checkpoint_time = self.wanted_at.take().map_or(self.checkpoint_time, |at| now - at);
+        self.has_cycled = true;
+    }
+
     /// A checkpoint that began at this time has been committed, so a restart loses least now.
     pub fn after_checkpoint(
         &mut self,
@@ -206,8 +214,11 @@ impl Balance {
         began: Time,
     ) -> Option<Move> {
         let now = scope.io.now;
-        self.checkpoint_time = self.wanted_at.take().map_or(self.checkpoint_time, |at| now - at);
-        self.restorable_at = Some(began);
+        self.restorable_at = self.restorable_at.max(Some(began));
+        // Only once a whole window has shown an imbalance: a replay's load is unlike the job's.
+        if !std::mem::take(&mut self.has_cycled) && !self.wants_checkpoint() {
+            return None;
+        }
         if let Verdict::Harmed(pace) = self.verdict {
             self.verdict = Verdict::Even;
             self.history.doublings = (self.history.doublings + DOUBLINGS_FOR_HARM).min(MOST_DOUBLINGS);

@@ -297,6 +297,7 @@ impl Job {
                 let (roster, began) = (&run.roster, run.checkpoints.began);
                 let (balance, replay) =
                     (run.balance.as_mut().expect("the run has started"), scope.io.now - began);
+                balance.note_cycle(scope.io.now);
                 let planned = moves::for_leaver(scope, roster)
                     .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
                     .or_else(|| balance.after_checkpoint(scope, roster, placement, pieces, began));
@@ -312,11 +313,7 @@ impl Job {
                 let balance = run.balance.as_mut().expect("the run has started");
                 let planned = moves::for_leaver(scope, roster)
                     .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
-                    .or_else(|| {
-                        // Only once a whole window has shown an imbalance: a replay's load is unlike the job's.
-                        run.checkpoints.urged_at?;
-                        balance.consider_moving(scope, roster, placement, pieces, replay)
-                    });
+                    .or_else(|| balance.after_checkpoint(scope, roster, placement, pieces, run.lights.began));
                 self.make_move(scope, planned);
             }
             _ => {}

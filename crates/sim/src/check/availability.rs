@@ -1,0 +1,111 @@
+//! No job is rolled back or left idle without a cause, and an outage is logged at its real length.
+
+use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange};
+use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+
+use crate::Tally;
+
+/// A fault can still end a run this long after it has healed, by a timeout that it started.
+const AFTERMATH: Time = 20 * SECOND;
+const ADOPTION_LIMIT: Time = 2 * SECOND;
+/// Time for workers to find their leader after a fault, and for it to try a job again.
+const REJOINING_LIMIT: Time = 8 * SECOND;
+/// A worker waits 3 s for memory that the leader took it to have, and may do so once for each job.
+const IDLE_LIMIT: Time = 4 * SECOND;
+
+/// Watches all jobs together.
+#[derive(Default)]
+pub struct Availability {
+    /// Until then, a run may fail.
+    excused_until: Time,
+    /// By then, a new leader must have adopted a run.
+    adoption_due: Option<Time>,
+    /// Every worker has just been dead for this long, while a job was running.
+    blackout: Option<Time>,
+    has_clock_jumped: bool,
+    /// When a job last ran, or none could.
+    busy_at: Time,
+}
+
+impl Availability {
+    /// A fault that may end runs lasts until then.
+    pub fn excuse(&mut self, until: Time) {
+        self.excused_until = self.excused_until.max(until + AFTERMATH);
+        (self.adoption_due, self.blackout) = (None, None);
+    }
+
+    /// Something may slow the next leader down.
+    pub fn note_delay(&mut self) {
+        self.adoption_due = None;
+    }
+
+    /// A leader that ran no process has died, while all else was well.
+    pub fn expect_adoption(&mut self, now: Time) {
+        self.adoption_due = Some(now + ADOPTION_LIMIT);
+    }
+
+    pub fn note_blackout(&mut self, length: Time) {
+        self.blackout = Some(length);
+    }
+
+    pub fn note_clock_jump(&mut self) {
+        self.has_clock_jumped = true;
+    }
+
+    pub fn read_record(&mut self, now: Time, record: &[u8], tally: &mut Tally) {
+        for change in ledger::decode::<Record>(record).expect("a record can be read").changes {
+            let Change::Job(_, JobChange::InRun(_, change)) = change else { continue };
+            match change {
+                RunChange::Running { .. } | RunChange::Stop { .. } => {
+                    tally.add("leaders replaced within 2 s", self.adoption_due.take().is_some().into())
+                }
+                RunChange::Event(event) => self.read_event(now, event.kind, tally),
+                _ => {}
+            }
+        }
+    }
+
+    fn read_event(&mut self, now: Time, event: EventKind, tally: &mut Tally) {
+        match event {
+            EventKind::Failure { cause, fatal: false } => {
+                let is_for_memory = cause.contains("memory") || cause.contains("fit");
+                assert!(is_for_memory || now < self.excused_until, "a run is lost for nothing: {cause}");
+                tally.add("turns given up for memory", cause.contains("its queues need").into());
+            }
+            EventKind::Recovery { paused_ms, .. } => {
+                if let Some(length) = self.blackout.take().filter(|_| !self.has_clock_jumped) {
+                    let logged = (paused_ms + 1.0) as Time * MILLISECOND;
+                    assert!(logged >= length, "an outage of {length} ns is logged as {paused_ms} ms");
+                    tally.add("outages measured", 1);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Each job comes with whether it is on its workers. After a fault, every machine has a worker again.
+    pub fn audit<'a>(&mut self, now: Time, calm_since: Time, jobs: impl Iterator<Item = (&'a Job, bool)>) {
+        assert!(self.adoption_due.is_none_or(|due| now < due), "no leader has adopted the run");
+        let live: Vec<_> = jobs.filter(|(job, _)| !job.state.has_stopped()).collect();
+        if now < calm_since + REJOINING_LIMIT
+            || live.is_empty()
+            || live.iter().any(|(_, is_placed)| *is_placed)
+        {
+            self.busy_at = now;
+        }
+        let causes = || Vec::from_iter(live.iter().map(|(job, _)| &job.cause));
+        assert!(
+            now < self.busy_at + IDLE_LIMIT * live.len().max(1) as Time,
+            "every worker is left idle: {:?}",
+            causes()
+        );
+        for (job, _) in live.iter().filter(|(job, is_placed)| !is_placed && job.state != JobState::Running) {
+            let cause = job.cause.as_deref().unwrap_or_default();
+            let lacks_workers = cause.contains("workers that are left: ") || cause.contains("can be reached");
+            assert!(
+                !lacks_workers || now < calm_since + REJOINING_LIMIT,
+                "a job lacks workers that are well: {cause}"
+            );
+        }
+    }
+}
