@@ -90,10 +90,10 @@ def put_price(size: int) -> float:
 
 
 def measure(workers: Cluster, minio: subprocess.Popen[bytes], seconds: int) -> Json:
+    before, cpu, lags = calls(), cpu_seconds(minio), []
     workers.submit(network(len(workers.workers), seconds))
     while not (origin := workers.status("night")["origin"]):
         time.sleep(0.1)
-    before, cpu, lags = calls(), cpu_seconds(minio), []
     while (status := workers.status("night"))["state"] in ("running", "paused"):
         if 2 < (age := time.time() - origin) < seconds - 1:
             lags.append(age - (status["sinks"]["beam_0"]["saved_bytes"] / BEAM_BLOCK - 1) / BLOCKS_A_SECOND)

@@ -1,7 +1,7 @@
 # The store and the log
 
 All figures are from one shared 32-core AMD EPYC virtual machine with one ext4 disk, mostly from single runs.
-Nothing was measured between machines.
+Nothing was measured between machines. [Later changes](store-calls.md) replaced the fixed delays, and the HEAD and spare keys for output.
 
 ## Trimming without letting a paused writer in
 
