@@ -5,7 +5,7 @@ into the samples, so one bit that depended on the CPU would change every later b
 
 **The method** (893ec73). Each round solves every antenna by least squares with the others held fixed, which is one pass over the
 baselines and inverts no matrix. It solves for what is left after the applied gains, so each solution starts from an earlier one. Sums
-run in eight fixed lanes, and there are always eight rounds. A solve takes [10 ms](observation-graph.md), so it is one firing. No other
+run in eight fixed lanes, and there are at least eight rounds. A solve takes [10 ms](observation-graph.md), so it is one firing. No other
 solver was built into kahn.
 
 ## Why it rescales, and why eight rounds
@@ -29,8 +29,29 @@ are 0.8 to 1.2. Each figure is the root mean square error of the gains, in the w
 A real array starts with any phases. Eight rescaled rounds then come within half a percent, where four don't, and where eight averaged
 ones fail at full size. With the three sources made equally strong, 48 antennas gave 2e-3, so no source need dominate.
 
-## When it cannot solve
+Small arrays are another matter. Four antennas under two sources of nearly equal flux had not settled after eight rounds, so since 283c183 the rounds go on, by half steps, until the gains
+change by under 1e-4. That scene now has errors of 4 to 5% of the flux, as a solver that runs 500 rounds does.
 
-With fewer than three antennas the amplitudes are not determined, and a gain outside 1/16 to 16 is taken for a failure. Either way
-the antenna keeps the gain that it had, so a dead one cannot poison the loop. Nothing else checks the fit: a wrong sky model gives wrong
-gains, and they are applied. They are saved too, so visibilities can be divided by others later.
+## Quality
+
+At first any gain within 1/16 to 16 was applied. That left 1-bit recordings unsolved, let an antenna that hears the sky 20 dB too faintly bring a hundred times its noise into the beams, and applied
+pure noise when the calibrator was faint. 283c183 gives each fit a variance, from the noise or from its residuals if they are larger. The residuals need no further pass over the baselines: at the optimum
+they follow from one more sum. The stated errors are within 25% of the true ones for six antennas.
+
+- **Estimates, not solutions.** Fits are averaged by their variances, with 1% of drift in 10 s, so a faint calibrator or a short integration gets there in time. At 120 seeded antennas the gains are as near the
+  injected ones as before: 0.82 to 0.87% against 0.86 to 0.87%.
+- **The common phase is matched to the known gains**, and then all are turned together. Before, it was chosen afresh from the antennas that were present, which left an absent one behind.
+- **No weight is not the same as no data.** An antenna whose samples were zeroed could never be solved again. So its samples go on, and the solver zeroes its visibilities before they are saved.
+- **A channel with no good gain keeps its weight**, like the first two integrations, and the products flag it. Otherwise a faint or set calibrator would blind the search.
+- **A carrier in phase with the calibrator leaves no residual.** It shows in another way: the antennas seem to become louder and more sensitive at once, which no change of gain does.
+- **Channel 0 stays in the beams.** I first zeroed it at the antenna, which left a column of zeros in every filterbank file and made ratios of beams undefined.
+
+Weights cannot be taken back, so the two integrations after a gain jumps keep theirs. The products compare each applied gain with its own integration's solution, and flag those.
+
+## Long baselines
+
+With antennas out to 2.7 km, fringes turned about once in an integration, the model did not know it, and a source of flux 0.5 read 1.81. Stopping fringes would take a phase centre and a delay for each antenna,
+and serves one direction only. Instead the default integration is the longest that loses 2%, and the model has each baseline's loss to turning and to delay, so that any `--integration` gives right gains.
+Their amplitudes are within 2% at 2.7 km, with 10 and with 48 blocks, and at 30 km.
+
+The model's directions lacked nutation and aberration, and the gains took up the difference, which moved the sky by 20 arcseconds. Four terms of nutation and the Earth's orbit leave under one.

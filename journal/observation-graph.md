@@ -17,7 +17,7 @@ These were settled by counting, not by building both.
 | What orders the RFI log? | the general `merge`, on an event's first word | a kind of its own |
 | Where is the format's version? | in one `manifest` sink | a header on each token, which would stop a sink being read as a plain array |
 
-A dedisperser writes a block's peak as soon as its own sweep has passed, and the peaks wait in queues for the slowest trial.
+In the first search, [since replaced](pulse-search.md), a dedisperser writes a block's peak as soon as its own sweep has passed, and the peaks wait in queues for the slowest trial.
 Holding them back to line up would have been a backlog kept in state.
 
 The solver was expected to span firings. One solve of 720,600 baselines takes 10 ms, so it is one firing with no large state.
