@@ -168,7 +168,8 @@ With all three it finished in 10 s, after 52,000 growths. They were not measured
 
 The leader's worker still reached 74 to 98 MiB. I blamed the events, and kept them compact until the log takes them: 81 MiB. A heap profile then showed
 the lists of checkpoints. Each checkpoint added a piece for every queue and kept the earlier ones, and the lists are copied five times or more. Saving a
-backlog under 16 KiB afresh gave 70 to 72 MiB. Reserving 1,536 bytes for a queue's end, and not 768, gave 62 to 64.
+backlog under 16 KiB afresh gave 70 to 72 MiB. Reserving 1,536 bytes for a queue's end, and not 768, gave 62 to 66. A sorted list
+in place of a map of small lists, for the pieces that may be kept, gave 61 to 63 in four runs.
 
 ### What failed
 

@@ -68,7 +68,8 @@ pub(super) struct Uploads {
     wave: Option<Wave>,
     /// The saved tokens of the last part that was finished, and of the last that was committed.
     finished: (u64, Vec<PieceEntry>),
-    committed: BTreeMap<(ProcessId, ChannelId), Vec<PieceEntry>>,
+    /// In order of queue.
+    committed: Vec<PieceEntry>,
     in_order: VecDeque<Upload>,
 }
 
@@ -87,7 +88,7 @@ impl Uploads {
             ended: vec![],
             wave: None,
             finished: (0, vec![]),
-            committed: BTreeMap::new(),
+            committed: vec![],
             in_order: VecDeque::new(),
         }
     }
@@ -116,11 +117,8 @@ impl Uploads {
     pub fn begin_wave(&mut self, number: u64, committed: u64) {
         self.output_folder = output_folder(&self.folder, self.run, committed);
         if self.finished.0 == committed {
-            self.committed.clear();
-            for entry in std::mem::take(&mut self.finished).1 {
-                let channel = entry.tokens.as_ref().expect("only tokens are remembered").channel;
-                self.committed.entry((entry.process, channel)).or_default().push(entry);
-            }
+            self.committed = std::mem::take(&mut self.finished).1;
+            self.committed.sort_by_key(queue_of);
         }
         self.wave = Some(Wave { number, unfinished_shards: self.shards, ..Wave::default() });
     }
@@ -150,7 +148,9 @@ impl Uploads {
 
     pub fn keep(&mut self, wave: u64, process: ProcessId, channel: ChannelId, first: u64) {
         if let Some(wave) = self.wave.as_mut().filter(|current| current.number == wave) {
-            let entries = self.committed.get(&(process, channel)).into_iter().flatten();
+            let start = self.committed.partition_point(|entry| queue_of(entry) < (process, channel));
+            let entries =
+                self.committed[start..].iter().take_while(|entry| queue_of(entry) == (process, channel));
             let is_needed =
                 |entry: &&PieceEntry| entry.tokens.as_ref().is_some_and(|tokens| tokens.indexes.end > first);
             wave.entries.extend(entries.filter(is_needed).cloned());
@@ -315,4 +315,8 @@ impl Wave {
         self.bytes += self.pack.len - start;
         Extent { object: String::new(), range: start..self.pack.len, crc: crc.finalize() }
     }
+}
+
+fn queue_of(entry: &PieceEntry) -> (ProcessId, ChannelId) {
+    (entry.process, entry.tokens.as_ref().expect("only tokens are remembered").channel)
 }
