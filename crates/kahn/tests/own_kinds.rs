@@ -193,9 +193,9 @@ fn main() -> ExitCode {
         .contains(&command.as_str())
     {
         let mut registry = kahn::registry();
+        isolation::register(&mut registry);
         registry.add::<Faulty>();
         registry.add::<Timetable>();
-        isolation::register(&mut registry);
         mistakes::register(&mut registry);
         if std::env::var_os(DOOMED).is_some() {
             start_doomed_thread();
@@ -241,10 +241,22 @@ fn main() -> ExitCode {
         test("a_sink_is_synced_on_its_lane", isolation::a_sink_is_synced_on_its_lane),
         test("a_codec_must_lose_nothing", isolation::a_codec_is_used_between_machines_and_must_lose_nothing),
         test("a_replay_within_a_shard_is_checked", || {
-            isolation::tokens_written_again_for_a_reader_that_is_ahead_are_checked("a")
+            isolation::a_replay_that_saves_nothing_is_checked(
+                "kind = 'ahead', every = 25, group = 'a'",
+                &["`culprit`", "determin"],
+            )
         }),
         test("a_replay_between_workers_is_checked", || {
-            isolation::tokens_written_again_for_a_reader_that_is_ahead_are_checked("b")
+            isolation::a_replay_that_saves_nothing_is_checked(
+                "kind = 'ahead', every = 25, group = 'b'",
+                &["`culprit`", "determin"],
+            )
+        }),
+        test("an_outside_sinks_replay_is_checked", || {
+            isolation::a_replay_that_saves_nothing_is_checked(
+                "kind = 'outside', every = 1",
+                &["`late`", "determin"],
+            )
         }),
         test("no_command_outlives_a_thread", no_command_outlives_a_thread),
         test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),

@@ -75,6 +75,8 @@ pub enum Notice {
     Diverged(ProcessId),
     /// Seconds into the run, this sink still has this many saved bytes to get again.
     Replaying(ProcessId, u64),
+    /// Sinks that may write outside the store have read this far.
+    Consumed(Vec<(ProcessId, crate::ledger::Consumed)>),
     /// These processes will never fire again.
     Over(Vec<ProcessId>),
     /// This live source has ended, and was not just left without readers: it wants no more of its input.

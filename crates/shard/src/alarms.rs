@@ -14,6 +14,8 @@ pub(crate) enum Alarm {
     Due(ProcessIndex),
     /// See whether a checkpoint has waited long enough.
     Checkpoint(Home),
+    /// Report how far the sinks that may write outside the store have read.
+    Consumed,
     /// Let grown queues decay, and report usage.
     Housekeeping,
 }

@@ -102,6 +102,8 @@ pub struct Shard {
     phase: Phase,
     now: Time,
     is_auditing: bool,
+    /// [`Alarm::Consumed`] is set.
+    is_consumed_due: bool,
     /// One of its sources has waited for the clock.
     is_paced: bool,
     processes: Processes,
@@ -132,6 +134,7 @@ impl Shard {
             phase: Phase::Restoring(Box::default()),
             now: 0,
             is_auditing: plan.audit,
+            is_consumed_due: false,
             is_paced: false,
             closing: vec![],
             agenda: Agenda::new(processes.len()),
@@ -247,6 +250,13 @@ impl Shard {
                 Alarm::Due(process) if self.processes[process].wait == Wait::Timer => self.wake(process),
                 Alarm::Due(_) => {}
                 Alarm::Checkpoint(home) => self.with_snapshots(home, Snapshots::review),
+                Alarm::Consumed => {
+                    self.is_consumed_due = false;
+                    let consumed = self.channels.take_consumed();
+                    if !consumed.is_empty() && matches!(self.phase, Phase::Running { .. }) {
+                        self.outbox.notify(Notice::Consumed(consumed));
+                    }
+                }
                 Alarm::Housekeeping => {
                     self.keep_house();
                     self.now = clock.now();
@@ -355,8 +365,10 @@ impl Shard {
             }
             reached.push((self.processes[source].id, position));
         }
-        self.outbox
-            .notify(Notice::Surveyed(Survey { reached, is_replaying: self.replaying_sink().is_some() }));
+        self.outbox.notify(Notice::Surveyed(Survey {
+            reached,
+            is_replaying: self.replaying_sink().is_some() || self.channels.is_input_replaying(),
+        }));
     }
 
     fn end_sources_at(&mut self, positions: &BTreeMap<ProcessId, u64>) {

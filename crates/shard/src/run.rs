@@ -31,6 +31,9 @@ const STAGE_BURST_BYTES: u32 = 128 << 10;
 /// [`Shard::run`] returns after this long or this many turns, for messages to be sent and taken.
 const SLICE: Time = 200 * MICROSECOND;
 const SLICE_TURNS: u32 = 256;
+/// How often the log is told how far sinks have read.
+const CONSUMED_GAP: Time = 50 * MILLISECOND;
+const CONSUMED_GAP_PER_SINK: Time = 5 * MILLISECOND;
 
 /// What [`Shard::run`] leaves to its driver.
 pub enum Turn {
@@ -237,6 +240,9 @@ impl Shard {
             _ => SHORT_SOURCE_BURST_BYTES,
         };
         let firings = (QUANTUM / process.firing_time.max(1)).clamp(1, most) as u32;
+        if !self.sum_input(index, firings) {
+            return;
+        }
         let quantum = Quantum { firings, bytes, elapsed: self.age_for_pacing(index) };
         let burst = self.processes.burst(index, self.channels.queues_mut(), quantum);
         self.now = clock.now();
@@ -250,6 +256,9 @@ impl Shard {
     }
 
     fn begin_firing(&mut self, index: ProcessIndex) -> Option<Firing> {
+        if !self.sum_input(index, 1) {
+            return None;
+        }
         let elapsed = self.age_for_pacing(index);
         match self.processes.begin_firing(index, self.channels.queues_mut(), elapsed, self.now) {
             Ok(Ok(firing)) => {
@@ -260,6 +269,24 @@ impl Shard {
             Err(error) => self.fail(index, &error),
         }
         None
+    }
+
+    /// Checks what a sink is about to read against an earlier run. Returns whether the process may fire.
+    #[inline]
+    fn sum_input(&mut self, index: ProcessIndex, firings: u32) -> bool {
+        let process = &self.processes[index];
+        match process.is_sink.then(|| self.channels.sum_input(process.output(0), firings)) {
+            Some(Err(_)) => {
+                self.halt(Notice::Diverged(process.id));
+                return false;
+            }
+            Some(Ok(true)) if !std::mem::replace(&mut self.is_consumed_due, true) => {
+                let gap = CONSUMED_GAP + self.channels.checked_sinks() as Time * CONSUMED_GAP_PER_SINK;
+                self.alarms.set(self.now + gap, Alarm::Consumed);
+            }
+            _ => {}
+        }
+        true
     }
 
     #[inline]

@@ -273,7 +273,14 @@ impl Planner<'_> {
             Role::Stage => return None,
             Role::Sink => {
                 let sink = &self.job.sinks[&id];
-                (Beyond::Store { saved: sink.position, ending: sink.ending }, 16 << 10)
+                (
+                    Beyond::Store {
+                        saved: sink.position,
+                        ending: sink.ending,
+                        consumed: sink.consumed.clone(),
+                    },
+                    16 << 10,
+                )
             }
             Role::Live { .. } => (Beyond::Journal { source: process.name.clone() }, 256 << 10),
         };

@@ -21,6 +21,7 @@ fn keep(news: &News) -> Keep {
         News::Output(Some(_), _) | News::Hung(_) => Keep::UntilCommitted,
         News::Part(part) => Keep::ForCheckpoint(part.wave),
         News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
+        News::Notice(Notice::Consumed(_)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
         News::Notice(Notice::Load(_) | Notice::Surveyed(_) | Notice::Replaying(..)) => Keep::Not,
         News::Notice(Notice::Finding(Finding::Deadlock(_) | Finding::Parked { .. })) => Keep::Not,

@@ -101,12 +101,15 @@ impl Kind for Slow {
     }
 }
 
-/// A sink that saves nothing, and takes its snapshots late, so that it is ahead of its writer.
+/// A sink that saves nothing.
 #[derive(Serialize, Deserialize, JsonSchema)]
-struct Ahead {}
+struct Ahead<const IS_TRUSTED: bool> {
+    /// It waits for every so many tokens to take its snapshots, and is then ahead of its writer.
+    every: u64,
+}
 
-impl Kind for Ahead {
-    const NAME: &str = "ahead";
+impl<const IS_TRUSTED: bool> Kind for Ahead<IS_TRUSTED> {
+    const NAME: &str = if IS_TRUSTED { "ahead" } else { "outside" };
     type State = u64;
     type Input = ();
 
@@ -126,12 +129,14 @@ impl Kind for Ahead {
     }
 
     fn is_cheap_to_save(&self, tokens: &u64) -> bool {
-        tokens % 10 == 9
+        tokens.is_multiple_of(self.every)
     }
 }
 
+/// Call it before any kind that should not be trusted is added. A trusted sink's input is not checked in the log.
 pub fn register(registry: &mut Registry) {
-    registry.add::<Blocking>().add::<Slow>().add::<Ahead>();
+    registry.add::<Ahead<true>>().trust_all();
+    registry.add::<Blocking>().add::<Slow>().add::<Ahead<false>>();
 }
 
 /// A job whose processes, given as TOML tables, form one line.
@@ -209,17 +214,12 @@ pub fn a_codec_is_used_between_machines_and_must_lose_nothing() {
     scene.expect(1, "wait large").complains_of(&["codec of kind `slow`", "other bytes"]);
 }
 
-/// The culprit adds its OS process's id. Nothing is saved, so only the tokens that are dropped can show it.
-pub fn tokens_written_again_for_a_reader_that_is_ahead_are_checked(reader_group: &str) {
-    let scene = scene(&line(
-        "job",
-        &[
-            ("numbers", "kind = 'count', rate = 10, group = 'a'"),
-            ("culprit", "kind = 'faulty', panic_at = 1000000, counts = false, group = 'a'"),
-            ("late", &format!("kind = 'ahead', group = '{reader_group}'")),
-        ],
-    ));
-    // One checkpoint in ten finds the reader level with its writer, so it may take another kill.
+/// The culprit adds its OS process's id. Nothing is saved, so only a checksum of tokens can show it.
+pub fn a_replay_that_saves_nothing_is_checked(reader: &str, words: &[&str]) {
+    let source = ("numbers", "kind = 'count', rate = 50, group = 'a'");
+    let culprit = ("culprit", "kind = 'faulty', panic_at = 1000000, counts = false, group = 'a'");
+    let scene = scene(&line("job", &[source, culprit, ("late", reader)]));
+    // A kill may come just when there is nothing to replay, so it may take another.
     eventually("the job to fail", || {
         let (_run, started) = (scene.start(crate::RUN), std::time::Instant::now());
         let has_failed = eventually("a checkpoint, or a failure", || {
@@ -230,5 +230,5 @@ pub fn tokens_written_again_for_a_reader_that_is_ahead_are_checked(reader_group:
         });
         has_failed.then_some(())
     });
-    scene.expect(1, "wait job").complains_of(&["`culprit`", "determin"]);
+    scene.expect(1, "wait job").complains_of(words);
 }

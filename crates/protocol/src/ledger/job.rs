@@ -84,6 +84,9 @@ pub struct Sink {
     pub position: SinkPosition,
     /// Set once that is all.
     pub ending: Option<Ending>,
+    /// How far it has read, if it may write outside the store.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub consumed: Option<super::Consumed>,
 }
 
 /// A stretch of a job's history. Old ones are objects in the store, each naming the one before, so that
@@ -116,8 +119,12 @@ impl Chapter {
 
 impl Job {
     pub(super) fn new(submission: &Submission, options: JobOptions) -> Self {
-        let sink =
-            |name: &String| Sink { name: name.clone(), position: SinkPosition::default(), ending: None };
+        let sink = |name: &String| Sink {
+            name: name.clone(),
+            position: SinkPosition::default(),
+            ending: None,
+            consumed: None,
+        };
         Self {
             sinks: submission.sinks.iter().map(|(id, name)| (*id, sink(name))).collect(),
             submission: Submission { sinks: vec![], ..submission.clone() },
@@ -241,6 +248,13 @@ impl Job {
                     self.strays.entry(self.run).or_default().note_saved(&output.object);
                     self.recent.outputs.push(output.clone());
                     self.deaths = 0;
+                }
+            }
+            RunChange::Consumed(sinks) => {
+                for (id, consumed) in sinks {
+                    if let Some(sink) = self.sinks.get_mut(id) {
+                        sink.consumed = Some(consumed.clone());
+                    }
                 }
             }
             RunChange::EndSink { sink, at, ending } => {

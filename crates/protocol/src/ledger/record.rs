@@ -104,6 +104,8 @@ pub enum RunChange {
     Swept(RunId),
     /// More output is saved.
     Save(SavedObject),
+    /// Sinks that may write outside the store have read this far.
+    Consumed(Vec<(ProcessId, Consumed)>),
     /// A sink has saved all that it ever will.
     EndSink {
         /// The sink.
@@ -336,6 +338,15 @@ impl SinkPosition {
         hasher.update(bytes);
         *self = Self { bytes: self.bytes + bytes.len() as u64, crc: hasher.finalize() };
     }
+}
+
+/// The tokens that a sink has read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consumed {
+    /// How many, by input.
+    pub positions: Vec<u64>,
+    /// A sum over all of them.
+    pub checksum: u64,
 }
 
 /// An object that holds output, back to back.

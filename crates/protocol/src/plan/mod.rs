@@ -118,6 +118,8 @@ pub enum Beyond {
         saved: SinkPosition,
         /// Set if that is all of it.
         ending: Option<Ending>,
+        /// How far it had read in an earlier run, if it may write outside the store.
+        consumed: Option<crate::ledger::Consumed>,
     },
     /// The journal: this is a live source's input.
     Journal {

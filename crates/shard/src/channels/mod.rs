@@ -4,6 +4,7 @@
 //! writer's queue holds what the reader has given no credit for. `credit` is the reader's end, and `sending` the
 //! writer's. `outside` has the queues to the store and from the journal.
 
+mod consumed;
 mod credit;
 mod outside;
 mod packing;
@@ -22,6 +23,7 @@ use kahn_protocol::plan::{Beyond, EndPlan, Footprint, Place, ShardPlan};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::StageId;
 
+use self::consumed::InputSum;
 use self::credit::{Inbound, always_admitted};
 use self::outside::{JournalEnd, SinkEnd};
 use self::packing::Codecs;
@@ -70,7 +72,7 @@ impl End {
             Beyond::Nothing => Far::Nothing,
             Beyond::Writer { end, window } => Far::Writer(Inbound::new(end, window)),
             Beyond::Reader(reader) => Far::Reader(Outbound::new(reader)),
-            Beyond::Store { saved, ending } => Far::Store(SinkEnd::new(saved, ending)),
+            Beyond::Store { saved, ending, .. } => Far::Store(SinkEnd::new(saved, ending)),
             Beyond::Journal { source } => Far::Journal(JournalEnd::new(source)),
         };
         Self {
@@ -140,6 +142,8 @@ pub(crate) struct Channels {
     owed_credit: Vec<QueueIndex>,
     token_bytes: u64,
     codecs: Codecs,
+    /// The outputs of the sinks that have an [`InputSum`].
+    checked_sinks: Vec<QueueIndex>,
 }
 
 impl Index<QueueIndex> for Channels {
@@ -153,7 +157,7 @@ impl Index<QueueIndex> for Channels {
 
 impl Channels {
     pub fn new(plan: &ShardPlan, registry: &Registry) -> Self {
-        let codecs = Codecs::new(registry);
+        let (codecs, mut checked_sinks) = (Codecs::new(registry), vec![]);
         let mut ends: IndexVec<QueueIndex, End> = plan.ends.iter().map(End::new).collect();
         for (index, process) in plan.processes.iter().enumerate() {
             for &input in &process.inputs {
@@ -168,6 +172,13 @@ impl Channels {
                 end.writer = Some(index.into());
                 if let Far::Reader(outbound) = &mut end.far {
                     outbound.codec = codecs.find(&process.kind, port);
+                } else if let (Far::Store(sink), Beyond::Store { consumed, .. }) =
+                    (&mut end.far, &plan.ends[output as usize].beyond)
+                    && registry.get(&process.kind).is_some_and(|kind| !kind.is_trusted)
+                {
+                    sink.input_sum =
+                        Some(Box::new(InputSum::new(process.id, &process.inputs, consumed.clone())));
+                    checked_sinks.push(QueueIndex::from_raw(output));
                 }
             }
         }
@@ -180,7 +191,15 @@ impl Channels {
             }
             queue
         });
-        Self { seat: plan.seat, queues: queues.collect(), ends, owed_credit: vec![], token_bytes: 0, codecs }
+        Self {
+            seat: plan.seat,
+            queues: queues.collect(),
+            ends,
+            owed_credit: vec![],
+            token_bytes: 0,
+            codecs,
+            checked_sinks,
+        }
     }
 
     pub fn len(&self) -> usize {

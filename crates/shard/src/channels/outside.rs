@@ -4,6 +4,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::{Batch, Ending};
 use kahn_protocol::ledger::SinkPosition;
 
+use super::consumed::InputSum;
 use super::{Channels, End, Far};
 use crate::index::QueueIndex;
 use crate::message::{Hunger, Output, Report};
@@ -19,12 +20,21 @@ pub(crate) struct SinkEnd {
     pub saved_ending: Option<Ending>,
     ending_reported: bool,
     is_waiting: bool,
+    /// Set for a sink that may write outside the store.
+    pub(super) input_sum: Option<Box<InputSum>>,
 }
 
 impl SinkEnd {
     pub fn new(saved: SinkPosition, saved_ending: Option<Ending>) -> Self {
         let ending_reported = saved_ending.is_some();
-        Self { written: SinkPosition::default(), saved, saved_ending, ending_reported, is_waiting: false }
+        Self {
+            written: SinkPosition::default(),
+            saved,
+            saved_ending,
+            ending_reported,
+            is_waiting: false,
+            input_sum: None,
+        }
     }
 
     /// The saved bytes that this run has yet to write again.

@@ -34,6 +34,10 @@ impl Channels {
     /// The writer's part for a snapshot. It is not known before the reader has said where it is.
     pub fn writer_checksum(&self, index: QueueIndex) -> Option<u64> {
         let end = &self.ends[index];
+        if let Some(sink) = end.sink() {
+            // Its output has no reader, so that port has room for the checksum of its input.
+            return sink.input_sum.as_ref().map(|input| input.consumed(self.queues()).checksum);
+        }
         let is_open = !matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none());
         let sum = end.replay.written_before.wrapping_sub(self.queues[index].dropped_checksum());
         (is_open && !end.replay.is_unknown).then_some(sum)
@@ -49,6 +53,9 @@ impl Channels {
     }
 
     pub fn restore_writer_checksum(&mut self, index: QueueIndex, position: u64, sum: Option<u64>) {
+        if self.ends[index].sink().is_some() {
+            return self.restore_input_sum(index, sum);
+        }
         let replay = &mut self.ends[index].replay;
         (replay.from, replay.written_before, replay.is_unknown) = (position, sum.unwrap_or(0), sum.is_none());
     }

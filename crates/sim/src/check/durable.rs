@@ -147,6 +147,7 @@ impl Checker<'_> {
             }
             RunChange::Hold(_)
             | RunChange::Reached(_)
+            | RunChange::Consumed(_)
             | RunChange::Aged(_)
             | RunChange::Paced
             | RunChange::Stalled(_)

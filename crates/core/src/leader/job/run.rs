@@ -228,6 +228,7 @@ impl Run {
                     crowded.map(|member| member.contact()).into_iter().collect(),
                 ));
             }
+            Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
             Notice::Spoiled(checkpoint) => {
                 if self.checkpoints.abandon(now, checkpoint) {

@@ -1,0 +1,122 @@
+//! Checking the replay of a sink that may write outside the store.
+//!
+//! What such a sink has written cannot be compared with anything. But it is fixed by the tokens that the sink has
+//! read, so their positions and checksum go to the log, as a stored sink's bytes do. A restored sink's tokens are
+//! summed just before it fires, and must give that checksum at those positions.
+
+use kahn_network::ProcessId;
+use kahn_process::engine::Queue;
+use kahn_protocol::ledger::Consumed;
+
+use super::outside::Diverged;
+use super::{Channels, Far};
+use crate::index::QueueIndex;
+
+/// The checksum of all that one sink has read since its job began.
+pub(super) struct InputSum {
+    sink: ProcessId,
+    /// By port: the queue, and the index below which its tokens are in `sum`.
+    inputs: Vec<(QueueIndex, u64)>,
+    sum: u64,
+    /// What the log has, less what has been read again, until the sink has caught up with it.
+    logged: Option<Consumed>,
+    has_fired: bool,
+}
+
+fn checksum(port: usize, queue: &Queue, from: u64, to: u64) -> u64 {
+    queue.checksum(from..to).wrapping_mul(2 * port as u64 + 1)
+}
+
+impl InputSum {
+    pub fn new(sink: ProcessId, inputs: &[u32], logged: Option<Consumed>) -> Self {
+        let inputs = inputs.iter().map(|&queue| (QueueIndex::from_raw(queue), 0)).collect();
+        Self { sink, inputs, sum: 0, logged, has_fired: false }
+    }
+
+    fn is_behind(&self, logged: &Consumed) -> bool {
+        self.inputs.iter().zip(&logged.positions).any(|(&(_, summed), &position)| summed < position)
+    }
+
+    /// Leaves out the tokens that are summed but not yet read.
+    pub fn consumed(&self, queues: &[Queue]) -> Consumed {
+        let mut consumed = Consumed { positions: vec![], checksum: self.sum };
+        for (port, &(index, summed)) in self.inputs.iter().enumerate() {
+            let queue = &queues[index.index()];
+            consumed.positions.push(queue.head());
+            consumed.checksum = consumed.checksum.wrapping_sub(checksum(port, queue, queue.head(), summed));
+        }
+        consumed
+    }
+}
+
+impl Channels {
+    fn input_sum(&mut self, output: QueueIndex) -> &mut Option<Box<InputSum>> {
+        let Far::Store(sink) = &mut self.ends[output].far else { panic!("only a sink has output") };
+        &mut sink.input_sum
+    }
+
+    /// Goes on from a snapshot, whose inputs are in place. One with no sum ends the checking.
+    pub(super) fn restore_input_sum(&mut self, output: QueueIndex, sum: Option<u64>) {
+        let (Some(mut input), Some(sum)) = (self.input_sum(output).take(), sum) else { return };
+        input.inputs.iter_mut().for_each(|(queue, summed)| *summed = self.queues[*queue].head());
+        input.logged = input.logged.take().filter(|logged| input.is_behind(logged));
+        input.logged.iter_mut().for_each(|logged| logged.checksum = logged.checksum.wrapping_sub(sum));
+        input.sum = sum;
+        *self.input_sum(output) = Some(input);
+    }
+
+    /// Sums all that a sink could read in so many firings. Returns whether it is a sink that is checked.
+    pub fn sum_input(&mut self, output: QueueIndex, firings: u32) -> Result<bool, Diverged> {
+        let Some(mut input) = self.input_sum(output).take() else { return Ok(false) };
+        for (port, (index, summed)) in input.inputs.iter_mut().enumerate() {
+            let (queue, footprint) = (&self.queues[*index], self.ends[*index].footprint);
+            let most = u64::from(firings) * u64::from(footprint.read_tokens);
+            let (from, to) = (*summed, queue.head() + queue.len().min(most));
+            if from < to {
+                input.sum = input.sum.wrapping_add(checksum(port, queue, from, to));
+                if let Some(logged) = &mut input.logged {
+                    let again = checksum(port, queue, from, to.min(logged.positions[port]));
+                    logged.checksum = logged.checksum.wrapping_sub(again);
+                }
+                *summed = to;
+            }
+        }
+        if let Some(logged) = input.logged.as_ref().filter(|logged| !input.is_behind(logged)) {
+            if logged.checksum != 0 {
+                return Err(Diverged);
+            }
+            input.logged = None;
+        }
+        input.has_fired = true;
+        *self.input_sum(output) = Some(input);
+        Ok(true)
+    }
+
+    /// How far each checked sink has read, if it has fired since the last call and is past its replay.
+    pub fn take_consumed(&mut self) -> Vec<(ProcessId, Consumed)> {
+        let mut consumed = vec![];
+        for &output in &self.checked_sinks {
+            if let Far::Store(sink) = &mut self.ends[output].far
+                && let Some(input) = &mut sink.input_sum
+                && std::mem::take(&mut input.has_fired)
+                && input.logged.is_none()
+                && self.queues[output].ending().is_none()
+            {
+                consumed.push((input.sink, input.consumed(&self.queues.raw)));
+            }
+        }
+        consumed
+    }
+
+    pub fn checked_sinks(&self) -> usize {
+        self.checked_sinks.len()
+    }
+
+    /// Whether a checked sink has yet to read again what it read in an earlier run.
+    pub fn is_input_replaying(&self) -> bool {
+        self.checked_sinks.iter().any(|&output| {
+            let input = self.ends[output].sink().and_then(|sink| sink.input_sum.as_ref());
+            input.is_some_and(|input| input.logged.is_some()) && self.queues[output].ending().is_none()
+        })
+    }
+}
