@@ -50,6 +50,11 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--no-balancing", action="store_true")
     parser.add_argument("--kill", action="store_true", help="kill a worker half-way")
     parser.add_argument("--freeze", action="store_true", help="make a worker fall silent half-way")
+    parser.add_argument("--fault-block", type=int, help="strike once the beams have this many blocks instead")
+    parser.add_argument("--victim", type=int, help="strike the worker with this index; 0 leads")
+    parser.add_argument(
+        "--spares", type=int, default=0, help="start this many more workers than the job takes"
+    )
     parser.add_argument("--growths", type=Path, help="write the run's growths to this file, for --given")
     parser.add_argument(
         "--given", type=Path, help="state the capacities in this file, and turn detection off"
@@ -59,8 +64,9 @@ def arguments() -> argparse.Namespace:
 
 def observe(options: argparse.Namespace, truth: Json, network: Json) -> tuple[float, str, list[Json]]:
     """Returns MB/s per core, the digest of the output, and the growths."""
-    with cluster(options.workers, options.threads, options.memory) as workers:
+    with cluster(options.workers + options.spares, options.threads, options.memory) as workers:
         flags = ["--no-balancing"] * options.no_balancing + ["--no-detection"] * bool(options.given)
+        flags += ["--workers", str(options.workers)] * bool(options.spares)
         workers.submit(network, *flags)
         with cpu_shares.reported(workers) if options.profile else contextlib.nullcontext():
             has_fault = options.kill or options.freeze
@@ -110,8 +116,8 @@ def follow(workers: Cluster, truth: Json) -> dict[str, tuple[Arrivals, int]]:
 
 
 def fail_half_way(options: argparse.Namespace, workers: Cluster, beam: Arrivals) -> float:
-    beam.wait_for(options.blocks // 2)
-    fault_at, victim = time.time(), len(workers.workers) // 2
+    beam.wait_for(options.fault_block or options.blocks // 2)
+    fault_at, victim = time.time(), options.workers // 2 if options.victim is None else options.victim
     if options.freeze:
         workers.workers[victim].send_signal(signal.SIGSTOP)
     else:
@@ -135,7 +141,10 @@ def report_latencies(
         if fault_at and sink == "beam_0":
             seconds = arrivals.catch_up(due, fault_at)
             took = f"{seconds:.1f} s, or {seconds * options.pace:.1f} s of sky" if seconds else "past the end"
-            print(f"catching up took {took}")
+            worst = max(
+                lag for lag, at in zip(arrivals.latencies(due), arrivals.times, strict=True) if at > fault_at
+            )
+            print(f"after the fault it was at most {worst:.2f} s behind; catching up took {took}")
 
 
 def report_usage(usage: Json, user: float, system: float, core_seconds: float) -> None:

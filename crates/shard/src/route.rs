@@ -158,7 +158,7 @@ impl Shard {
                 }
                 Effect::ReleaseQueue(queue) => self.release(self.channels[queue].owner()),
                 Effect::ReleaseProcess(process) => self.release(process),
-                Effect::SumReadsFrom(queue, first) => self.channels.sum_reads_from(queue, first),
+                Effect::SumReadsFrom(queue, first) => self.channels.sum_reads_from(home, queue, first),
             }
         }
         result

@@ -291,7 +291,7 @@ impl Worker {
         let mut next = self.requests.retry(io);
         let mut is_short = false;
         let mut needs_light =
-            self.budget.room() < self.budget.limit() / 8 || io.now >= self.led_at + ORPHAN_TIMEOUT;
+            self.budget.room() < self.budget.limit() / 16 || io.now >= self.led_at + ORPHAN_TIMEOUT;
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;

@@ -92,10 +92,12 @@ impl Budget {
 
     /// How much a claim may have now.
     pub fn room_for(&self, claim: Claim) -> u64 {
+        // Light checkpoints are dropped before the memory that is left for others runs out.
+        let leaving = |bytes: u64| self.room().min((self.room() + self.light()).saturating_sub(bytes));
         match claim {
             Claim::Needed => self.room().max(self.allowance.load(SeqCst)),
-            Claim::Predicted => self.room().saturating_sub(self.limit / 8),
-            Claim::Spare => self.room().saturating_sub(self.limit / 4),
+            Claim::Predicted => leaving(self.limit / 8),
+            Claim::Spare => leaving(self.limit / 4),
             Claim::Unclaimed => {
                 self.room().min(discretionary(self.limit).saturating_sub(self.granted.load(SeqCst)))
             }

@@ -85,10 +85,12 @@ impl Budget {
         Staged::new(account, bytes, if borrows { Pool::Borrowed } else { Pool::Outgoing })
     }
 
-    /// Charges bytes of a light checkpoint, if there is memory to spare. They may have a quarter of the budget.
+    /// Charges bytes of a light checkpoint, if that leaves an eighth of the budget. They may have a quarter.
     pub fn stage_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
         let mut account = Account::new(self);
-        let is_granted = self.light() + bytes <= self.limit / 4 && account.try_claim(bytes, Claim::Spare);
+        let is_granted = self.light() + bytes <= self.limit / 4
+            && bytes + self.limit / 8 <= self.room()
+            && account.try_claim(bytes, Claim::Needed);
         is_granted.then(|| Staged::new(account, bytes, Pool::Light))
     }
 

@@ -6,6 +6,7 @@
 //! from the writer's position to the reader's, and so to zero once the writer has caught up.
 
 use kahn_process::engine::Ending;
+use kahn_protocol::light::Home;
 
 use super::{Channels, Far};
 use crate::index::QueueIndex;
@@ -27,8 +28,8 @@ pub(super) struct Replay {
 
 impl Channels {
     /// The reader's part for a snapshot.
-    pub fn reader_checksum(&self, index: QueueIndex) -> u64 {
-        self.ends[index].replay.read_before.wrapping_add(self.queues[index].read_checksum())
+    pub fn reader_checksum(&self, home: Home, index: QueueIndex) -> u64 {
+        self.ends[index].replay.read_before.wrapping_add(self.queues[index].read_checksum(home as usize))
     }
 
     /// The writer's part for a snapshot. It is not known before the reader has said where it is.
@@ -44,8 +45,8 @@ impl Channels {
     }
 
     /// Sums what the reader reads from this index on, in place of any earlier sum.
-    pub fn sum_reads_from(&mut self, index: QueueIndex, first: u64) {
-        self.queues[index].sum_reads_from(first);
+    pub fn sum_reads_from(&mut self, home: Home, index: QueueIndex, first: u64) {
+        self.queues[index].sum_reads_from(home as usize, first);
     }
 
     pub fn restore_reader_checksum(&mut self, index: QueueIndex, sum: u64) {

@@ -206,7 +206,7 @@ impl Snapshots {
             if queue.duty != Duty::None {
                 self.effects.push_back(Effect::ReleaseQueue(index));
             }
-            if queue.until.is_some() && self.home == Home::Durable {
+            if queue.until.is_some() {
                 self.effects.push_back(Effect::SumReadsFrom(index, u64::MAX));
             }
             queue.clear();
@@ -268,7 +268,7 @@ impl Snapshots {
         self.queues[queue].until = Some(position);
         self.save_tokens(cx, queue);
         let reader = cx.channels[queue].reader.expect("markers go to readers");
-        if self.processes[reader].is_pending && self.home == Home::Durable {
+        if self.processes[reader].is_pending {
             self.effects.push_back(Effect::SumReadsFrom(queue, position));
         }
         self.effects.push_back(Effect::ReleaseProcess(reader));

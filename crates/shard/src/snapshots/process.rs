@@ -172,7 +172,7 @@ impl Snapshots {
         let input = |queue: QueueIndex| PortCut {
             position: channels.queue(queue).head(),
             grown_share: capacity.grown_share(channels, queue),
-            checksum: Some(channels.reader_checksum(queue)),
+            checksum: Some(channels.reader_checksum(self.home, queue)),
         };
         let output = |queue: QueueIndex| PortCut {
             position: channels.queue(queue).pushed(),
@@ -195,9 +195,7 @@ impl Snapshots {
             cut.ending = None;
             let ports = cut.inputs.iter_mut().chain(&mut cut.outputs);
             ports.zip(older.inputs.iter().chain(&older.outputs)).for_each(|(port, &at)| port.position = at);
-        }
-        // A reader sums what it is ahead by for one marker at a time, and only from that marker's arrival.
-        if older.is_some() || self.home == Home::Light {
+            // Its readers had passed these positions before they could know to sum what they read.
             cut.inputs.iter_mut().chain(&mut cut.outputs).for_each(|port| port.checksum = None);
         }
         let [read, written] = [&cut.inputs, &cut.outputs]
@@ -219,9 +217,7 @@ impl Snapshots {
         }
         for (queue, position) in process.inputs().zip(read) {
             let end = &channels[queue];
-            if self.home == Home::Durable {
-                self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));
-            }
+            self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));
             if !end.is_channel() {
                 let offset = position.saturating_mul(end.footprint.sizes.heaviest());
                 self.checkpoint.fed.push((process.id, offset));

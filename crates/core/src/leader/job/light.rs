@@ -105,8 +105,12 @@ impl Lights {
         Some(LightCheckpoint { run, wave: self.number, after: self.after, fed })
     }
 
-    pub fn note_committed(&mut self) {
+    pub fn note_committed(&mut self, now: Time) {
         let State::Committing(bytes) = self.state else { panic!("only a complete checkpoint is committed") };
+        tracing::debug!(
+            "a light checkpoint took {} ms, with parts up to {bytes} bytes",
+            (now - self.began) / MILLISECOND
+        );
         let for_bytes = USUAL_PERIOD.max(bytes * 1000 / BYTES_PER_SECOND * MILLISECOND);
         let period = self.least_period.max(if bytes > SMALL_PART_BYTES { for_bytes } else { 0 });
         (self.state, self.rest_after_failure) = (State::Resting(self.began + period), SHORTEST_PERIOD / 2);
@@ -115,6 +119,7 @@ impl Lights {
     /// Gives that checkpoint up, if it is the one under way.
     pub fn abandon(&mut self, now: Time, number: u64) -> Option<Directive> {
         (number == self.number && matches!(self.state, State::Gathering(_))).then(|| {
+            tracing::debug!("a light checkpoint is given up after {} ms", (now - self.began) / MILLISECOND);
             self.state = State::Resting(now + self.rest_after_failure);
             self.rest_after_failure = LONGEST_REST.min(2 * self.rest_after_failure);
             Directive::AbandonLight(number)

@@ -31,7 +31,7 @@ use kahn_protocol::control::{Control, News, RunReport};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{self, EventKind, JobChange, JobState, RunChange, RunId};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
 
 use self::adoption::{Adopted, Adoption};
@@ -304,9 +304,8 @@ impl Job {
                 self.make_move(scope, planned);
             }
             (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
-                run.lights.note_committed();
+                run.lights.note_committed(scope.io.now);
                 let (roster, replay) = (&run.roster, scope.io.now - run.lights.began);
-                tracing::debug!("a light checkpoint of {} took {} ms", scope.name, replay / MILLISECOND);
                 let Some(Whole { pieces, .. }) = &Whole::find(scope, roster.layout.seats.len()) else {
                     return;
                 };
@@ -394,6 +393,11 @@ impl Job {
                 if light.is_some() {
                     tracing::info!("{} is restored from a light checkpoint", scope.name);
                     self.manifests.cancel(scope.io);
+                } else if scope.job.light.is_some() && self.audit.is_none() {
+                    tracing::warn!(
+                        "{} has lost a part of its light checkpoint, and replays more",
+                        scope.name
+                    );
                 }
                 scope.health.probation = scope.health.probation.or(is_on_probation.then_some(self.run));
                 self.state = State::Placed(Run::new(scope, roster).into());

@@ -118,6 +118,7 @@ impl Parts {
 
     /// Gives all its memory back.
     pub fn drop_all(&mut self, io: &mut Io) {
+        tracing::info!("light checkpoints are dropped, as memory is short");
         self.must_tell |= !self.held.is_empty();
         self.held.clear();
         self.arriving.values_mut().for_each(|contents| *contents = None);

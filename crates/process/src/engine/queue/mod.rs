@@ -80,8 +80,10 @@ pub struct Queue {
     wanted: u64,
     page_bytes: usize,
     ending: Option<Ending>,
+    /// For each checkpoint that can be under way: the index from which reads are summed, and their sum.
+    read_sums: [(u64, u64); 2],
+    /// The least of those indexes.
     summed_from: u64,
-    read_checksum: u64,
     dropped_checksum: u64,
     /// A writer stops its burst once the weight is above this.
     pub pause_above: u64,
@@ -108,7 +110,7 @@ impl Queue {
             page_bytes: 64,
             ending: None,
             summed_from: u64::MAX,
-            read_checksum: 0,
+            read_sums: [(u64::MAX, 0); 2],
             dropped_checksum: 0,
             pause_above: u64::MAX,
         }
