@@ -8,6 +8,7 @@
 //! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, and `older`
 //! the way around large backlogs.
 
+mod allowance;
 mod homes;
 mod older;
 mod process;
@@ -23,6 +24,7 @@ use kahn_protocol::directive::Notice;
 use kahn_protocol::light::Home;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
+use self::allowance::Allowance;
 pub(crate) use self::homes::{HOMES, Homes};
 pub(crate) use self::older::Older;
 use self::process::ProcessState;
@@ -46,12 +48,6 @@ const URGENT_PARTS: u64 = 32;
 /// The longest wait, for queues or for a state to be cheap to save.
 const LONGEST_WAIT: Time = 120 * SECOND;
 const REVIEW_PERIOD: Time = 250 * MILLISECOND;
-/// A light checkpoint lets a process save this weight of its input, and twice as much after each review. So a
-/// queue that flows is read first, and one that stands costs a short wait.
-const FIRST_LIGHT_ALLOWANCE: u64 = 16 << 10;
-const LIGHT_REVIEW_PERIOD: Time = 125 * MILLISECOND;
-/// The tokens in a shard's light checkpoint may take one of so many parts of the worker's memory.
-const LIGHT_PARTS: u64 = 32;
 
 /// What a checkpoint reads of the shard, and where its results go.
 pub(crate) struct Context<'a> {
@@ -92,9 +88,8 @@ struct Checkpoint {
     saves_backlogs: bool,
     /// States are saved even if that is dear.
     is_overdue: bool,
-    /// For a light one: the weight that a process may save, and what the whole shard still may.
-    allowance: u64,
-    room: u64,
+    /// Only a light one has any.
+    allowance: Allowance,
     /// It has chosen which processes give older snapshots.
     has_rewound: bool,
     /// It is light, and a piece got no memory.
@@ -152,17 +147,15 @@ impl Snapshots {
         if self.join(cx.now, number) {
             let checkpoint = &mut self.checkpoint;
             (checkpoint.committed, checkpoint.is_overdue) = (Some(0), true);
-            checkpoint.room = cx.capacity.budget().limit() / LIGHT_PARTS;
+            checkpoint.allowance = Allowance::new(cx.now, cx.capacity.budget().limit());
             self.rewind(cx);
             self.review(cx);
         }
     }
 
     fn review_light(&mut self, cx: &mut Context) {
-        let doublings = (cx.now - self.checkpoint.began) / LIGHT_REVIEW_PERIOD;
-        self.checkpoint.allowance = FIRST_LIGHT_ALLOWANCE << doublings.min(32);
         self.consider_all();
-        cx.alarms.set(cx.now + LIGHT_REVIEW_PERIOD, Alarm::Checkpoint(self.home));
+        cx.alarms.set(cx.now + allowance::REVIEW_PERIOD, Alarm::Checkpoint(self.home));
     }
 
     /// A marker can overtake the order, so either begins a checkpoint. Returns whether it is under way.
@@ -311,8 +304,7 @@ impl Snapshots {
             self.checkpoint.lacks_piece = true;
             return self.report_spoiled(cx);
         };
-        let weight = tokens.as_ref().map_or(0, |tokens| tokens.weight);
-        self.checkpoint.room = self.checkpoint.room.saturating_sub(weight);
+        self.checkpoint.allowance.spend(tokens.as_ref().map_or(0, |tokens| tokens.weight));
         cx.outbox.reports.push(Report::Piece { home, wave, process, tokens, piece, staged });
     }
 

@@ -94,7 +94,7 @@ impl Snapshots {
             let (end, queue) = (&cx.channels[input], cx.channels.queue(input));
             let each = queue.weight().checked_div(queue.len()).unwrap_or(end.footprint.sizes.heaviest());
             let allowed =
-                self.checkpoint.allowance.min(self.checkpoint.room) / process.ports.inputs.len() as u64;
+                self.checkpoint.allowance.weight(cx.now, end.moved_at) / process.ports.inputs.len() as u64;
             let is_reached = self.queues[input].until.is_some_and(|marker| {
                 let unread = marker.saturating_sub(queue.head());
                 self.checkpoint.saves_backlogs

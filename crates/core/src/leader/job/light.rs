@@ -25,7 +25,7 @@ const BYTES_PER_SECOND: u64 = 32 << 20;
 /// Saving a process takes a few microseconds, which must stay a small part of any job.
 const PERIOD_PER_PROCESS: Time = 100 * MICROSECOND;
 /// A checkpoint that takes this long is given up, as its first snapshots have grown old.
-const TIMEOUT: Time = 10 * SECOND;
+const TIMEOUT: Time = 30 * SECOND;
 /// After a checkpoint is given up the rest doubles, up to this.
 const LONGEST_REST: Time = 16 * SECOND;
 
