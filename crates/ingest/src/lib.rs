@@ -33,8 +33,10 @@ mod spool;
 mod troubles;
 mod wire;
 
-pub use antennas::{Antenna, Antennas};
-pub use array::{AntennaMap, Array, Binding, DiskSettings, DiskStatus, HOLDER_GREETING, Route, Service};
+pub use antennas::{Antenna, Antennas, Signal};
+pub use array::{
+    AntennaMap, Array, Binding, DiskSettings, DiskStatus, HOLDER_GREETING, Proposal, Route, Service,
+};
 pub use capture::Capture;
 pub use feed::Feed;
 pub use journal::Journal;

@@ -22,7 +22,7 @@ pub use kahn_network::ByteSize;
 use kahn_process::Registry;
 pub use params::Weights;
 pub use sink::Sink;
-pub use sources::{Count, Live, Random};
+pub use sources::{Count, Live, LiveAntenna, Random};
 pub use splitting::{Deal, Fork, Switch};
 
 /// Adds every general-purpose kind.

@@ -131,17 +131,36 @@ impl Kind for Random {
     }
 }
 
-/// Writes the bytes that `kahn feed` sends, cut into tokens.
+/// Writes the bytes that `kahn feed` sends, or an antenna's samples, cut into tokens.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(default)]
 pub struct Live {
     /// Bytes in each token: a multiple of 8. The last token may be shorter.
     pub size: ByteSize,
+    /// An antenna that the workers listen to, whose samples it writes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub antenna: Option<LiveAntenna>,
+}
+
+/// A stretch of one antenna's samples, each a pair of `i8`. A network's antennas differ only in their stations.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LiveAntenna {
+    /// Its VDIF station, which must be in the cluster's map.
+    pub station: u16,
+    /// Complex samples a second.
+    pub sample_rate: u32,
+    /// The Unix second of the first sample. Without one, it is a few seconds after the job is submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<u64>,
+    /// How many samples to take. Without a number, it goes on until the job is stopped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub samples: Option<u64>,
 }
 
 impl Default for Live {
     fn default() -> Self {
-        Self { size: ONE_WORD }
+        Self { size: ONE_WORD, antenna: None }
     }
 }
 
@@ -157,7 +176,11 @@ impl Kind for Live {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.live(token_bytes(self.size)?);
-        declare.output(Self::OUT, PASSED_ON);
+        let output = declare.output(Self::OUT, PASSED_ON);
+        if let Some(LiveAntenna { sample_rate, samples, .. }) = self.antenna {
+            ensure!(samples.is_none_or(|it| (1..1 << 56).contains(&it)), "`samples` must be from 1 to 2^56");
+            output.traffic(2.0 * f64::from(sample_rate));
+        }
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 
 mod links;
 mod map;
+mod proposal;
 mod reading;
 mod service;
 mod survey;
@@ -20,6 +21,7 @@ pub use self::links::HOLDER_GREETING;
 use self::links::Links;
 pub use self::map::{AntennaMap, Binding, Route};
 use self::map::{Bound, Change};
+pub use self::proposal::Proposal;
 pub use self::service::{DiskSettings, Service};
 pub use self::survey::DiskStatus;
 use crate::Refused;

@@ -27,9 +27,9 @@ fn capture(listen: SocketAddr, peer: Option<SocketAddr>, seconds: u64) -> Captur
     }
 }
 
-fn antennas(to: &[SocketAddr], seconds: u64) -> Antennas {
+fn antennas(seconds: u64) -> Antennas {
     let samples = seconds * u64::from(RATE);
-    Antennas { to: to.into(), sample_rate: RATE, samples, seed: 7, loss: 0.0, repeat: 0.1, reorder: 0.1 }
+    Antennas { start: None, sample_rate: RATE, samples, seed: 7, loss: 0.0, repeat: 0.1, reorder: 0.1 }
 }
 
 impl Site {
@@ -39,12 +39,13 @@ impl Site {
     }
 
     /// Returns the sender's record of each station.
-    async fn send(&self, antennas: Antennas, stations: u16) -> Vec<Vec<u8>> {
+    async fn send(&self, to: &[SocketAddr], antennas: Antennas, stations: u16) -> Vec<Vec<u8>> {
         sleep(Duration::from_millis(200)).await;
         let path = |station| self.directory.path().join(format!("record-{station}"));
         let antenna = |station| Antenna {
             station,
-            recording: None,
+            to: to.into(),
+            signal: None,
             record: Box::new(File::create(path(station)).unwrap()),
         };
         let each = (0..stations).map(antenna).collect();
@@ -68,7 +69,7 @@ async fn a_gap_is_recorded_only_where_both_captures_missed() {
     let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
     let captures = [site.capture(capture(a, Some(b), 2)), site.capture(capture(b, Some(a), 2))];
     // Station 2 is dead.
-    let mut records = site.send(Antennas { loss: 0.3, ..antennas(&[a, b], 2) }, 2).await;
+    let mut records = site.send(&[a, b], Antennas { loss: 0.3, ..antennas(2) }, 2).await;
     records.push(vec![0; records[0].len()]);
     site.assert_journalled(&records).await;
     let lost =
@@ -95,7 +96,8 @@ async fn killing_each_capture_in_turn_leaves_no_gap() {
         second.abort();
         restarted.await.unwrap();
     };
-    let (records, ()) = tokio::join!(site.send(antennas(&[a, b], 6), 3), faults);
+    let to = [a, b];
+    let (records, ()) = tokio::join!(site.send(&to, antennas(6), 3), faults);
     site.assert_journalled(&records).await;
     assert_eq!(site.gap_bytes().await, [0; 3]);
 }
@@ -105,7 +107,7 @@ async fn gaps_go_on_when_the_peer_and_then_every_antenna_is_dead() {
     let (site, a) = (Site::new().await, free_address());
     let silent_peer = TcpListener::bind("127.0.0.1:0").unwrap();
     site.capture(capture(a, Some(silent_peer.local_addr().unwrap()), 2));
-    let mut records = site.send(Antennas { loss: 0.2, ..antennas(&[a], 1) }, 3).await;
+    let mut records = site.send(&[a], Antennas { loss: 0.2, ..antennas(1) }, 3).await;
     records.iter_mut().for_each(|record| record.resize(2 * record.len(), 0));
     site.assert_journalled(&records).await;
 }
@@ -116,7 +118,7 @@ async fn garbage_and_unlisted_senders_leave_no_trace() {
     site.capture(capture(a, None, 1));
     let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let [listed, unlisted] = ["127.0.0.1:0", "127.0.0.2:0"].map(|address| UdpSocket::bind(address).unwrap());
-    let antennas = antennas(&[relay.local_addr().unwrap()], 1);
+    let to = [relay.local_addr().unwrap()];
     tokio::spawn(async move {
         let mut buffer = vec![0; 9000];
         while let Ok(length) = relay.recv(&mut buffer).await {
@@ -127,7 +129,7 @@ async fn garbage_and_unlisted_senders_leave_no_trace() {
             listed.send_to(packet, a).unwrap();
         }
     });
-    site.assert_journalled(&site.send(antennas, 3).await).await;
+    site.assert_journalled(&site.send(&to, antennas(1), 3).await).await;
 }
 
 #[tokio::test]
@@ -146,7 +148,7 @@ async fn garbage_from_a_peer_does_a_capture_no_harm() {
         sleep(Duration::from_millis(10)).await;
     }
     assert!(fuzz(&site, a, &postcard::to_extend(JOB, Vec::new()).unwrap()).await > 100);
-    site.assert_journalled(&site.send(antennas(&[a], 1), 3).await).await;
+    site.assert_journalled(&site.send(&[a], antennas(1), 3).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -157,7 +159,7 @@ async fn a_start_long_ago_is_one_gap_and_costs_no_packet() {
     for (listen, peer) in [(a, b), (b, a)] {
         site.capture(Capture { start, samples: None, ..capture(listen, Some(peer), 0) });
     }
-    let sent = site.send(antennas(&[a, b], 1), 3).await.remove(0);
+    let sent = site.send(&[a, b], antennas(1), 3).await.remove(0);
     let journal = site.journal();
     let find = async {
         for offset in (YEAR..).map(|second| second * sent.len() as u64) {

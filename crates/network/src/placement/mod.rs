@@ -1,12 +1,13 @@
 //! Choosing a worker and a thread for every process.
 //!
-//! Groups are dealt out first. The other processes are spread over the workers by cost and traffic, and
-//! each worker's are then spread over its threads in the same way. Last, whatever overfills a worker's
+//! Groups are dealt out first, and live antennas go to their listeners. The other processes are spread over the
+//! workers by cost and traffic, and each worker's are then spread over its threads in the same way. Last, whatever overfills a worker's
 //! memory is moved. The result depends only on the arguments.
 
 mod bins;
 mod cluster;
 mod fit;
+mod holders;
 mod refine;
 mod spread;
 
@@ -15,11 +16,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::fit::DoesNotFit;
+pub use self::holders::{Listening, is_on_holders, station_of};
 use self::spread::{Link, Task, clusters_for, improve, spread};
 use crate::{ChannelId, Graph, GraphChannel};
 
 /// What a worker offers.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Host {
     /// Threads that run processes: 1 or more.
     pub threads: u32,
@@ -29,12 +31,14 @@ pub struct Host {
     pub speed: f64,
     /// The CPU seconds that its machine spends on a byte to or from another worker.
     pub crossing: f64,
+    /// What it does for live antennas, whether or not it has processes.
+    pub listening: Listening,
 }
 
 impl Host {
     /// A host whose bytes cost what they do between workers of one machine.
     pub fn new(threads: u32, memory: u64, speed: f64) -> Self {
-        Self { threads, memory, speed, crossing: LOOPBACK_SECONDS_PER_BYTE }
+        Self { threads, memory, speed, crossing: LOOPBACK_SECONDS_PER_BYTE, listening: Listening::default() }
     }
 }
 
@@ -123,17 +127,24 @@ fn place_from(
     }
     let speeds: Vec<f64> = hosts.iter().map(|host| host.speed * f64::from(host.threads)).collect();
     deal_groups(&groups, &mut tasks, &speeds);
+    let mut kept = kept.to_vec();
+    kept.resize(tasks.len(), None);
+    let has_antennas = holders::pin(graph, hosts, &mut tasks, &mut kept);
+    for (worker, work) in holders::loads(hosts).enumerate().filter(|(_, work)| *work > 0.0) {
+        tasks.push(Task { work, sockets: 0.0, kind: "", rank: 0, pinned: Some(worker) });
+    }
     // Groups are dealt afresh, since they must stay evenly spread.
     let mut staying = tasks.clone();
-    staying.iter_mut().zip(kept).for_each(|(task, &worker)| task.pinned = task.pinned.or(worker));
+    staying.iter_mut().zip(kept).for_each(|(task, worker)| task.pinned = task.pinned.or(worker));
 
     let crossing = Crossing::between_workers(hosts);
     let links = graph.channels.iter().map(|channel| link(channel, crossing, |process| process));
     let links: Vec<_> = links.collect();
     let mut workers = spread(&staying, &links, &speeds);
-    if may_move {
+    if may_move || has_antennas {
         workers = improve(&tasks, &links, &speeds, &clusters_for(&tasks, &links, hosts.len()), workers).0;
     }
+    workers.truncate(graph.processes.len());
     let wishes = choose_threads(graph, &tasks, &workers, hosts);
     fit::fit(graph, memory, hosts, &groups, wishes)
 }
@@ -141,7 +152,8 @@ fn place_from(
 /// The work of the busiest thread, with what its crossings cost, over its speed. A job that is held up by
 /// nothing else runs in proportion to the inverse.
 pub fn bottleneck(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
-    let mut loads: Vec<_> = hosts.iter().map(|host| vec![0.0; host.threads as usize]).collect();
+    let listening = |(host, work): (&Host, f64)| vec![work / f64::from(host.threads); host.threads as usize];
+    let mut loads: Vec<_> = hosts.iter().zip(holders::loads(hosts)).map(listening).collect();
     let mut add = |seat: Seat, work: f64| loads[seat.worker as usize][seat.thread as usize] += work;
     graph.processes.iter().zip(seats).for_each(|(process, &seat)| add(seat, process.cost));
     let between_workers = Crossing::between_workers(hosts);

@@ -110,7 +110,7 @@ fn with_scratch(count: usize, scratch: usize) -> Graph {
 fn memory_overrules_balance() {
     let graph = with_scratch(6, 0);
     let memory = [60, 50, 40, 20, 20, 10, 0, 0, 0, 0, 0, 0];
-    let seats = place(&graph, &memory, &[Host::new(1, 100, 1.0); 2]).unwrap();
+    let seats = place(&graph, &memory, &vec![Host::new(1, 100, 1.0); 2]).unwrap();
     assert_eq!(
         memory.iter().zip(&seats).filter(|(_, seat)| seat.worker == 0).map(|pair| pair.0).sum::<u64>(),
         100

@@ -74,7 +74,7 @@ impl Input {
                 };
                 return network.add(name, recording);
             }
-            Self::Live {} => network.add(name, Live { size: ByteSize(BLOCK_BYTES as u64) }),
+            Self::Live {} => network.add(name, Live { size: ByteSize(BLOCK_BYTES as u64), antenna: None }),
             Self::Other { kind, params } => network.add_untyped(name, kind, params.clone()),
         };
         let Some(blocks) = plan.blocks else { return endless };

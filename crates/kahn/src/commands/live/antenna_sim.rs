@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use kahn_client::bad_input;
-use kahn_ingest::{Antenna, Antennas};
-use kahn_recordings::{Reader, Selection};
+use kahn_ingest::{Antenna, Antennas, Signal};
+use kahn_recordings::{Player, Progress, Reader, Selection};
 
 use super::{Streams, blame, parse_seconds};
 
@@ -47,22 +47,26 @@ impl AntennaSim {
     pub fn run(self) -> Result<()> {
         let each = self.streams.stations.iter().map(|(&station, label)| self.antenna(station, label));
         let each = each.collect::<Result<_>>().map_err(bad_input)?;
-        let Self { to, streams, seconds, loss, repeat, reorder, seed, .. } = self;
+        let Self { streams, seconds, loss, repeat, reorder, seed, .. } = self;
         let (sample_rate, samples) = (streams.sample_rate(), streams.samples(seconds));
-        Antennas { to, sample_rate, samples, seed, loss, repeat, reorder }.send(each).map_err(blame)
+        Antennas { start: None, sample_rate, samples, seed, loss, repeat, reorder }.send(each).map_err(blame)
     }
 
     fn antenna(&self, station: u16, label: &str) -> Result<Antenna> {
         let selection =
             Selection { sample_rate: Some(self.streams.sample_rate().into()), ..Selection::default() };
         let open = |input: &PathBuf| Reader::open(&input.join(format!("antenna_{label}.vdif")), &selection);
-        let recording = self.input.as_ref().map(open).transpose()?;
+        let play = |reader| -> Signal {
+            let (player, mut progress) = (Player::new(reader, None), Progress::default());
+            Box::new(move |_, samples| player.play(&mut progress, samples))
+        };
+        let (signal, to) = (self.input.as_ref().map(open).transpose()?.map(play), self.to.clone());
         let Some(directory) = &self.record else {
-            return Ok(Antenna { station, recording, record: Box::new(std::io::sink()) });
+            return Ok(Antenna { station, to, signal, record: Box::new(std::io::sink()) });
         };
         let path = directory.join(format!("antenna_{label}.bin"));
         let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
         let file = file.with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Antenna { station, recording, record: Box::new(file) })
+        Ok(Antenna { station, to, signal, record: Box::new(file) })
     }
 }
