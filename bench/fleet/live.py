@@ -1,76 +1,66 @@
-"""Plays this machine's parts in live input: antennas that send, captures that journal, or neither.
-
-Every machine gets the same lists. Group N of the antennas is sent by sender N to captures 2N and 2N + 1, and a
-machine may be in the lists many times. The antennas' noise depends on their numbers alone, so two runs without
-gaps save the same bytes.
-"""
+"""The gaps of a live run. As a program, it prints an array file, whose sky is searched with a real array's defaults."""
 
 from __future__ import annotations
 
 import argparse
 import math
-import socket
-import subprocess
-import sys
-import time
-from pathlib import Path
+from collections import defaultdict
 
-from cluster import KAHN
+from cluster import Json
 
-FIRST_PORT = 7500
+FRAME_BYTES = 8000
 
 
 def array_file(antennas: int) -> str:
-    """A spiral of live antennas, with 32 beams."""
+    """A spiral of simulated antennas, with up to 32 beams."""
     angles = ((3 * math.sqrt(n + 1), 2.39996 * n) for n in range(antennas))
     positions = (
         f"[{radius * math.cos(turn):.2f}, {radius * math.sin(turn):.2f}, 0]" for radius, turn in angles
     )
-    rows = ", ".join(f'{{ position = {position}, input = {{ kind = "live" }} }}' for position in positions)
+    rows = ", ".join(f"{{ position = {position} }}" for position in positions)
     beams = ", ".join(f"{{ ra = {60 + n}, dec = -30 }}" for n in range(min(32, math.ceil(antennas / 8))))
     site = "latitude = -26.7\nlongitude = 116.67\nstart = 2027-01-05T14:00:00Z\n"
     return f"{site}sources = [{{ ra = 50.67, dec = -37.21, flux = 0.05 }}]\nbeams = [{beams}]\nantennas = [{rows}]\n"
 
 
-def addresses(hosts: str) -> list[str]:
-    return [socket.gethostbyname(host) for host in hosts.split(",")]
+def gaps(events: list[Json]) -> dict[str, list[list[int]]]:
+    """Each source's lost ranges of bytes, in order. Two owners may have told of the same one."""
+    told = defaultdict(list)
+    for event in events:
+        for source, ranges in event.get("ranges", {}).items():
+            told[source] += ranges
+    merged: dict[str, list[list[int]]] = {source: [] for source in told}
+    for source, ranges in merged.items():
+        for start, end in sorted(told[source]):
+            if ranges and start <= ranges[-1][1]:
+                ranges[-1][1] = max(ranges[-1][1], end)
+            else:
+                ranges.append([start, end])
+    return merged
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("report", type=Path)
-    parser.add_argument("job")
-    parser.add_argument("--host", type=socket.gethostbyname, required=True, help="this machine")
-    parser.add_argument("--senders", type=addresses, required=True, help="hosts, with commas between")
-    parser.add_argument("--captures", type=addresses, required=True, help="twice as many")
-    parser.add_argument("--group", type=int, default=12, help="antennas in each group")
-    parser.add_argument("--start", type=int, required=True, help="a Unix second, some way ahead")
-    parser.add_argument("--seconds", type=int, required=True)
-    options = parser.parse_args()
-    if len(options.captures) != 2 * len(options.senders):
-        parser.error("each sender needs two captures")
+def unplaced_bytes(status: Json, events: list[Json]) -> int:
+    """How much of what the holders count as lost no event has given the place of."""
+    known = gaps(events)
+    return sum(
+        max(0, source["gap_bytes"] - sum(end - start for start, end in known.get(name, [])))
+        for name, source in status["live_sources"].items()
+    )
 
-    def start(name: str, command: str) -> subprocess.Popen[bytes]:
-        keep = [sys.executable, "-m", "fleet.keep", str(options.report), name, "--restart-after", "3600"]
-        return subprocess.Popen([*keep, "--", KAHN, *command.split()])
 
-    programs, sends = [], {}
-    for group, sender in enumerate(options.senders):
-        pair = [f"{host}:{FIRST_PORT + group}" for host in options.captures[2 * group : 2 * group + 2]]
-        stations = f"--stations {group * options.group}-{(group + 1) * options.group - 1} --seconds {options.seconds}"
-        for own, peer in (pair, pair[::-1]):
-            if own.startswith(f"{options.host}:"):
-                ends = f"--listen {own} --peer {peer} --senders {sender}"
-                command = f"capture {options.job} {ends} --start {options.start} {stations}"
-                programs.append(start(f"capture-{options.job}-{group}", command))
-        if sender == options.host:
-            sends[f"sender-{options.job}-{group}"] = f"antenna-sim --to {','.join(pair)} {stations}"
-    # A sender begins at the next whole second.
-    time.sleep(max(0, options.start - 0.85 - time.time()))
-    programs += [start(name, command) for name, command in sends.items()]
-    for program in programs:
-        program.wait()
+def report_gaps(status: Json, events: list[Json]) -> None:
+    known, unplaced = gaps(events), unplaced_bytes(status, events)
+    lost = unplaced + sum(end - start for ranges in known.values() for start, end in ranges)
+    taken = max(1, sum(source["durable"] for source in status["live_sources"].values()))
+    print(
+        f"gaps: {lost / FRAME_BYTES:.0f} of {taken // FRAME_BYTES} frames ({1e6 * lost / taken:.2f} in a million), "
+        f"in {len(known)} antennas; events give no place for {unplaced} bytes"
+    )
+    for source, ranges in list(known.items())[:5]:
+        print(f"  {source}: {len(ranges)} gaps, from bytes {ranges[0]} to {ranges[-1]}")
 
 
 if __name__ == "__main__":
-    main()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("antennas", type=int)
+    print(array_file(parser.parse_args().antennas))

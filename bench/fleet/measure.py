@@ -6,6 +6,7 @@ Flags that aren't listed here go to `kahn observe`. The report folder gets NAME.
 from __future__ import annotations
 
 import argparse
+import contextlib
 import itertools
 import json
 import os
@@ -18,11 +19,13 @@ from pathlib import Path
 
 from arrivals import Arrivals
 from cluster import Json, digest, kahn, percentile
-from fleet.live import array_file
+from fleet.live import gaps, report_gaps, unplaced_bytes
 from observation import BEAM_BLOCK_BYTES, BLOCK_BYTES, BLOCK_SECONDS, report_growths
 
 # Capacities that no deadlock needs more than, by a pattern of the channel's name.
 GENEROUS = {"raw_fork_.*->gate_": "90MiB", "->(station_rfi_|rfi_merge)": "1MiB"}
+# Events may come after the job's end.
+GAP_EVENTS_WITHIN = 15
 
 
 def arguments() -> tuple[argparse.Namespace, list[str]]:
@@ -31,7 +34,12 @@ def arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("name")
     parser.add_argument("--workers", type=int, help="as for `kahn submit`")
     parser.add_argument("--antennas", type=int, default=1200)
-    parser.add_argument("--live", action="store_true", help="take the antennas from `fleet.live`")
+    parser.add_argument("--array", type=Path, help="an array file with so many simulated antennas")
+    parser.add_argument("--live", action="store_true", help="take the antennas from the map's senders")
+    parser.add_argument(
+        "--same-as", metavar="NAME", help="give generators that run's gaps, and compare the bytes"
+    )
+    parser.add_argument("--period", type=float, default=1, help="seconds between two looks at the job")
     parser.add_argument("--no-balancing", action="store_true", help="as for `kahn submit`")
     parser.add_argument("--pace", type=float, help="as for `kahn observe`; the beams' lag is then measured")
     parser.add_argument("--generous", action="store_true", help="state large capacities, with detection off")
@@ -46,9 +54,13 @@ def make_generous(network: Json) -> None:
                 channel["capacity"] = capacity
 
 
+def first_sample(status: Json) -> float:
+    return float(status.get("antennas_start") or status["origin"])
+
+
 def beam_lags(run: Json) -> list[tuple[float, float]]:
     """For each block of a beam: how far into the run it was saved, and how long after its last sample."""
-    saved = [at - run["status"]["origin"] for at in run["arrivals"]]
+    saved = [at - first_sample(run["status"]) for at in run["arrivals"]]
     return [(at, at - (block + 1) * BLOCK_SECONDS / run["pace"]) for block, at in enumerate(saved)]
 
 
@@ -68,7 +80,13 @@ def sample(job: str) -> tuple[Json, Json]:
         "leader": next((worker["address"] for worker in listing["workers"] if worker["is_leader"]), None),
         "journalled": min((source["durable"] for source in live), default=None),
         "gap_bytes": sum(source["gap_bytes"] for source in live),
+        "disks_last": status.get("disks", {}).get("seconds_left"),
     }
+
+
+def events_of(job: str) -> list[Json]:
+    events = (json.loads(line) for line in kahn("events", job, "--json").splitlines())
+    return [{key: value for key, value in event.items() if key not in ("cycle", "waits")} for event in events]
 
 
 def follow(job: str, options: argparse.Namespace) -> tuple[Json, list[Json]]:
@@ -87,7 +105,7 @@ def follow(job: str, options: argparse.Namespace) -> tuple[Json, list[Json]]:
                 # Nobody answers for the workers between two leaders.
                 if time.time() > deadline + 60:
                     raise
-            time.sleep(1)
+            time.sleep(options.period)
 
 
 def summarize(run: Json) -> None:
@@ -97,13 +115,13 @@ def summarize(run: Json) -> None:
     )
     if status["origin"] is None:
         return
-    seconds = status["stopped_at"] - status["origin"]
+    seconds = status["stopped_at"] - first_sample(status)
     speed = run["antennas"] * samples[-1]["judged"] / BLOCK_SECONDS * BLOCK_BYTES / 1e6 / seconds
     print(
         f"started {status['origin'] - run['submitted']:.1f} s after submission; {samples[-1]['judged']} s of sky in "
         f"{seconds:.1f} s: {speed:.0f} MB/s, {speed / samples[-1]['used']:.1f} a worker"
     )
-    times = [run["status"]["origin"], *run["arrivals"]]
+    times = [first_sample(status), *run["arrivals"]]
     tenths = [len(run["arrivals"]) * tenth // 10 for tenth in range(11)]
     speeds = [(b - a) * BLOCK_SECONDS / max(times[b] - times[a], 1e-3) for a, b in itertools.pairwise(tenths)]
     print(f"{samples[-1]['judged'] / seconds:.2f} times real time; by tenths:", *(f"{x:.2f}" for x in speeds))
@@ -116,12 +134,12 @@ def summarize(run: Json) -> None:
             *medians,
         )
     report_growths([event for event in events if event["event"] == "grow"])
-    print(
-        f"events: {dict(Counter(event['event'] for event in events))}; gap bytes: {samples[-1]['gap_bytes']}"
-    )
+    print(f"events: {dict(Counter(event['event'] for event in events))}")
+    if status.get("live_sources"):
+        report_gaps(status, events)
     for event in [event for event in events if event["event"] in ("recovery", "move")][:30]:
         print(
-            f"{event['event']} at {event['time']:.2f}, {event['time'] - status['origin']:.0f} s in: "
+            f"{event['event']} at {event['time']:.2f}, {event['time'] - first_sample(status):.0f} s in: "
             f"paused {event['paused_ms']:.0f} ms, lost {len(event.get('lost', []))}; {event['cause'][:120]}"
         )
 
@@ -129,36 +147,44 @@ def summarize(run: Json) -> None:
 def main() -> None:
     options, flags = arguments()
     job, network = options.name, options.report / f"{options.name}.network.json"
-    array = options.report / f"{job}.toml"
-    array.write_text(array_file(options.antennas))
-    inputs = ["--array", array] if options.live else ["--antennas", options.antennas]
-    pace = ["--pace", options.pace] if options.pace else []
-    described = json.loads(kahn("observe", "--print", "--name", job, *inputs, *pace, *flags))
+    inputs = ["--array", options.array] if options.array else ["--antennas", options.antennas]
+    timing = ["--live"] * options.live + (["--pace", options.pace] if options.pace else [])
+    described = json.loads(kahn("observe", "--print", "--name", job, *inputs, *timing, *flags))
+    other = options.same_as and json.loads((options.report / f"{options.same_as}.json").read_text())
+    if other:
+        with contextlib.suppress(subprocess.CalledProcessError):
+            other["events"] += events_of(options.same_as)
+        for source, ranges in gaps(other["events"]).items():
+            described["processes"][source]["gaps"] = ranges
     if options.generous:
         make_generous(described)
     network.write_text(json.dumps(described))
-    run: Json = {"antennas": options.antennas, "flags": flags, "pace": options.pace, "submitted": time.time()}
+    pace = 1 if options.live else options.pace
+    run: Json = {"antennas": options.antennas, "flags": flags, "pace": pace, "submitted": time.time()}
     workers = ["--workers", options.workers] if options.workers else []
     switches = ["--no-balancing"] * options.no_balancing + ["--no-detection"] * options.generous
     kahn("submit", network, *workers, *switches)
     beam = Arrivals(os.environ["KAHN_STORE"], job, "beam_0", BEAM_BLOCK_BYTES)
     network.unlink()
-    array.unlink()
     status, samples = follow(job, options)
     beam.thread.join(30)
-    events = [json.loads(line) for line in kahn("events", job, "--json").splitlines()]
-    brief = [
-        {key: value for key, value in event.items() if key not in ("cycle", "waits")} for event in events
-    ]
+    events, deadline = events_of(job), time.time() + GAP_EVENTS_WITHIN
+    while options.live and unplaced_bytes(status, events) and time.time() < deadline:
+        time.sleep(1)
+        events = events_of(job)
     run |= {
         "status": status,
         "samples": samples,
-        "events": brief,
+        "events": events,
         "arrivals": beam.times,
         "digest": digest(status),
     }
     (options.report / f"{job}.json").write_text(json.dumps(run))
     summarize(run)
+    if other and other["digest"] != run["digest"]:
+        raise SystemExit(f"the bytes differ from those of {options.same_as}")
+    if other:
+        print(f"the bytes are those of {options.same_as}")
 
 
 if __name__ == "__main__":

@@ -3,9 +3,10 @@
 #
 #   rehearse.sh REPORT WORKERS FAULTS [flags of fleet.measure]
 #
-# FAULTS is `none`, or some of kill,destroy,pause,leader,ten,partition, which come GAP seconds apart (default 25).
-# There are two spare workers. With SENDERS=N, as many more machines send 12 antennas each for SEND_SECONDS, to twice
-# as many captures. The fault `capture` then destroys one.
+# FAULTS is `none`, or some of kill,destroy,two,pause,leader,ten,partition, which come GAP seconds apart (default 25).
+# There are two spare workers. With SENDERS=N the run is live: N more machines play the antennas, each worker has a
+# disk of DISK_SIZE (default 1GB), and the generators' bytes are compared at the end. Give --antennas, and only such
+# flags as `kahn observe` takes too.
 set -euo pipefail
 if [[ -z ${IS_UNSHARED:-} ]]; then
     # The servers end with the namespace, and only then can their data go.
@@ -28,12 +29,12 @@ signal() { for machine in "${@:2}"; do kill "-$1" "$(<"$report/m$machine/worker.
 leader() (cd "$report" && grep -H 'worker leads' m*/worker.log | sort -t: -k2 | sed -En '$s|^m([0-9]+).*|\1|p')
 links() { for machine in "${@:2}"; do ip route "$1" blackhole "$(address "$machine")" metric 1; done; }
 
-# Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and then come workers, senders and captures.
+# Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and then come workers and senders.
 # All are routed through here, with fixed neighbours, since the kernel's table of learned ones is shared and small.
 senders=${SENDERS:-0} last=$((9 + workers)) middle=$((8 + workers / 2)) hardware=02:00:00:00:00:01
 mount -t tmpfs run /run
 sysctl -qw net.ipv4.ip_forward=1
-for machine in $(seq 0 $((last + 3 * senders))); do
+for machine in $(seq 0 $((last + senders))); do
     mkdir -p "$report/m$machine"
     ip netns add "m$machine"
     ip -batch - <<BATCH
@@ -63,20 +64,24 @@ for machine in 4 5 6 7; do
 done
 on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
-    KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1
+    disk=()
+    ((senders == 0)) || disk=(--disk "$data/$machine" --disk-size "${DISK_SIZE:-1GB}")
+    KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1 "${disk[@]}"
 done
 until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done
 
-on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "$@" >/dev/null &
-measuring=$!
-until grep -qsv waiting "$report/m0/run.progress"; do kill -0 $measuring; sleep 0.2; done
+live=()
 if ((senders)); then
-    live=(--start $(($(date +%s) + 5)) --seconds "$SEND_SECONDS" --senders "$(addresses $(seq $((last + 1)) $((last + senders))))"
-        --captures "$(addresses $(seq $((last + senders + 1)) $((last + 3 * senders))))")
-    for machine in $(seq $((last + 1)) $((last + 3 * senders))); do
-        on "$machine" python3 -m fleet.live "$report/m$machine" run --host "$(address "$machine")" "${live[@]}" &
+    live=(--live) sending=$(seq $((last + 1)) $((last + senders)))
+    on 0 "$KAHN" map --antennas "$(grep -oP -- '--antennas[ =]\K\d+' <<<"$*")" --senders "$(addresses $sending)" \
+        --listeners "${LISTENERS:-3}" --spares 2 --lateness 1 >"$report/m0/map"
+    for machine in $sending; do
+        keep "$machine" sender "$KAHN" observe --live --name run --send "$(address "$machine")" "$@"
     done
 fi
+on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "${live[@]}" "$@" >/dev/null &
+measuring=$!
+until grep -qsv waiting "$report/m0/run.progress"; do kill -0 $measuring; sleep 0.2; done
 [[ $faults != none ]] || faults=
 for fault in ${faults//,/ }; do
     sleep "${GAP:-25}"
@@ -84,12 +89,13 @@ for fault in ${faults//,/ }; do
     case $fault in
     kill) signal KILL $middle ;;
     destroy) links add $((middle + 1)) && signal KILL $((middle + 1)) ;;
+    two) links add $((middle - 2)) $((middle - 1)) && signal KILL $((middle - 2)) $((middle - 1)) ;;
     pause) signal STOP $((middle + 2)) && (sleep 10 && signal CONT $((middle + 2))) & ;;
     leader) signal KILL "$(leader)" ;;
     ten) signal KILL $(seq $((middle + 3)) $((middle + 12))) ;;
-    capture) links add $((last + senders + 1)) && kill -KILL "$(cat "$report/m$((last + senders + 1))"/*.pid)" ;;
     partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;
     esac
 done
 wait $measuring
 python3 -m fleet.report "$report/m0/run.json" "$report"
+((senders == 0)) || on 0 python3 -m fleet.measure "$report/m0" generators --same-as run "$@" | tail -1

@@ -18,6 +18,9 @@ pub struct JournalStatus {
     live_sources: BTreeMap<String, Progress>,
     #[serde(skip_serializing_if = "Option::is_none")]
     disks: Option<DiskStatus>,
+    /// The Unix second of the first sample, if the workers listen to the job's antennas.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    antennas_start: Option<u64>,
 }
 
 impl JournalStatus {
@@ -32,10 +35,15 @@ impl JournalStatus {
         if sources.is_empty() {
             return Self::default();
         }
-        match tokio::try_join!(journal.progress(&job.submission.folder), journal.array().disk_status()) {
-            Ok((mut live_sources, disks)) => {
+        let (folder, array) = (&job.submission.folder, journal.array());
+        match tokio::try_join!(journal.progress(folder), array.disk_status(), array.binding(folder)) {
+            Ok((mut live_sources, disks, binding)) => {
                 sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
-                Self { live_sources, disks: disks.map(|disks| disks.naming_job(client.ledger())) }
+                Self {
+                    live_sources,
+                    antennas_start: binding.map(|binding| binding.start),
+                    disks: disks.map(|disks| disks.naming_job(client.ledger())),
+                }
             }
             Err(error) => {
                 tracing::warn!("cannot read the journal: {error:#}");

@@ -10,21 +10,28 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 pub struct LocalWorkers(Vec<Child>);
 
 impl LocalWorkers {
-    /// Starts the current executable as workers for the job with this folder. They die with the calling thread.
-    pub fn start(count: u32, threads: u32, memory: u64, store: &str, folder: &str) -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args([
-            "worker".into(),
-            format!("--store={store}"),
-            format!("--threads={threads}"),
-            format!("--memory={memory}"),
-            format!("--only-job={folder}"),
-            format!("--parent={}", std::process::id()),
-        ]);
-        // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.
-        command.stdin(Stdio::null()).process_group(0);
+    /// Starts the current executable as workers for the job with this folder, one for each list of further flags.
+    /// They die with the calling thread.
+    pub fn start(
+        flags: Vec<Vec<String>>,
+        threads: u32,
+        memory: u64,
+        store: &str,
+        folder: &str,
+    ) -> Result<Self> {
         let mut workers = Self(Vec::new());
-        for number in 1..=count {
+        for (number, flags) in (1..).zip(flags) {
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args([
+                "worker".into(),
+                format!("--store={store}"),
+                format!("--threads={threads}"),
+                format!("--memory={memory}"),
+                format!("--only-job={folder}"),
+                format!("--parent={}", std::process::id()),
+            ]);
+            // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.
+            command.args(flags).stdin(Stdio::null()).process_group(0);
             workers.0.push(command.spawn().with_context(|| format!("worker {number} cannot be started"))?);
         }
         Ok(workers)

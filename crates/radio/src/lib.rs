@@ -32,7 +32,10 @@ pub use band::{Band, Sideband};
 use kahn_dsp::{CHANNELS, Ci8, Isa};
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
-pub use observation::{Instrument, Manifest, Observation, RecordingFormat, Site, StormTruth, Truth, Tuning};
+pub use observation::{
+    HeardAntenna, Instrument, Manifest, Observation, RecordingFormat, Sending, Site, StormTruth, Truth,
+    Tuning,
+};
 pub use search::Search;
 
 /// Adds the observation's own kinds. It also uses the general-purpose ones, and `recording`.

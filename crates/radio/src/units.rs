@@ -1,5 +1,6 @@
 //! The figures that are the same in every band.
 
+pub use kahn_dsp::CHANNELS;
 use kahn_dsp::SPECTRA;
 
 /// The longest integration, in blocks, and the one used at full size.

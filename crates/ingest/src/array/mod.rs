@@ -27,6 +27,8 @@ pub use self::survey::DiskStatus;
 use crate::Refused;
 use crate::replica::Replica;
 
+const NO_MAP: &str = "the cluster has no map of antennas";
+
 /// A cluster's array of antennas. Clones share their connections.
 #[derive(Clone)]
 pub struct Array(Arc<Parts>);
@@ -67,6 +69,11 @@ impl Array {
         self.log().await?.change(decide).await
     }
 
+    /// Refuses a binding that the map cannot serve.
+    pub async fn check_binding(&self, binding: &Binding) -> Result<()> {
+        fits(binding, &*self.map().await?.ok_or(Refused(NO_MAP.into()))?)
+    }
+
     pub(crate) async fn bind(&self, folder: &str, binding: Binding) -> Result<()> {
         ensure!(
             (1..=u32::MAX.into()).contains(&binding.start),
@@ -81,7 +88,7 @@ impl Array {
                 );
                 return Ok(None);
             }
-            fits(&binding, array.map.as_ref().ok_or(Refused("the cluster has no map of antennas".into()))?)?;
+            fits(&binding, array.map.as_ref().ok_or(Refused(NO_MAP.into()))?)?;
             Ok(Some(Change::Bind(folder.into(), binding.clone())))
         };
         self.log().await?.change(decide).await

@@ -1,16 +1,20 @@
 //! The cluster that `run` and `observe` start for one job, and their account of how it went.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::Client;
 use kahn_client::ledger::JobOptions;
+use kahn_ingest::Journal;
 use kahn_network::{ByteSize, Graph, Network};
 use kahn_process::Registry;
+use kahn_radio::Observation;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::StoreArgument;
+use super::live::{Rehearsal, Sources};
 use super::run::Switches;
 use super::setup::{WorkerSize, cores};
 use super::watch::Http;
@@ -27,13 +31,13 @@ const LONGEST_HOLD: Duration = Duration::from_secs(5);
 /// A cluster on this machine, which lasts for one job.
 #[derive(Args)]
 pub struct LocalCluster {
-    /// How many worker processes to start [default: one for every 4 cores, and at least 2]
+    /// How many worker processes to start [default: one for every 4 cores, and at least 2, or 4 with --live]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
     workers: Option<u32>,
     #[command(flatten)]
     size: WorkerSize,
     #[command(flatten)]
-    store: StoreArgument,
+    pub store: StoreArgument,
     #[command(flatten)]
     http: Http,
     #[command(flatten)]
@@ -48,6 +52,19 @@ pub struct Outcome {
 }
 
 impl LocalCluster {
+    /// By default, a live night has workers enough to keep three copies after losing one.
+    pub fn allow_for_copies(&mut self) {
+        self.workers = self.workers.or(Some(self.shape().0.max(4)));
+    }
+
+    /// Leaves the job to the store's own workers.
+    pub async fn hand_over(&self, network: &Network, graph: &Graph, registry: &Registry) -> Result<()> {
+        let mut client = self.store.open().await?;
+        let job = self.switches.start(&mut client, (network, graph), registry, self.workers).await?;
+        confirm(format!("job `{}` is {}", network.name, state_name(job.state)));
+        Ok(())
+    }
+
     /// The number of workers, and of threads in each.
     fn shape(&self) -> (u32, u32) {
         let workers = self.workers.unwrap_or((cores() / self.size.threads.unwrap_or(USUAL_THREADS)).max(2));
@@ -60,11 +77,25 @@ impl LocalCluster {
         (workers * threads).min(cores())
     }
 
-    pub async fn run(&self, network: &Network, graph: &Graph, registry: &Registry) -> Result<Outcome> {
+    /// `played` is an observation whose sky is sent to the workers, and the directory for their disks.
+    pub async fn run(
+        &self,
+        network: &Network,
+        graph: &Graph,
+        registry: &Registry,
+        played: Option<(&Observation, &Path)>,
+    ) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create(&self.store.location).await?;
         let _server = self.http.start(&self.store.location)?;
-        let job = self.switches.submit(&mut client, (network, graph), registry, Some(count)).await?;
+        let journal = Journal::new(client.store().clone());
+        let (rehearsal, job) = match played {
+            Some((observation, disks)) => (
+                Some(Rehearsal::prepare(observation, disks, journal, count as usize).await?),
+                self.switches.submit(&mut client, (network, graph), registry, Some(count)).await?,
+            ),
+            None => (None, self.switches.start(&mut client, (network, graph), registry, Some(count)).await?),
+        };
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());
         if !job.state.has_stopped() {
@@ -76,8 +107,13 @@ impl LocalCluster {
                 counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
-            let mut workers =
-                LocalWorkers::start(count, threads, memory.0, &self.store.location, &job.submission.folder)?;
+            let flags =
+                rehearsal.as_ref().map_or_else(|| vec![vec![]; count as usize], Rehearsal::worker_flags);
+            let folder = &job.submission.folder;
+            let mut workers = LocalWorkers::start(flags, threads, memory.0, &self.store.location, folder)?;
+            if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {
+                rehearsal.begin(&sources, folder).await?;
+            }
             seen = tokio::select! {
                 seen = watch(&mut client, name, &mut workers) => seen?,
                 _ = interrupts.recv() => {
@@ -87,6 +123,9 @@ impl LocalCluster {
             };
             let growths = counted(seen.growths, "queue growth");
             effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
+        }
+        if let Some(rehearsal) = rehearsal {
+            rehearsal.clear_up(client.ledger()).await?;
         }
         let exit = exit::of_job(&client, name, &seen.reports).await?;
         confirm(summary(&client, name, &effort)?);

@@ -71,6 +71,8 @@ pub enum Command {
     /// Delete a stopped job and all that it has saved
     Rm(JobArgument),
 
+    /// Choose the workers that each antenna sends to, or print that map
+    Map(live::Map),
     /// Send standard input, or a command's output, to a live source
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
@@ -127,6 +129,7 @@ impl Command {
             Self::Stop(stop) => return block_on(stop.run()),
             Self::Cancel(job) => block_on(async { job.store.open().await?.cancel(&job.name).await }),
             Self::Rm(job) => block_on(async { job.store.open().await?.remove(&job.name).await }),
+            Self::Map(map) => block_on(map.run()),
             Self::Feed(feed) => block_on(feed.run()),
             Self::Capture(capture) => block_on(capture.run()),
             Self::Spool(spool) => block_on(spool.run()),

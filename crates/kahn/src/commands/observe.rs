@@ -7,14 +7,17 @@ use anyhow::Result;
 use bytemuck::Pod;
 use clap::Args;
 use kahn_client::{Client, Cursor, Selection, bad_input};
+use kahn_ingest::Journal;
 use kahn_network::{Network, ProcessSpec};
 use kahn_process::Registry;
 use kahn_radio::elements::{BLOCK_BYTES, Candidate, Quality};
 use kahn_radio::{Band, Instrument, Manifest, Observation, RecordingFormat};
 use serde::Deserialize;
 
+use super::live;
 use super::local_cluster::LocalCluster;
 use super::reference::export_meaning;
+use crate::address;
 use crate::exit::Exit;
 use crate::terminal::{note, print, print_json};
 
@@ -27,6 +30,15 @@ pub struct Observe {
     observation: Observation,
     #[command(flatten)]
     cluster: LocalCluster,
+    /// With --live, where the workers keep their disks until the job has finished
+    #[arg(long, value_name = "DIR", default_value = "kahn-disks", requires = "live")]
+    disks: PathBuf,
+    /// Hand the job to the store's own workers, as `submit` does
+    #[arg(long, group = "instead", help_heading = INSTEAD, conflicts_with_all = ["threads", "memory"])]
+    submit: bool,
+    /// Wait for the job of `--live --submit`, and play the antennas that the map expects from this host
+    #[arg(long, value_name = "HOST", group = "instead", requires = "live", help_heading = INSTEAD)]
+    send: Option<String>,
     /// Print the network as JSON, for `submit`
     #[arg(long, group = "instead", help_heading = INSTEAD)]
     print: bool,
@@ -45,12 +57,23 @@ pub struct Observe {
 }
 
 impl Observe {
-    pub async fn run(self, registry: &Registry) -> Result<Exit> {
+    pub async fn run(mut self, registry: &Registry) -> Result<Exit> {
+        if let Some(host) = &self.send {
+            let from = address::host(host).map_err(|why| bad_input(format!("--send {host}: {why}")))?;
+            live::send(&mut self.cluster.store.open().await?, &self.observation, &from).await?;
+            return Ok(Exit::Success);
+        }
+        // The reference executor needs no antennas to say what they would give.
+        self.observation.live &= self.reference.is_none();
         let network = self.observation.network().map_err(bad_input)?;
         let graph = network.resolve(registry).map_err(bad_input)?;
         self.observation.doubts()?.into_iter().for_each(note);
         if self.print {
             print(network.to_json())?;
+        } else if self.submit {
+            let journal = Journal::new(self.cluster.store.open().await?.store().clone());
+            live::follow_array_file(&journal, &self.observation).await?;
+            self.cluster.hand_over(&network, &graph, registry).await?;
         } else if self.truth {
             print_json(&self.observation.truth()?)?;
         } else if let Some(directory) = &self.record {
@@ -58,7 +81,11 @@ impl Observe {
         } else if let Some(directory) = &self.reference {
             return export_meaning(&graph, registry, &BTreeMap::new(), &BTreeMap::new(), directory);
         } else {
-            let outcome = self.cluster.run(&network, &graph, registry).await?;
+            let played = self.observation.live.then_some((&self.observation, self.disks.as_path()));
+            if played.is_some() {
+                self.cluster.allow_for_copies();
+            }
+            let outcome = self.cluster.run(&network, &graph, registry, played).await?;
             if outcome.exit == Exit::Success {
                 let cores = (!outcome.was_resumed).then(|| self.cluster.cores());
                 summarize(&outcome.client, &network.name, band_of(&network).unwrap_or_default(), cores)

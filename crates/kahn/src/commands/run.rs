@@ -4,9 +4,11 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::Client;
 use kahn_client::ledger::{Job, JobOptions};
+use kahn_ingest::Journal;
 use kahn_network::{Graph, Network};
 use kahn_process::Registry;
 
+use super::live::Sources;
 use super::local_cluster::LocalCluster;
 use super::{NetworkFile, StoreArgument};
 use crate::exit::Exit;
@@ -26,6 +28,26 @@ pub struct Switches {
 }
 
 impl Switches {
+    /// Submits the job, and has its sources read the antennas that they name.
+    pub async fn start<'a>(
+        &self,
+        client: &'a mut Client,
+        (network, graph): (&Network, &Graph),
+        registry: &Registry,
+        workers: Option<u32>,
+    ) -> Result<&'a Job> {
+        let Some(sources) = Sources::of(network)? else {
+            return self.submit(client, (network, graph), registry, workers).await;
+        };
+        let journal = Journal::new(client.store().clone());
+        sources.check(&journal).await?;
+        let job = self.submit(client, (network, graph), registry, workers).await?;
+        if !job.state.has_stopped() {
+            sources.bind(&journal, &job.submission.folder).await?;
+        }
+        Ok(job)
+    }
+
     pub async fn submit<'a>(
         &self,
         client: &'a mut Client,
@@ -58,7 +80,7 @@ impl Submit {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (network, graph) = self.network.load(registry)?;
         let mut client = Client::open_or_create(&self.store.location).await?;
-        let job = self.switches.submit(&mut client, (&network, &graph), registry, self.workers).await?;
+        let job = self.switches.start(&mut client, (&network, &graph), registry, self.workers).await?;
         confirm(format!("job `{}` is {}", network.name, state_name(job.state)));
         Ok(())
     }
@@ -75,6 +97,6 @@ pub struct Run {
 impl Run {
     pub async fn run(self, registry: &Registry) -> Result<Exit> {
         let (network, graph) = self.network.load(registry)?;
-        Ok(self.cluster.run(&network, &graph, registry).await?.exit)
+        Ok(self.cluster.run(&network, &graph, registry, None).await?.exit)
     }
 }

@@ -12,6 +12,7 @@ mod offline;
 mod operations;
 mod outages;
 mod recovery;
+mod rehearsal;
 mod scale;
 mod scene;
 mod servers;

@@ -22,6 +22,9 @@ pub struct Generator {
     /// Releases blocks by the clock, at this many times real time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pace: Option<f64>,
+    /// Ranges of its bytes that are zeros instead, as where a live night had gaps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<[u64; 2]>,
     #[serde(skip)]
     pub catalogue: Catalogue,
 }
@@ -55,7 +58,13 @@ impl Kind for Generator {
     }
 
     fn fire(&mut self, block: &mut u64, (): (), writes: &mut Writes) -> Result<()> {
-        writes.write(RAW, self.antenna.block(selected_isa()?, &self.catalogue, *block));
+        let mut samples = self.antenna.block(selected_isa()?, &self.catalogue, *block);
+        let within =
+            |byte: u64| byte.saturating_sub(*block * BLOCK_BYTES as u64).min(BLOCK_BYTES as u64) as usize;
+        for [from, to] in self.gaps.iter().map(|gap| gap.map(within)).filter(|[from, to]| from < to) {
+            bytemuck::cast_slice_mut::<_, u8>(samples.make_mut())[from..to].fill(0);
+        }
+        writes.write(RAW, samples);
         *block += 1;
         Ok(())
     }

@@ -9,6 +9,7 @@ use kahn_process::Params;
 use kahn_process::prelude::*;
 use kahn_recordings::Recording;
 
+use super::live::Sending;
 use super::{Plan, RecordingFormat};
 use crate::antenna::generator::Generator;
 use crate::elements::BLOCK_BYTES;
@@ -19,7 +20,7 @@ use crate::elements::BLOCK_BYTES;
 pub enum Input {
     Generator {},
     Recording(Box<Recording>),
-    Live {},
+    Live(Sending),
     /// Any other kind with no input, whose one output has raw blocks.
     #[serde(skip)]
     Other {
@@ -51,6 +52,10 @@ impl Input {
     /// Adds the source of antenna `number`, and returns the process whose output 0 has its blocks.
     pub fn add_to(&self, network: &mut Network, plan: &Plan, number: usize) -> ProcessHandle {
         let (name, integration) = (format!("antenna_{number}"), plan.instrument.integration);
+        let size = ByteSize(BLOCK_BYTES as u64);
+        if let antenna @ Some(_) = plan.live_antenna(number) {
+            return network.add(name, Live { size, antenna });
+        }
         let endless = match self {
             Self::Generator {} => {
                 let generator = Generator {
@@ -59,6 +64,7 @@ impl Input {
                     blocks: plan.simulated_blocks(),
                     integration,
                     pace: plan.pace,
+                    gaps: Vec::new(),
                     catalogue: Default::default(),
                 };
                 return network.add(name, generator);
@@ -74,7 +80,7 @@ impl Input {
                 };
                 return network.add(name, recording);
             }
-            Self::Live {} => network.add(name, Live { size: ByteSize(BLOCK_BYTES as u64), antenna: None }),
+            Self::Live(_) => network.add(name, Live { size, antenna: None }),
             Self::Other { kind, params } => network.add_untyped(name, kind, params.clone()),
         };
         let Some(blocks) = plan.blocks else { return endless };

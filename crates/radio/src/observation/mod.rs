@@ -2,6 +2,7 @@
 
 mod array_file;
 mod inputs;
+mod live;
 mod manifest;
 mod recordings;
 mod site;
@@ -18,6 +19,7 @@ use kahn_recordings::{StatedBand, Writer};
 
 use self::array_file::ArrayFile;
 use self::inputs::Input;
+pub use self::live::{HeardAntenna, Sending};
 pub use self::manifest::{Instrument, Manifest};
 use self::recordings::Recordings;
 pub use self::site::Site;
@@ -54,6 +56,9 @@ pub struct Observation {
     /// Release samples by the clock, at this many times real time [default: as fast as they are taken]
     #[arg(long, value_name = "X")]
     pub pace: Option<f64>,
+    /// Play the simulated sky over UDP in real time, to workers that listen and journal as on a real night
+    #[arg(long, conflicts_with_all = ["pace", "input"])]
+    pub live: bool,
     /// The job's name
     #[arg(long, default_value = DEFAULT_NAME)]
     pub name: String,
@@ -84,6 +89,7 @@ impl Default for Observation {
             seconds: None,
             seed: DEFAULT_SEED,
             pace: None,
+            live: false,
             name: DEFAULT_NAME.into(),
             integration: None,
             beams: None,
@@ -115,6 +121,8 @@ impl RecordingFormat {
 struct Plan {
     instrument: Instrument,
     inputs: Vec<Input>,
+    /// Those that the workers listen to, in order.
+    heard: Vec<HeardAntenna>,
     /// Each antenna, were it simulated.
     simulated: Vec<SimulatedAntenna>,
     /// `None` to go on until an input ends.
@@ -186,11 +194,13 @@ impl Observation {
         );
         let (file, mut inputs) = self.inputs()?;
         let has_generator = inputs.iter().any(|input| matches!(input, Input::Generator {}));
-        let has_live = inputs.iter().any(|input| matches!(input, Input::Live {}));
+        let has_live = inputs.iter().any(|input| matches!(input, Input::Live(_)));
         let is_all_generated = inputs.iter().all(|input| matches!(input, Input::Generator {}));
         let (antennas, mut doubts) = (inputs.len(), Vec::new());
 
         let start = self.start.or(self.in_array_file(file.as_ref().map_or(Ok(None), ArrayFile::start))?);
+        let heard = live::heard(&inputs, self.live)?;
+        let start = if self.live || heard.is_empty() { start } else { Some(live::start_of_night(start)?) };
         let mut recordings = Recordings::open(&mut inputs, start.unwrap_or_else(Timestamp::now))?;
         let mut statements = vec![("the command line".to_owned(), self.tuning)];
         statements.extend(file.iter().map(|file| ("the array file".to_owned(), file.tuning())));
@@ -206,6 +216,11 @@ impl Observation {
             doubts.push(format!("{lack}; it is taken to be 150 MHz unless you give --centre-frequency"));
         }
         let band = tuning.band()?;
+        ensure!(
+            heard.is_empty() || band.sample_rate % if self.live { 1000.0 } else { 1.0 } == 0.0,
+            "VDIF packets cannot carry {} samples a second",
+            band.sample_rate
+        );
         tuning.sample_rate.map(|rate| recordings.set_sample_rate(rate)).transpose()?;
         let is_simulated = has_generator || self.input.is_some() && recordings.are_simulated();
         let start = recordings.line_up(start, has_live, &mut doubts)?;
@@ -233,7 +248,15 @@ impl Observation {
         let simulated = (positions.into_iter().enumerate())
             .map(|(number, position)| SimulatedAntenna { simulation, number, position })
             .collect();
-        Ok(Plan { instrument, inputs, simulated, blocks: blocks.transpose()?, pace: self.pace, doubts })
+        Ok(Plan {
+            instrument,
+            inputs,
+            heard,
+            simulated,
+            blocks: blocks.transpose()?,
+            pace: self.pace,
+            doubts,
+        })
     }
 
     /// The array file if there is one, and each antenna's input.

@@ -1,9 +1,12 @@
 //! The full array, as far as it can be checked without running it.
 
+use std::net::{Ipv4Addr, SocketAddr};
+
+use kahn_ingest::Proposal;
 use kahn_network::GraphChannel;
-use kahn_network::placement::{Host, bottleneck, place, rebalance};
+use kahn_network::placement::{Host, Listening, Seat, bottleneck, is_on_holders, place, rebalance};
 use kahn_radio::Observation;
-use kahn_radio::units::FULL_INTEGRATION;
+use kahn_radio::units::{CHANNELS, FULL_INTEGRATION, PACKET_ANTENNAS};
 
 use crate::graph;
 
@@ -66,4 +69,56 @@ fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relie
     assert!(bottleneck(&graph, &relieved, &hosts) < 1.05 * usual);
     let moved = seats.iter().zip(&relieved).filter(|(before, after)| before != after).count();
     assert!(moved < seats.len() / 50, "{moved} processes moved");
+}
+
+#[test]
+fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
+    let graph = graph(&Observation { antennas: Some(1200), live: true, ..Observation::default() });
+    let memory = vec![1 << 16; graph.processes.len()];
+    for machines in [400, 500, 600] {
+        let addresses = Vec::from_iter((0..machines).map(|n| SocketAddr::from((Ipv4Addr::from_bits(n), 1))));
+        let proposal = Proposal {
+            workers: addresses.iter().map(|&address| (address, 1)).collect(),
+            teams: Vec::from_iter(0..1200).chunks(PACKET_ANTENNAS).map(Vec::from).collect(),
+            later_pieces: CHANNELS,
+            copies: 3,
+            listeners: Default::default(),
+        };
+        let listeners = proposal.complete();
+        let host = |address: &SocketAddr| {
+            let rank = |all: &Vec<_>| all.iter().position(|listener| listener == address);
+            let stations: Vec<_> =
+                listeners.iter().filter_map(|(&it, all)| Some((it, rank(all)? as u8))).collect();
+            let listening = Listening { bytes_per_second: 5_000_000 * stations.len() as u64, stations };
+            Host { crossing: 10e-9, listening, ..Host::new(1, 2 << 30, 1.0) }
+        };
+        let mut hosts: Vec<_> = addresses.iter().map(host).collect();
+        let worker =
+            |seats: &[Seat], name: String| seats[graph.find(&name).unwrap() as usize].worker as usize;
+        let seats = place(&graph, &memory, &hosts).unwrap();
+        let crossing = |seats: &[Seat]| -> f64 {
+            let is_cut = |it: &&GraphChannel| seats[it.writer as usize] != seats[it.reader as usize];
+            graph.channels.iter().filter(is_cut).map(|channel| channel.traffic).sum()
+        };
+        let work = graph.processes.iter().map(|process| process.cost).sum::<f64>();
+        let listening = hosts.iter().map(|host| host.listening.traffic()).sum::<f64>();
+        let mean = (work + (listening + 2.0 * crossing(&seats)) * 10e-9) / f64::from(machines);
+        let busiest = bottleneck(&graph, &seats, &hosts);
+        assert!(busiest < 1.12 * mean && crossing(&seats) < 6.3e9, "{busiest} against {mean}");
+        for stage in ["antenna", "gate", "dump"] {
+            let is_home = |(antenna, all): &(&u16, &Vec<_>)| {
+                addresses[worker(&seats, format!("{stage}_{antenna}"))] == all[0]
+            };
+            assert_eq!(listeners.iter().filter(is_home).count(), 1200, "{stage}");
+        }
+
+        // A spare takes an owner's place.
+        hosts[worker(&seats, "antenna_21".into())].listening = Listening::default();
+        assert!(!is_on_holders(&graph, &seats, &hosts));
+        let kept: Vec<_> = seats.iter().map(|seat| Some(seat.worker as usize)).collect();
+        let after = rebalance(&graph, &memory, &hosts, &kept).unwrap();
+        for stage in ["antenna", "gate"] {
+            assert_eq!(addresses[worker(&after, format!("{stage}_21"))], listeners[&21][1]);
+        }
+    }
 }

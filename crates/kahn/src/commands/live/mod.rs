@@ -1,8 +1,12 @@
 //! The commands for input that cannot be replayed, and what they share.
 
 mod antenna_sim;
+mod binding;
 mod capture;
 mod feed;
+mod map;
+mod rehearsal;
+mod senders;
 mod spool;
 
 use std::collections::BTreeMap;
@@ -18,8 +22,12 @@ use kahn_recordings::SAMPLE_RATE;
 use kahn_recordings::vdif::parse_station;
 
 pub use self::antenna_sim::AntennaSim;
+pub use self::binding::Sources;
 pub use self::capture::Capture;
 pub use self::feed::Feed;
+pub use self::map::{Map, follow_array_file};
+pub use self::rehearsal::Rehearsal;
+pub use self::senders::send;
 pub use self::spool::Spool;
 
 const LOOK_AT_JOB_EVERY: Duration = Duration::from_secs(1);

@@ -1,0 +1,262 @@
+//! `map`: choosing where each antenna sends, and telling the workers and the antennas' owners.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use clap::{Args, value_parser};
+use kahn_client::{Client, bad_input};
+use kahn_ingest::{AntennaMap, Journal, Proposal, Route};
+use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
+use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
+use kahn_recordings::vdif::station_name;
+
+use super::{blame, parse_seconds};
+use crate::address;
+use crate::commands::StoreArgument;
+use crate::commands::ask::ask_leader;
+use crate::terminal::{counted, note, print, print_json, table};
+
+const USUAL_LATENESS: Duration = Duration::from_millis(300);
+const WORKERS_FOR_SPARE: usize = 26;
+/// Workers follow a new map, and tell the leader, within this time.
+const FOLLOWED_WITHIN: Duration = Duration::from_millis(1500);
+
+#[derive(Args)]
+pub struct Map {
+    #[command(flatten)]
+    store: StoreArgument,
+    /// Map this array file's live antennas that have a `sender` [default: only print the cluster's map]
+    #[arg(long, value_name = "FILE", group = "what")]
+    array: Option<PathBuf>,
+    /// Map this many simulated antennas, for `observe --live`
+    #[arg(long, value_name = "N", group = "what", requires = "senders")]
+    antennas: Option<usize>,
+    /// The hosts that play the simulated antennas with `observe --send`, with commas between
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires = "what", value_parser = address::host)]
+    senders: Vec<Vec<IpAddr>>,
+    /// How many workers each antenna sends to. With 2, the owner forwards the third copy
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(2..=3), requires = "what")]
+    listeners: u8,
+    /// Leave this many workers without antennas, the leader among them [default: one in 26]
+    #[arg(long, value_name = "N", requires = "what")]
+    spares: Option<usize>,
+    /// How late a frame may come, up to 2 s [default: as before, or 0.3]
+    #[arg(long, value_name = "S", value_parser = parse_seconds, requires = "what")]
+    lateness: Option<Duration>,
+    /// Choose again for antennas that the cluster's map has already; they must then be set up again
+    #[arg(long, requires = "what")]
+    afresh: bool,
+    /// Print the map, but leave the cluster's as it is
+    #[arg(long, requires = "what")]
+    dry_run: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Map {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.store.open().await?;
+        let journal = Journal::new(client.store().clone());
+        let present = journal.array().map().await?;
+        let map = if self.array.is_some() || self.antennas.is_some() {
+            let map = self.propose(&mut client, &journal, present.as_deref()).await?;
+            match self.dry_run {
+                true => map.check().map_err(blame)?,
+                false => apply(&journal, &map).await?,
+            }
+            map
+        } else {
+            present
+                .as_deref()
+                .cloned()
+                .ok_or_else(|| anyhow!("the cluster has no map; give --array to make one"))?
+        };
+        if self.json { print_json(&map) } else { print(describe(&map)) }
+    }
+
+    async fn propose(
+        &self,
+        client: &mut Client,
+        journal: &Journal,
+        present: Option<&AntennaMap>,
+    ) -> Result<AntennaMap> {
+        let (array, live) = (self.array.clone(), !self.senders.is_empty());
+        let observation = Observation {
+            array,
+            antennas: self.antennas,
+            live,
+            tuning: self.tuning,
+            ..Observation::default()
+        };
+        let (antennas, band) = observation.heard().map_err(bad_input)?;
+        if antennas.is_empty() {
+            return Err(bad_input("no antenna has an input like { kind = \"live\", sender = \"HOST\" }"));
+        }
+        let mut map = stated(&antennas, band)?;
+        map.lateness = self.lateness.or(present.map(|map| map.lateness)).unwrap_or(map.lateness);
+        for (index, (station, route)) in map.routes.iter_mut().enumerate() {
+            route
+                .senders
+                .extend(self.senders.get(index * self.senders.len() / antennas.len()).into_iter().flatten());
+            let before = present.and_then(|map| map.routes.get(station));
+            if let Some(before) = before.filter(|_| !self.afresh && route.listeners.is_empty()) {
+                route.listeners.clone_from(&before.listeners);
+            }
+        }
+
+        let workers = workers_with_disks(client, journal).await?;
+        let (count, named) = (workers.len(), map.machines());
+        let spares = self.spares.unwrap_or(count / WORKERS_FOR_SPARE);
+        if count < 3 || count.saturating_sub(spares) < usize::from(self.listeners) {
+            let up = counted(count as u64, "worker");
+            return Err(bad_input(format!(
+                "{up} with a disk, less {spares} spare, are too few for three copies; start more with `kahn worker --disk DIR`"
+            )));
+        }
+        let mut free = workers.clone();
+        // Those that listen already are the last to be left spare.
+        free.sort_by_key(|(address, _)| named.contains(address));
+        complete(&mut map, &antennas, free.drain(spares..).collect(), self.listeners.into());
+        let (up, listening) =
+            (BTreeSet::from_iter(workers.into_iter().map(|(address, _)| address)), map.machines());
+        map.spares = up.difference(&listening).copied().collect();
+
+        for absent in listening.difference(&up) {
+            note(format!("{absent} is to listen, but no worker with a disk is up there"));
+        }
+        let is_crowded = |route: &&Route| {
+            BTreeSet::from_iter(route.listeners.iter().map(SocketAddr::ip)).len() < route.listeners.len()
+        };
+        if let crowded @ 1.. = map.routes.values().filter(is_crowded).count() {
+            note(format!(
+                "the loss of one machine would take two listeners of {}",
+                counted(crowded as u64, "antenna")
+            ));
+        }
+        Ok(map)
+    }
+}
+
+/// Each with its threads. The leader is first, and the others go down by address.
+async fn workers_with_disks(client: &mut Client, journal: &Journal) -> Result<Vec<(SocketAddr, u32)>> {
+    let views = ask_leader(client, kahn_runtime::overview).await?.workers;
+    let workers = views.iter().map(|view| Ok((view.is_leader, view.address.parse()?, view.threads)));
+    let mut workers: Vec<(bool, SocketAddr, u32)> = workers.collect::<Result<_>>()?;
+    workers.sort_by(|left, right| right.cmp(left));
+    let holders = journal.array().ask_holders(workers.iter().map(|worker| worker.1), 0..0).await;
+    workers.retain(|(_, address, _)| holders.contains_key(address));
+    if holders.len() < views.len() {
+        note(format!(
+            "{} of {} workers have no disk, or did not answer",
+            views.len() - holders.len(),
+            views.len()
+        ));
+    }
+    Ok(workers.into_iter().map(|(_, address, threads)| (address, threads)).collect())
+}
+
+/// As much of a map as the array file gives.
+pub(super) fn stated(antennas: &[HeardAntenna], band: Band) -> Result<AntennaMap> {
+    let route = |HeardAntenna { number, station, sending }: &HeardAntenna| {
+        let fault = |text: &str, why| bad_input(format!("antenna {number}: `{text}`: {why}"));
+        let socket = |text: &String| address::socket(text).map_err(|why| fault(text, why));
+        let host = |text: &String| address::host(text).map_err(|why| fault(text, why));
+        let route = Route {
+            listeners: sending.listeners.iter().map(socket).collect::<Result<_>>()?,
+            group: sending.group.as_ref().map(socket).transpose()?,
+            senders: sending.sender.as_ref().map(host).transpose()?.unwrap_or_default(),
+        };
+        Ok((*station, route))
+    };
+    Ok(AntennaMap {
+        sample_rate: band.sample_rate as u32,
+        sideband: band.sideband,
+        lateness: USUAL_LATENESS,
+        routes: antennas.iter().map(route).collect::<Result<_>>()?,
+        spares: Vec::new(),
+    })
+}
+
+/// Gives listeners among these workers to the antennas that have none.
+pub(super) fn complete(
+    map: &mut AntennaMap,
+    antennas: &[HeardAntenna],
+    workers: BTreeMap<SocketAddr, u32>,
+    copies: usize,
+) {
+    let teams =
+        antennas.chunk_by(|left, right| left.number / PACKET_ANTENNAS == right.number / PACKET_ANTENNAS);
+    let chosen = map.routes.iter().filter(|(_, route)| !route.listeners.is_empty());
+    let proposal = Proposal {
+        workers,
+        teams: teams.map(|team| team.iter().map(|antenna| antenna.station).collect()).collect(),
+        later_pieces: CHANNELS,
+        copies,
+        listeners: chosen.map(|(&station, route)| (station, route.listeners.clone())).collect(),
+    };
+    for (route, listeners) in map.routes.values_mut().zip(proposal.complete().into_values()) {
+        route.listeners = listeners;
+    }
+}
+
+/// Brings the cluster's map into line with what an array file says. Its other antennas and listeners stay.
+pub async fn follow_array_file(journal: &Journal, observation: &Observation) -> Result<()> {
+    let (antennas, band) = observation.heard().map_err(bad_input)?;
+    if observation.live || antennas.is_empty() {
+        return Ok(());
+    }
+    let (stated, present) = (stated(&antennas, band)?, journal.array().map().await?);
+    let mut map = present.as_deref().unwrap_or(&stated).clone();
+    (map.sample_rate, map.sideband) = (stated.sample_rate, stated.sideband);
+    for (station, mut route) in stated.routes {
+        if let Some(before) = map.routes.get(&station).filter(|_| route.listeners.is_empty()) {
+            route.listeners.clone_from(&before.listeners);
+        }
+        if route.listeners.is_empty() {
+            let station = station_name(station);
+            return Err(bad_input(format!(
+                "station {station} has no listeners; `kahn map --array FILE` chooses them"
+            )));
+        }
+        map.routes.insert(station, route);
+    }
+    if present.as_deref() != Some(&map) {
+        apply(journal, &map).await?;
+        note("the cluster's map now follows the array file");
+    }
+    Ok(())
+}
+
+/// A job that is submitted after this finds the workers listening.
+async fn apply(journal: &Journal, map: &AntennaMap) -> Result<()> {
+    journal.array().set_map(map.clone()).await.map_err(blame)?;
+    tokio::time::sleep(FOLLOWED_WITHIN).await;
+    Ok(())
+}
+
+fn describe(map: &AntennaMap) -> String {
+    fn list(items: &[impl ToString]) -> String {
+        Vec::from_iter(items.iter().map(ToString::to_string)).join(",")
+    }
+    let rows = map.routes.iter().map(|(&station, Route { listeners, group, senders })| {
+        let to =
+            group.map_or_else(|| list(listeners), |group| format!("{group} (heard by {})", list(listeners)));
+        [station_name(station), list(senders), to]
+    });
+    let listeners = BTreeSet::from_iter(map.routes.values().flat_map(|route| &route.listeners));
+    format!(
+        "{}\n{} at {} MS/s, sending over UDP to {}, with {} more that can hold samples; a frame may be {:?} late",
+        table(["STATION", "FROM", "SENDS TO"], rows),
+        counted(map.routes.len() as u64, "antenna"),
+        f64::from(map.sample_rate) / 1e6,
+        counted(listeners.len() as u64, "worker"),
+        map.spares.len(),
+        map.lateness
+    )
+}

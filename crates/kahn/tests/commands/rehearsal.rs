@@ -1,0 +1,118 @@
+//! Whole live nights: the map, the senders, and the same bytes as the generators'.
+
+use std::fs;
+use std::time::SystemTime;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::holders::free_address;
+use crate::scene::{Running, Scene, eventually, signal};
+
+/// Slow enough that no socket overflows on a busy machine.
+const SKY: &str = "--antennas 6 --seed 3 --seconds 6 --integration 2 --beams 1 --sample-rate 500000";
+
+const ARRAY: &str = r#"
+latitude = -26.7
+longitude = 116.67
+sample_rate = 500000
+centre_frequency = 150e6
+beams = [{ ra = 60, dec = -30 }]
+antennas = [
+  { position = [0, 0, 0], input = { kind = "live", sender = "127.0.0.1" } },
+  { position = [9, 0, 0], input = { kind = "live", sender = "127.0.0.1", station = "Ef" } },
+]
+"#;
+
+fn cluster(workers: usize) -> (Scene, Vec<Running>) {
+    let scene = crate::scene("");
+    scene.expect(0, "init");
+    let start = |n| scene.start(&format!("worker --threads 1 --listen {} --disk disk-{n}", free_address()));
+    let running = (0..workers).map(start).collect();
+    let up = || {
+        Some(serde_json::from_slice::<Value>(&scene.command("workers --json").output().ok()?.stdout).ok()?["workers"].as_array()?.len())
+    };
+    eventually("the workers", || (up() == Some(workers)).then_some(()));
+    (scene, running)
+}
+
+fn json(scene: &Scene, words: &str) -> Value {
+    serde_json::from_slice(&scene.expect(0, words).out).unwrap()
+}
+
+#[test]
+fn a_live_night_saves_the_generators_bytes_through_a_killed_worker() {
+    let scene = crate::scene("");
+    scene.expect(0, &format!("observe {SKY} --reference right"));
+    scene.expect(2, &format!("observe {SKY} --live --workers 2")).complains_of(&["at least 3"]);
+    let run = scene.start(&format!("observe {SKY} --live --workers 4 --threads 1"));
+    scene.await_saved("observation", "beam_0", 0);
+    signal(run.workers()[0], Signal::KILL);
+    run.expect(0);
+    scene.assert_right("observation");
+    assert!(!scene.events("observation", "recovery").is_empty() && !scene.path("kahn-disks").exists());
+
+    scene.expect(0, &format!("observe {SKY} --live --workers 4 --threads 1 --name again"));
+    scene.assert_right("again");
+}
+
+#[test]
+fn a_sender_that_comes_late_gives_the_generators_bytes_with_the_reported_gaps() {
+    let (scene, _workers) = cluster(4);
+    scene.expect(2, &format!("observe {SKY} --live --submit")).complains_of(&["no map", "kahn map"]);
+    scene.expect(0, "map --antennas 6 --senders 127.0.0.1 --sample-rate 500000 --lateness 2");
+    scene.expect(0, &format!("observe {SKY} --live --submit"));
+    let start = scene.status("observation")["antennas_start"].as_u64().unwrap();
+    eventually("the start", || (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() > start).then_some(()));
+    scene.expect(0, &format!("observe {SKY} --live --send localhost"));
+    scene.expect(0, "wait observation");
+
+    let mut network = json(&scene, &format!("observe {SKY} --print --name same"));
+    for source in (0..6).map(|number| format!("antenna_{number}")) {
+        let lost = scene.status("observation")["live_sources"][&source]["gap_bytes"].as_u64().unwrap();
+        let gaps = eventually("the events", || {
+            let ranges =
+                |event: Value| serde_json::from_value(event["ranges"][&source].clone()).unwrap_or(vec![]);
+            let gaps: Vec<[u64; 2]> =
+                scene.events("observation", "gap").into_iter().flat_map(ranges).collect();
+            (gaps.iter().map(|[from, to]| to - from).sum::<u64>() >= lost.max(1)).then_some(gaps)
+        });
+        network["processes"][source]["gaps"] = json!(gaps);
+    }
+    fs::write(scene.path("same.json"), network.to_string()).unwrap();
+    scene.expect(0, "reference same.json right");
+    scene.assert_right("observation");
+}
+
+#[test]
+fn a_night_of_an_array_file_is_one_command() {
+    let (scene, _workers) = cluster(3);
+    let write = |text: &str| fs::write(scene.path("array.toml"), text).unwrap();
+    for (from, to, cause) in [
+        ("\"Ef\"", "0", "both station 0"),
+        ("sender = \"127.0.0.1\", station", "station", "`sender`"),
+        ("station = \"Ef\"", "listeners = [\"127.0.0.1\"]", "HOST:PORT"),
+        ("station = \"Ef\"", "group = \"127.0.0.1:9\"", "not multicast"),
+    ] {
+        write(&ARRAY.replace(from, to));
+        scene.expect(2, "map --array array.toml").complains_of(&[cause]);
+    }
+    write(ARRAY);
+    let night = "observe --array array.toml --seconds 1 --submit --name";
+    scene.expect(2, &format!("{night} monday")).complains_of(&["kahn map"]);
+    assert!(scene.expect(0, "map --array array.toml --lateness 2").text().contains("Ef"));
+    let map = json(&scene, "map --json");
+    assert_eq!(json(&scene, "map --array array.toml --listeners 2 --json"), map);
+
+    let to: Vec<String> = serde_json::from_value(map["routes"]["0"]["listeners"].clone()).unwrap();
+    let _antennas = scene.start(&format!(
+        "antenna-sim --to {} --stations 0,Ef --sample-rate 500000 --seconds 100",
+        to.join(",")
+    ));
+    for name in ["monday", "tuesday"] {
+        scene.expect(0, &format!("{night} {name}"));
+        scene.expect(0, &format!("wait {name}"));
+        let source = &scene.status(name)["live_sources"]["antenna_1"];
+        assert_eq!((&source["durable"], &source["gap_bytes"]), (&json!(2 << 19), &json!(0)));
+    }
+}
