@@ -5,7 +5,7 @@
 #
 # FAULTS is `none`, or some of kill,destroy,two,pause,leader,ten,partition, which come GAP seconds apart (default 25).
 # There are two spare workers. With SENDERS=N the run is live: N more machines play the antennas, each worker has a
-# disk of DISK_SIZE (default 1GB), and the generators' bytes are compared at the end. Give --antennas, and only such
+# disk of DISK_SIZE (default 3GB), and the generators' bytes are compared at the end. Give --antennas, and only such
 # flags as `kahn observe` takes too.
 set -euo pipefail
 if [[ -z ${IS_UNSHARED:-} ]]; then
@@ -65,7 +65,7 @@ done
 on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     disk=()
-    ((senders == 0)) || disk=(--disk "$data/$machine" --disk-size "${DISK_SIZE:-1GB}")
+    ((senders == 0)) || disk=(--disk "$data/$machine" --disk-size "${DISK_SIZE:-3GB}")
     KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1 "${disk[@]}"
 done
 until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
-use kahn_protocol::control::Control;
+use kahn_protocol::control::{Control, Listening};
 use kahn_protocol::ledger::{LogTail, RunId};
 use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
@@ -201,6 +201,8 @@ pub enum Input {
     Hung(RunId, ProcessId),
     /// The counters of the machine, which this worker has to itself.
     Machine(MachineTime),
+    /// The map of antennas asks this of the worker.
+    Listening(Listening),
     /// The worker is to hand its work over, and exit.
     Drain,
 }

@@ -52,6 +52,7 @@ pub struct Node {
     standby_links: BTreeSet<Link>,
     status_at: Time,
     machine: Option<MachineTime>,
+    has_new_listening: bool,
     is_leaving: bool,
     actions: VecDeque<Action>,
 }
@@ -71,6 +72,7 @@ impl Node {
             code: registry.code(),
             only_job,
             timings,
+            listening: Default::default(),
         };
         Self {
             io: Io::new(moment),
@@ -83,6 +85,7 @@ impl Node {
             standby_links: BTreeSet::new(),
             status_at: 0,
             machine: None,
+            has_new_listening: false,
             is_leaving: false,
             actions: Default::default(),
         }
@@ -137,6 +140,9 @@ impl Node {
             }
             (Input::Report(run, thread, report), _) => self.worker.take_report(io, run, thread, report),
             (Input::PeerLost(run, peer), _) => self.worker.pass_on(run, News::PeerLost(peer)),
+            (Input::Listening(listening), _) => {
+                (self.profile.listening, self.has_new_listening) = (listening, true);
+            }
             (Input::Machine(time), _) => self.machine = Some(time),
             (Input::Hung(run, process), _) => self.worker.pass_on(run, News::Hung(process)),
         }
@@ -218,6 +224,9 @@ impl Node {
             let (runs, parts) = (self.worker.rejoin(self.io.now), self.worker.parts.rejoin());
             messages.push(Control::Hello(self.profile.clone().into(), runs, parts));
             self.status_at = 0;
+        }
+        if std::mem::take(&mut self.has_new_listening) {
+            messages.push(Control::Listening(self.profile.listening.clone()));
         }
         if self.io.now >= self.status_at {
             self.status_at = self.io.now + HEARTBEAT;

@@ -27,6 +27,7 @@ fn profile() -> Profile {
         code: BTreeMap::new(),
         only_job: None,
         timings,
+        listening: Default::default(),
     }
 }
 

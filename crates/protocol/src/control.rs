@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use kahn_network::ProcessId;
+pub use kahn_network::placement::Listening;
 use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub enum Control {
     Holds(Vec<PartSummary>, Vec<PartId>),
     /// From a worker: it is alive.
     Status(Status),
+    /// From a worker: this part of its profile has changed.
+    Listening(Listening),
     /// From a worker: news of a run, with a number that rises.
     News(RunId, u64, News),
     /// From a worker to the standby: this link is for [`Control::Elected`], and for joining after that.
@@ -150,6 +153,8 @@ pub struct Profile {
     pub only_job: Option<String>,
     /// How fast its threads are.
     pub timings: Timings,
+    /// The antennas that it listens to.
+    pub listening: Listening,
 }
 
 /// The seconds that a worker took over samples of work, as it started.

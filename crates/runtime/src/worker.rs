@@ -106,6 +106,16 @@ async fn serve(
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     let (runs, has_runs) = watch::channel(HashMap::new());
     let puts = Arc::new(Puts::new(id, store.clone(), budget.clone()));
+    if let Some(mut maps) = holder.as_ref().map(Service::maps) {
+        let inputs = inputs.clone();
+        tokio::spawn(async move {
+            maps.mark_changed();
+            while maps.changed().await.is_ok() {
+                let listening = maps.borrow_and_update().as_ref().map(|map| map.listening(contact.address));
+                inputs.give(Input::Listening(listening.unwrap_or_default()));
+            }
+        });
+    }
     bulk.spawn(accept(listener, holder, puts.clone(), lanes.peers.clone(), inputs.clone()));
 
     bulk.spawn(machine::report(config.threads, has_runs.clone(), inputs.clone()));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_protocol::control::{Control, Heartbeat, Profile, RunReport, Status};
+use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::light::{PartId, PartSummary};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
@@ -167,6 +167,10 @@ impl Members {
     /// Returns whether the link is a member's.
     pub fn hear(&mut self, link: Link, now: Time) -> bool {
         self.by_link.get_mut(&link).map(|member| member.heard_at = now).is_some()
+    }
+
+    pub fn note_listening(&mut self, link: Link, listening: Listening) {
+        self.by_link.get_mut(&link).expect("only members report").profile.listening = listening;
     }
 
     pub fn note_status(&mut self, now: Time, link: Link, status: Status, usages: &[(RunId, Usage)]) {

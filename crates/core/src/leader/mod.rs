@@ -125,6 +125,7 @@ impl Leader {
             Control::Holds(gained, lost) if is_member => self.members.note_parts(link, gained, &lost),
             Control::Standby => io.send(link, Control::Elected(self.contact, self.log.ledger().index)),
             Control::Ask(question) => self.answer(io, link, question),
+            Control::Listening(listening) if is_member => self.members.note_listening(link, listening),
             Control::Status(mut status) if is_member => {
                 let usages = std::mem::take(&mut status.usages);
                 self.members.note_status(io.now, link, status, &usages);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kahn_journal::assembler::Rate;
 use kahn_journal::{Block, Plan, Station};
+use kahn_protocol::control::Listening;
 use kahn_recordings::Sideband;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,14 @@ impl AntennaMap {
         let is_enough = self.routes.is_empty() || self.machines().len() >= 3;
         ensure!(is_enough, Refused("the map needs three workers, as listeners or spares".into()));
         Ok(())
+    }
+
+    /// What it asks of one worker.
+    pub fn listening(&self, worker: SocketAddr) -> Listening {
+        let rank = |route: &Route| route.listeners.iter().position(|&listener| listener == worker);
+        let ranked = self.routes.iter().filter_map(|(&station, route)| Some((station, rank(route)? as u8)));
+        let (stations, each) = (Vec::from_iter(ranked), Rate(self.sample_rate).bytes(Duration::from_secs(1)));
+        Listening { bytes_per_second: each * stations.len() as u64, stations }
     }
 
     /// Every worker that it names.

@@ -51,43 +51,55 @@ pub fn is_on_holders(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> bool {
     holders(graph, hosts).iter().all(|(source, holders)| holders.contains(&(seats[*source].worker as usize)))
 }
 
+/// Where one of an antenna's first stages belongs.
+#[derive(Clone, Copy, Default)]
+struct Home {
+    worker: usize,
+    /// The work from the source up to it.
+    work: f64,
+    /// Whether the source was elsewhere.
+    is_new: bool,
+}
+
 /// Pins each source to a holder: the one that it is `kept` on, or else the first. A source that comes to a holder
 /// brings its first stages, which `kept` gains. Returns whether anything is pinned.
 pub(super) fn pin(graph: &Graph, hosts: &[Host], tasks: &mut [Task], kept: &mut [Option<usize>]) -> bool {
-    let holders = holders(graph, hosts);
-    // By process: the worker that it goes to, and the work from the source up to it.
-    let mut going = vec![None::<(usize, f64)>; kept.len()];
-    for (source, holders) in &holders {
-        let staying = kept[*source].filter(|worker| holders.contains(worker));
-        going[*source] = staying.is_none().then_some((holders[0], 0.0));
-        tasks[*source].pinned.get_or_insert(staying.unwrap_or(holders[0]));
+    let (holders, mut homes) = (holders(graph, hosts), vec![None; kept.len()]);
+    if holders.is_empty() {
+        return false;
     }
-    if going.iter().any(Option::is_some) {
-        let share = tasks.iter().map(|task| task.work).sum::<f64>() / hosts.len() as f64;
-        let mut order = Vec::from_iter(0..kept.len());
-        order.sort_by_key(|&index| tasks[index].rank);
-        for index in order {
-            let followed = follow(graph, &graph.processes[index], &going).filter(|(_, work)| *work <= share);
-            going[index] = going[index].or(followed);
-            kept[index] = going[index].map(|(worker, _)| worker).or(kept[index]);
-        }
+    for (source, holders) in holders {
+        let staying = kept[source].filter(|worker| holders.contains(worker));
+        let worker = *tasks[source].pinned.get_or_insert(staying.unwrap_or(holders[0]));
+        homes[source] = Some(Home { worker, work: 0.0, is_new: staying.is_none() });
     }
-    !holders.is_empty()
+    let share = tasks.iter().map(|task| task.work).sum::<f64>() / hosts.len() as f64;
+    let mut order = Vec::from_iter(0..kept.len());
+    order.sort_by_key(|&index| tasks[index].rank);
+    for index in order {
+        let followed = follow(graph, &graph.processes[index], &homes).filter(|home| home.work <= share);
+        homes[index] = homes[index].or(followed);
+        kept[index] = homes[index].filter(|home| home.is_new).map(|home| home.worker).or(kept[index]);
+    }
+    true
 }
 
-/// A process goes where most of its input comes from, unless that is dealt out to all workers.
-fn follow(graph: &Graph, process: &GraphProcess, going: &[Option<(usize, f64)>]) -> Option<(usize, f64)> {
-    let (mut all, mut by_worker) = (0.0, BTreeMap::<usize, (f64, f64)>::new());
+/// A process belongs where most of what it reads from first stages is made, unless that is dealt out to all workers.
+fn follow(graph: &Graph, process: &GraphProcess, homes: &[Option<Home>]) -> Option<Home> {
+    let (mut all, mut by_worker) = (0.0, BTreeMap::<usize, (f64, Home)>::new());
     for channel in process.inputs.iter().map(|&id| graph.channel(id)) {
-        all += channel.traffic;
         let writer = channel.writer as usize;
-        if let Some((worker, work)) = going[writer].filter(|_| graph.processes[writer].outputs.len() < WIDE) {
-            let sums = by_worker.entry(worker).or_default();
-            *sums = (sums.0 + channel.traffic, sums.1.max(work));
+        if let Some(from) = homes[writer].filter(|_| graph.processes[writer].outputs.len() < WIDE) {
+            let (traffic, home) = by_worker.entry(from.worker).or_default();
+            (all, *traffic) = (all + channel.traffic, *traffic + channel.traffic);
+            *home = Home {
+                work: home.work.max(from.work + process.cost),
+                is_new: home.is_new || from.is_new,
+                ..from
+            };
         }
     }
-    let (worker, (_, work)) = by_worker.into_iter().find(|(_, (traffic, _))| 2.0 * traffic > all)?;
-    Some((worker, work + process.cost))
+    by_worker.into_values().find(|(traffic, _)| 2.0 * traffic > all).map(|(_, home)| home)
 }
 
 /// What listening takes of each host, in the units of a task's work.

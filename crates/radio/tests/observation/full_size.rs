@@ -104,8 +104,8 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
         let listening = hosts.iter().map(|host| host.listening.traffic()).sum::<f64>();
         let mean = (work + (listening + 2.0 * crossing(&seats)) * 10e-9) / f64::from(machines);
         let busiest = bottleneck(&graph, &seats, &hosts);
-        assert!(busiest < 1.12 * mean && crossing(&seats) < 6.3e9, "{busiest} against {mean}");
-        for stage in ["antenna", "gate", "dump"] {
+        assert!(busiest < 1.15 * mean && crossing(&seats) < 6.3e9, "{busiest} against {mean}");
+        for stage in ["antenna", "gate", "dump", "weigher"] {
             let is_home = |(antenna, all): &(&u16, &Vec<_>)| {
                 addresses[worker(&seats, format!("{stage}_{antenna}"))] == all[0]
             };

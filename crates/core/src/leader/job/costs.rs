@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::placement::{Host, Seat};
+use kahn_network::placement::{Host, Listening, Seat};
 use kahn_network::{ChannelId, Graph, GraphProcess};
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::time::{MICROSECOND, SECOND, Time};
@@ -29,6 +29,8 @@ const SECONDS_PER_COLD_BYTE: f64 = 0.1e-9;
 /// With fewer bytes a second to and from other workers, a machine's time says nothing of what they cost.
 const TELLING_TRAFFIC: f64 = 2e6;
 const TELLING_LOAD: f64 = 0.1;
+/// The seconds that a virtual machine spends on a byte to or from another.
+const DEAR_CROSSING: f64 = 10e-9;
 
 /// What the leader has learnt of a job's costs.
 pub(super) struct Costs {
@@ -48,6 +50,7 @@ pub(super) struct Machine {
     pub threads: u32,
     /// What its timings promise.
     pub speed: f64,
+    pub listening: Listening,
 }
 
 fn ports(process: &GraphProcess) -> impl Iterator<Item = ChannelId> {
@@ -75,6 +78,12 @@ impl Costs {
     pub fn host(&self, worker: WorkerId, expected: Host, now: Time) -> Host {
         let crossing = self.crossing.map_or(expected.crossing, |measured| measured.max(expected.crossing));
         Host { speed: expected.speed * self.speed(worker, now), crossing, ..expected }
+    }
+
+    /// Until bytes have been priced, they are taken to be as dear as the map of antennas takes them to be. The later
+    /// stages then go where that has left room.
+    pub fn presume_dear_bytes(&mut self) {
+        self.crossing.get_or_insert(DEAR_CROSSING);
     }
 
     /// The part of its expected speed that a worker has.
@@ -143,7 +152,8 @@ impl Costs {
         workers: &[Machine],
         costs: &[f64],
     ) -> Vec<Option<f64>> {
-        let (mut work, mut bytes) = (vec![0.0; workers.len()], vec![0.0; workers.len()]);
+        let (mut work, mut bytes) =
+            (vec![0.0; workers.len()], Vec::from_iter(workers.iter().map(|it| it.listening.traffic())));
         seats.iter().zip(costs).for_each(|(seat, cost)| work[seat.worker as usize] += cost);
         for (index, channel) in graph.channels.iter().enumerate() {
             let ends =
@@ -300,7 +310,8 @@ mod tests {
                 gauge.take(load, || machines.map(time).into(), SECOND);
             }
         }
-        let workers = [0, 1, 2, 3].map(|id| Machine { id, threads: 1, speed: 1.0 });
+        let workers =
+            [0, 1, 2, 3].map(|id| Machine { id, threads: 1, speed: 1.0, listening: Listening::default() });
         costs.learn(0, &mut graph, &gauge.whole(), &seats, &workers);
         (graph, costs)
     }

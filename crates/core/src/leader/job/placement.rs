@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::Graph;
-use kahn_network::placement::{Host, Seat, bottleneck, place, rebalance};
+use kahn_network::placement::{Host, Seat, bottleneck, is_on_holders, place, rebalance, station_of};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::JobState;
@@ -67,6 +67,8 @@ struct Plans {
 
 pub(super) struct Placement {
     loaded: Loaded,
+    /// Whether it reads antennas that workers listen to.
+    has_antennas: bool,
     pub costs: Costs,
     /// Where the last run's processes were, and where a move means to put them.
     pub last: Option<Layout>,
@@ -78,7 +80,8 @@ pub(super) struct Placement {
 impl Placement {
     pub fn new(loaded: Loaded) -> Self {
         let costs = Costs::new(&loaded.graph);
-        Self { loaded, costs, last: None, wish: None, shortage: Shortage::None, tried_at: None }
+        let has_antennas = loaded.graph.processes.iter().any(|process| station_of(process).is_some());
+        Self { loaded, has_antennas, costs, last: None, wish: None, shortage: Shortage::None, tried_at: None }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -108,7 +111,8 @@ impl Placement {
         scope.members.iter().filter(is_fit).collect()
     }
 
-    /// Of these, the workers that a run would get now: those it had, then the least loaded and the fastest. The
+    /// Of these, the workers that a run would get now: those it had, then the least loaded and the fastest.
+    /// Listeners come first for a job that reads antennas, and after the others for any other. The
     /// leader and its standby come after those, and workers that have proved slow come last.
     pub fn choose<'a>(&self, scope: &Scope, mut chosen: Chosen<'a>) -> Chosen<'a> {
         let before = self.last.as_ref().map_or(&scope.job.workers, |last| &last.workers);
@@ -121,7 +125,16 @@ impl Placement {
             let (load, is_slow) =
                 (member.other_runs(scope.run).count(), self.costs.is_slow(member.contact().id, scope.io.now));
             let rank = if is_slow { usize::MAX } else { index(member) };
-            (rank, is_slow, load, link == Link::Own, standby == Some(member.contact()), speeds[&link])
+            let is_unsuited = member.profile.listening.stations.is_empty() == self.has_antennas;
+            (
+                rank,
+                is_slow,
+                is_unsuited,
+                load,
+                link == Link::Own,
+                standby == Some(member.contact()),
+                speeds[&link],
+            )
         });
         chosen.truncate(scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize));
         chosen.sort_by_key(|(_, member)| index(member));
@@ -147,7 +160,10 @@ impl Placement {
             }
             self.costs.host(
                 member.contact().id,
-                Host::new(member.profile.threads, memory, speed),
+                Host {
+                    listening: member.profile.listening.clone(),
+                    ..Host::new(member.profile.threads, memory, speed)
+                },
                 scope.io.now,
             )
         };
@@ -159,11 +175,15 @@ impl Placement {
         let members: Chosen =
             layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
         let known = members.iter().zip(speeds::expected(self.graph(), &members));
-        let known: BTreeMap<_, _> =
-            known.map(|((_, member), speed)| (member.contact(), (member.profile.threads, speed))).collect();
+        let known: BTreeMap<_, _> = known
+            .map(|((_, member), speed)| {
+                (member.contact(), (member.profile.threads, speed, member.profile.listening.clone()))
+            })
+            .collect();
         let machine = |worker: &Contact| {
-            let (threads, speed) = known.get(worker).copied().unwrap_or((1, 1.0));
-            Machine { id: worker.id, threads, speed }
+            let (threads, speed, listening) =
+                known.get(worker).cloned().unwrap_or((1, 1.0, Default::default()));
+            Machine { id: worker.id, threads, speed, listening }
         };
         layout.workers.iter().map(machine).collect()
     }
@@ -210,7 +230,7 @@ impl Placement {
             .enumerate()
             .for_each(|(index, bytes)| *bytes += window.process(index).queued / 2 * 3);
         let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
-        let same = can_succeed(present, &workers, &hosts).then(|| present.seats.clone());
+        let same = can_succeed(present, graph, &workers, &hosts).then(|| present.seats.clone());
         let others = chosen.iter().all(is_roomy).then(|| {
             [
                 rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),
@@ -219,7 +239,8 @@ impl Placement {
         });
 
         let old_host = |machine: Machine| {
-            self.costs.host(machine.id, Host::new(machine.threads, 0, machine.speed), scope.io.now)
+            let host = Host { listening: machine.listening, ..Host::new(machine.threads, 0, machine.speed) };
+            self.costs.host(machine.id, host, scope.io.now)
         };
         let old_hosts: Vec<_> = self.machines(scope, present).into_iter().map(old_host).collect();
         let before = bottleneck(graph, &present.seats, &old_hosts);
@@ -275,6 +296,11 @@ impl Placement {
             self.shortage = Shortage::None;
         }
         let (trusted, all) = (Self::candidates(scope, false), Self::candidates(scope, true));
+        if self.has_antennas
+            && all.windows(2).any(|two| two[0].1.contact().address.ip() != two[1].1.contact().address.ip())
+        {
+            self.costs.presume_dear_bytes();
+        }
         let has_suspects = trusted.len() < all.len();
         let plans = match self.plan(scope, trusted, pieces, is_audit) {
             Err(_) if has_suspects => self.plan(scope, all, pieces, is_audit),
@@ -442,7 +468,7 @@ fn among<'a>(candidates: &Chosen<'a>, workers: &[Contact]) -> Option<Chosen<'a>>
 
 /// The seats of a run's successor on these workers.
 fn seats_after(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> Option<Vec<Seat>> {
-    if can_succeed(last, workers, hosts) {
+    if can_succeed(last, graph, workers, hosts) {
         return Some(last.seats.clone());
     }
     let memory = reservations(graph, true);
@@ -464,9 +490,10 @@ fn kept(last: &Layout, workers: &[Contact]) -> Vec<Option<usize>> {
     last.seats.iter().map(|seat| successors[seat.worker as usize]).collect()
 }
 
-/// Whether each worker is the one that had its place, or has as many threads and the usual speed.
-fn can_succeed(last: &Layout, workers: &[Contact], hosts: &[Host]) -> bool {
-    if workers.len() != last.workers.len() {
+/// Whether each worker is the one that had its place, or has as many threads and the usual speed, and no
+/// antenna's source would be away from its listeners.
+fn can_succeed(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> bool {
+    if workers.len() != last.workers.len() || !is_on_holders(graph, &last.seats, hosts) {
         return false;
     }
     let mut threads = vec![0; workers.len()];

@@ -54,6 +54,7 @@ impl Listening {
 
     pub fn run(mut self) {
         _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+        self.maps.mark_changed();
         while let Ok(has_changed) = self.maps.has_changed() {
             if has_changed {
                 let map = self.maps.borrow_and_update().clone();

@@ -43,6 +43,7 @@ pub struct DiskSettings {
 pub struct Service {
     holder: Arc<Holder<Machine>>,
     runtime: Handle,
+    maps: watch::Receiver<Option<Arc<AntennaMap>>>,
 }
 
 impl Service {
@@ -67,18 +68,23 @@ impl Service {
         let holder = Arc::new(Holder::new(machine, address, memory / 2, plan, found));
         ensure!(array.0.links.here.set((address, holder.clone())).is_ok(), "it has a disk already");
 
-        let (maps, map) = watch::channel(None);
-        let listening = Listening::new(holder.clone(), address, socket, map);
+        let (maps, map) = watch::channel(array.log().await?.view().state.map.clone());
+        let listening = Listening::new(holder.clone(), address, socket, map.clone());
         std::thread::Builder::new().name("listen".into()).spawn(|| listening.run())?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.max_blocking_threads(DISK_THREADS).thread_name("disk").enable_all().build()?;
-        let service = Self { holder: holder.clone(), runtime: runtime.handle().clone() };
+        let service = Self { holder: holder.clone(), runtime: runtime.handle().clone(), maps: map };
         let Machine { jobs, news, .. } = holder.world();
         runtime.spawn(news.clone().pass_on(array.clone(), jobs.clone()));
         runtime.spawn(jobs.clone().release_spent(array.clone()));
         runtime.spawn(follow(array, holder.clone(), maps));
         std::thread::Builder::new().name("journal".into()).spawn(move || runtime.block_on(holder.run()))?;
         Ok(service)
+    }
+
+    /// The map that it follows, now and after each change.
+    pub fn maps(&self) -> watch::Receiver<Option<Arc<AntennaMap>>> {
+        self.maps.clone()
     }
 
     /// Serves a connection that began with [`HOLDER_GREETING`](super::HOLDER_GREETING).
