@@ -25,6 +25,8 @@ const LONGEST_REWIND: Time = 20 * SECOND;
 /// A process is still saved for this long after its backlog has gone.
 const LINGER: Time = 5 * SECOND;
 const LARGEST_STATE: u64 = 64 << 10;
+/// A run begins with a snapshot of each process that can be rewound, unless there are more than this.
+const MOST_SEEDED: usize = 4096;
 /// Fewer tokens than this are just on their way.
 const LEAST_TOKENS: u64 = 4;
 
@@ -82,8 +84,7 @@ impl Older {
 
     /// Starts a history with a restored snapshot, since the backlog that it left out is about to come back.
     pub fn seed(&mut self, now: Time, index: ProcessIndex, cut: &Cut) {
-        // A large network has no time for a search.
-        if cut.ending.is_none() && self.order.len() <= 4096 && self.order.contains(&index) {
+        if cut.ending.is_none() && self.order.len() <= MOST_SEEDED && self.order.contains(&index) {
             let [inputs, outputs] =
                 [&cut.inputs, &cut.outputs].map(|ports| ports.iter().map(|port| port.position).collect());
             self.histories.insert(index, History { wanted_at: now, ..History::default() });
@@ -98,6 +99,8 @@ impl Older {
 
     /// Forgets what is no longer needed, and returns the processes that should be saved now.
     pub fn review(&mut self, now: Time, processes: &Processes, channels: &Channels) -> Vec<ProcessIndex> {
+        // A backlog that builds from the start needs a snapshot from then.
+        let wants_all = self.due_at == 0 && self.order.len() <= MOST_SEEDED;
         self.due_at = now + PERIOD.max(self.order.len() as Time * PERIOD_PER_PROCESS);
         for &index in self.order.iter().rev() {
             let is_wanted = processes[index].outputs().any(|queue| {
@@ -105,7 +108,7 @@ impl Older {
                 history.is_some_and(|history| history.wanted_at == now)
                     || self.has_backlog(channels, queue, Home::Light)
             });
-            if is_wanted {
+            if is_wanted || wants_all {
                 self.histories.entry(index).or_default().wanted_at = now;
             }
         }
