@@ -124,11 +124,16 @@ impl Client {
             let bytes = ledger::encode(&record);
             if self.patience.retry(|| log.append(self.ledger.index + 1, bytes.clone())).await? {
                 self.ledger.apply(&record);
-                // The change stands without its mark, which a worker soon makes up for.
-                _ = tokio::time::timeout(MARKING_TIME, self.store.mark_appends()).await;
+                self.mark_appends().await;
                 return Ok(());
             }
         }
+    }
+
+    /// For a command that is about to exit: see [`Store::mark_appends`]. What it has appended stands even if this
+    /// fails, and a worker's next mark makes up for it.
+    pub async fn mark_appends(&self) {
+        _ = tokio::time::timeout(MARKING_TIME, self.store.mark_appends()).await;
     }
 
     /// Reads bytes that the log names, and checks them.

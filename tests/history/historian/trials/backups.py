@@ -2,12 +2,14 @@
 
 import shutil
 import subprocess
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
 from ..cluster import Server, await_success
 from ..evidence import Evidence, Findings
 from ..hosts import Hosts
+from ..workload import Job
 from .site import Site, comes_true, copying_job
 
 
@@ -51,9 +53,13 @@ def copy(site: Site, folder: Path) -> Site:
 
 
 def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Path) -> Findings:
-    """One job goes through a move, a restore of the log alone, and a restore of everything."""
+    """A live job and one that can replay go through a move, a restore of the log alone, and a restore of everything."""
     job = copying_job(8)
     job.fed = Random(1).randbytes(40_000)
+    paced = Job("paced", seconds=20, rate=1000)
+    paced.add_paced("source", "count", 0)
+    paced.add("out", "sink", 0)
+    paced.connect("source->out")
     original, etcd, host = Site(kahn, hosts, folder / "original", job), Etcd(hosts, folder), hosts.add(1)
 
     def save(site: Site, length: int) -> Evidence:
@@ -67,6 +73,7 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
 
     yield init(original, "--etcd", etcd.url)
     original.submit()
+    replace(original, job=paced).submit()
     left_behind = original.worker(host)
     yield save(original, 8000)
 
@@ -87,7 +94,8 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
         follower = subprocess.Popen(site.line("cat", job.name, "out", "--follow"), stdout=output)
     yield save(site, 24_000)
     comes_true(lambda: followed.stat().st_size == 24_000)
-    output_files = set(site.store.rglob("output/*/*"))
+    # A put under way has a name with "#", which it is about to lose.
+    output_files = [path for path in site.store.rglob("output/*/*") if "#" not in path.name]
 
     etcd.restore(folder / "snapshot")
     yield ends(follower, *workers)
@@ -95,8 +103,17 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
     yield refuses(site, "--restored")
     yield init(site, "--restored")
     worker = site.worker(host)
-    yield save(site, 32_000)
-    yield Evidence(all(path.exists() for path in output_files), "output that the log forgot was deleted")
+    yield replace(site, job=paced).finishes_right()
+    site.ask("feed", "antenna", stdin=job.fed)
+    comes_true(lambda: site.status()["state"] in ("finished", "failed"))
+    # The input before its checkpoint is freed, and that checkpoint may have been deleted since the snapshot.
+    is_named = "no longer holds all of its input" in (site.status()["cause"] or "")
+    read = site.ask("cat", "out")
+    yield Evidence(
+        read.stdout == job.fed[: 16_000 if is_named else None], f"{site.status()}, {read.stderr!r}"
+    )
+    deleted = [str(path) for path in output_files if not path.exists()]
+    yield Evidence(not deleted, f"output that the log forgot was deleted: {deleted}")
 
     worker.kill()
     etcd.restore(folder / "snapshot")
@@ -104,3 +121,4 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
     backup.worker(host)
     backup.ask("feed", "antenna", stdin=job.fed)
     yield backup.finishes_right()
+    yield replace(backup, job=paced).finishes_right()

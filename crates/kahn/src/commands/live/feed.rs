@@ -77,6 +77,7 @@ impl Feed {
             fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
             Some(news) = told => bail!(news),
         };
+        client.mark_appends().await;
         // Bytes for which a stop has put a gap are skipped like any that the source has, but are not durable.
         if fed.as_ref().map_or_else(|error| error.is::<Refused>(), |()| has_gaps)
             && let Some(news) = news_of_stop(&mut client, &journal, name, source).await
