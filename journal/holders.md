@@ -34,15 +34,16 @@ in the last half second before all three lose power are therefore lost. They wer
 
 Each seed has 3 to 6 machines and two antennas with 2 or 3 listeners. Frames are lost, late or different, some clocks are fast, and the antennas fall silent for 16 s. Two storms
 restart machines, cut power with torn writes, cut links, slow disks, and destroy two machines or give them old disks, some of it just after a seal, a fence or an append. A fifth of the
-seeds have disks that fill, and a fifth harm any number of machines. A job checks that no block changes, that kept blocks can be read again, that no drafted frame is a gap, and that reading goes on.
+seeds have disks that fill, and a fifth harm any number of machines. A job checks that no block changes, that kept blocks can be read again and regain three copies, that no drafted frame is a gap, and that reading goes on.
 
-2,000 seeds break nothing. Of the model's 25 planted bugs, 21 apply, as 20 switches, and each is caught:
+Of the model's 25 planted bugs, 21 apply, as 20 switches. Each is caught within 150 seeds, by a seed that passes without it:
 
-| first seed that catches it | bugs |
+| what the job sees | bugs |
 | --- | --- |
-| under 10 | `AskAll`, `AllClocks`, `Checksum`, `SyncAll`, `SyncRecord`, `AllThree`, `NamedHolder` with `NamedOwner`, `FirstHole`, `Compare`, `GiveUp`, `KeepOnLeaving`, `NoOverwrite`, `Reserve` |
-| under 100 | `Witness`, `Recopy`, `Fence`, `CopyTail`, `EpochFromLog` |
-| 139, and 1,107 | `Mark`, `KeepEpochsApart` |
+| a block changes | `Checksum`, `Fence`, `Witness`, `NamedHolder` with `NamedOwner`, `Compare`, `Mark`, `EpochFromLog` |
+| a holder lacks a block for good | `SyncAll`, `SyncRecord`, `AllThree`, `KeepEpochsApart`, `KeepOnLeaving`, `Recopy` |
+| reading is stuck | `FirstHole`, `CopyTail`, `GiveUp`, `NoOverwrite`, `Reserve` |
+| a drafted frame is a gap | `AskAll`, `AllClocks` |
 
 `Frozen` cannot be planted, since a version is named by its checksum, and `Window`, `Reach` and `EndRun` are gone for the reasons above.
 
@@ -51,9 +52,41 @@ It found two real bugs in the first 200 seeds:
 - A torn write kept a seal and lost its samples. The holder listed the block, nobody could supply it, and a block that had never been released was lost for good. A seal now counts only with its samples.
 - A holder restarted between being chosen and being asked what it had heard. Its new life answered for the old one, and the epoch skipped a block that the old one had.
 
-It missed `GiveUp` at first, because destroyed machines always came back empty after 12 s. Now the job must first catch up without them.
+It missed `GiveUp` at first, because destroyed machines always came back empty after 12 s. Now the job must first catch up without them. `KeepEpochsApart` took
+1,107 seeds, and after an unrelated change over 1,700, until the simulation began to finish the copies of changes that had lost their race.
 
-One check was wrong: a machine that restarted within a block drafted that block twice, and the second draft's frames counted as heard in time. They had come after that machine had closed the block.
+The check of gaps was too strict in two ways, each seen in one seed. It counted the frames of a block that a machine had already closed before it restarted. And it counted those of a
+listener that heard under 0.1 s of frames at its start, learnt the time only after a long silence, and had no say meanwhile. Those frames are lost if no other listener has them.
+
+## A slow listener
+
+Replacing a holder that syncs in 1.5 s was not enough. As a listener it came back after 2, 4, 8 s and so on, and each time held its antennas up again, so the simulated
+job fell up to 10 s behind. Now it stays out until its own writes are quick. A listener that loses most frames is not replaced: sending it what it lacks costs no more than
+sending a spare everything.
+
+## What it costs
+
+Three workers on one loaded 32-core machine held nine antennas each (45 MB/s), over loopback, with no job. Figures are one run's CPU time, in percent of a core for each worker. They leave
+out the kernel's delivery of packets, which loopback charges to the sender and which is most of the cost between machines, and TLS.
+
+| listeners, and loss at each | listening | sealing | disk | all | peak resident, MB |
+| --- | --- | --- | --- | --- | --- |
+| 3, none | 6.0 | 2.9 | 4.0 | 13.3 | 94 |
+| 3, 1% | 5.7 | 3.6 | 3.8 | 13.4 | 141 |
+| 3, 20% | 4.1 | 4.4 | 4.1 | 13.0 | 157 |
+| 2, none; the third is forwarded | 3.8 | 3.8 | 3.0 | 11.0 | 87 |
+
+That is 3 ns for each byte held. About a third is copies and checksums, and no one function has over 8%. Repair is cheap because only the missing ranges travel.
+
+With 60 workers and 180 slow antennas on one etcd:
+
+| moment | measured |
+| --- | --- |
+| steady | the slowest antenna was released 0.05 s after its block's end. etcd took 53 calls a second, the same as with no antennas sending |
+| two of the three listeners of nine antennas killed at once | 9 appends; at worst 0.19 s behind |
+| a listener paused for 7 s | 3.03 s behind; 9 appends to replace it and 9 to take it back |
+
+Nothing has been measured between machines. In particular, nothing yet leaves a listener idle time while its worker catches up.
 
 ## Found by arithmetic
 

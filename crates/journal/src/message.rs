@@ -24,6 +24,13 @@ pub struct Record {
     pub supply: Supply,
 }
 
+impl Record {
+    pub fn whole(block: Block, content: Option<Content>) -> Self {
+        let (digest, samples) = content.map(|content| (content.digest, content.samples)).unzip();
+        Self { block, digest, supply: samples.map_or(Supply::Nothing, Supply::Whole) }
+    }
+}
+
 /// What a holder needs, to have the version that a record names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Supply {

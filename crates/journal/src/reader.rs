@@ -23,6 +23,8 @@ struct Known {
     released: Block,
     /// Who gave the last block.
     helper: Option<SocketAddr>,
+    /// Tokens are not blocks, so one read mostly begins in the block in which the last ended.
+    kept: Option<(Block, Bytes)>,
 }
 
 /// What is known of one station. Its calls may overlap, and may be dropped.
@@ -36,7 +38,13 @@ pub struct Reader {
 impl Reader {
     /// Does no I/O.
     pub fn new(station: Station, here: Option<SocketAddr>) -> Self {
-        let known = Known { history: Arc::new([]), refresh_at: Instant::now(), released: 0, helper: None };
+        let known = Known {
+            history: Arc::new([]),
+            refresh_at: Instant::now(),
+            released: 0,
+            helper: None,
+            kept: None,
+        };
         Self { station, here, known: known.into() }
     }
 
@@ -49,9 +57,17 @@ impl Reader {
         self.known().released
     }
 
+    /// Keeps a block that was read, in place of the last, since it will be asked for again.
+    pub fn keep(&self, block: Option<(Block, Bytes)>) {
+        self.known().kept = block;
+    }
+
     /// A block's samples, which are empty if it is all gap. Returns `None` after about a second if it has not been
     /// released. An error is never final, since a machine may come back.
     pub async fn read(&self, cluster: &impl Cluster, block: Block) -> Result<Option<Bytes>> {
+        if let Some((_, samples)) = self.known().kept.clone().filter(|(kept, _)| *kept == block) {
+            return Ok(Some(samples));
+        }
         let outcome = self.read_by_known_epochs(cluster, block).await;
         let is_due = Instant::now() >= self.known().refresh_at;
         if matches!(outcome, Ok(Some(_))) || outcome.is_ok() && !is_due {

@@ -168,6 +168,10 @@ impl Array {
         self.jobs.values().filter_map(first).min().unwrap_or(Block::MAX)
     }
 
+    pub fn machines(&self) -> usize {
+        self.map.as_ref().map_or(0, |map| map.machines().len())
+    }
+
     pub fn plan(&self) -> Plan {
         let routes = self.map.iter().flat_map(|map| &map.routes);
         Plan {

@@ -47,6 +47,9 @@ impl Array {
                 let (positions, samples) = (rate.positions(block), samples.context("its holder is behind")?);
                 let [from, to] = [start.max(positions.start), end.min(positions.end)]
                     .map(|at| (at - positions.start) as usize);
+                if end <= positions.end {
+                    reader.keep((end < origin + length).then(|| (block, samples.clone())));
+                }
                 if samples.is_empty() {
                     return Ok(vec![0; to - from].into());
                 }

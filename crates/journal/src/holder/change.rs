@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Holder;
 use super::owner::silent_until;
-use crate::message::{Purpose, Record, Supply};
+use crate::message::{Purpose, Record};
 use crate::planted::{Bug, planted};
 use crate::world::ask;
 use crate::{Block, Epoch, Member, Notice, Reply, Request, Station, World};
@@ -70,13 +70,6 @@ impl<W: World> Holder<W> {
         }
         let epoch = Epoch { id: self.world.random(), holders, start, first_sealed };
         if self.world.append(station, after, epoch.clone()).await? {
-            if first_sealed > start {
-                let rate = self.lock().plan.rate;
-                self.world.notice(
-                    station,
-                    Notice::Gap(rate.positions(start).start..rate.positions(first_sealed).start),
-                );
-            }
             self.world.notice(station, Notice::Changed(epoch));
         }
         Ok(())
@@ -192,14 +185,7 @@ impl<W: World> Holder<W> {
         let mut outcome = Ok(None);
         for &keeper in keepers {
             match ask(&self.world, keeper, Request::Read { station, epoch, block, is_final: true }).await {
-                Ok(Reply::Block { content, .. }) => {
-                    let (digest, samples) = content.map(|content| (content.digest, content.samples)).unzip();
-                    return Ok(Some(Record {
-                        block,
-                        digest,
-                        supply: samples.map_or(Supply::Nothing, Supply::Whole),
-                    }));
-                }
+                Ok(Reply::Block { content, .. }) => return Ok(Some(Record::whole(block, content))),
                 Ok(_) => {}
                 Err(error) => outcome = Err(error),
             }

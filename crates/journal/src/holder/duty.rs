@@ -68,20 +68,25 @@ impl<W: World> Holder<W> {
                     }
                 }
             };
-            let suspect = tokio::select! {
-                biased;
-                () = async { while self.wait(station, IDLE, is_outdated).await.is_none() {} } => None,
-                suspect = play => Some(suspect),
+            let work = async {
+                let suspect = play.await;
+                self.resign(station);
+                if let Err(error) = self.change(station, history.last(), suspect).await {
+                    self.world.notice(station, Notice::Stalled(format!("{error:#}")));
+                    sleep(RETRY_AFTER).await;
+                }
             };
-            // An owner that has stopped must never start again in the same epoch, since it has forgotten its decisions.
-            self.change_shelf(station, |shelf| shelf.fenced.extend(shelf.owned.take()));
-            if let Some(suspect) = suspect
-                && let Err(error) = self.change(station, history.last(), suspect).await
-            {
-                self.world.notice(station, Notice::Stalled(format!("{error:#}")));
-                sleep(RETRY_AFTER).await;
+            tokio::select! {
+            biased;
+            () = async { while self.wait(station, IDLE, is_outdated).await.is_none() {} } => self.resign(station),
+            () = work => {}
             }
         }
+    }
+
+    /// An owner that has stopped must never start again in the same epoch, since it has forgotten its decisions.
+    fn resign(&self, station: Station) {
+        self.change_shelf(station, |shelf| shelf.fenced.extend(shelf.owned.take()));
     }
 
     /// Returns when this machine, which is not in the last epoch, should make a change.
@@ -168,7 +173,7 @@ impl<W: World> Holder<W> {
     /// Returns false if it should be tried again.
     async fn copy_block(&self, station: Station, history: &[Epoch], index: usize, block: Block) -> bool {
         let epoch = history[index].id;
-        if self.lock().shelf(station).has_sealed(block, epoch) {
+        if self.has_sealed(station, block, epoch) {
             return true;
         }
         let copy = async {

@@ -147,6 +147,10 @@ impl<W: World> Holder<W> {
         futures_util::future::join(self.keep_writing(), serve).await.0
     }
 
+    pub(crate) fn has_sealed(&self, station: Station, block: Block, epoch: u64) -> bool {
+        self.lock().shelf(station).has_sealed(block, epoch)
+    }
+
     /// Changes a station's shelf, and wakes whoever waits on it.
     fn change_shelf<T>(&self, station: Station, change: impl FnOnce(&mut Shelf) -> T) -> T {
         let mut state = self.lock();

@@ -50,6 +50,11 @@ impl<W: World> Owner<'_, W> {
     /// Each round asks the three holders what they have heard, joins that, and waits until all three have synced it.
     pub async fn run(&self) -> Result<Infallible, Ending> {
         let (mut released, mut slow_rounds) = (self.epoch.first_sealed, [0; 3]);
+        if self.epoch.start < released {
+            let rate = self.holder.lock().plan.rate;
+            let skipped = rate.positions(self.epoch.start).start..rate.positions(released).start;
+            self.holder.world.notice(self.station, Notice::Gap(skipped));
+        }
         loop {
             let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
             let blocks = self.decidable(released, &heard)?;

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::milliseconds;
-use super::world::{APART, Sim, State};
+use super::world::{APART, Node, Sim, State};
+use crate::message::{Purpose, Record};
+use crate::world::ask;
+use crate::{Reply, Request};
 
 /// Shorter than the wait after which a holder is given up, which would count as harm.
 const STORM: Duration = Duration::from_secs(7);
@@ -98,6 +102,24 @@ impl Sim {
             }
         }
         (0..count).for_each(|machine| self.start(machine));
+    }
+
+    /// Does what changes would that fenced other holders than the winners did, and were paused until now.
+    pub async fn finish_lost_races(&self) {
+        let (node, logs) = (Node::apart(self), self.lock().logs.clone());
+        for (&station, history) in &logs {
+            for (epoch, next) in history.iter().zip(&history[1..]) {
+                let (id, block) = (epoch.id, next.start);
+                for keeper in epoch.addresses() {
+                    let read =
+                        ask(&node, keeper, Request::Read { station, epoch: id, block, is_final: true }).await;
+                    let Ok(Reply::Block { content, .. }) = read else { continue };
+                    let (records, purpose) = (vec![Record::whole(block, content)], Purpose::Tail);
+                    let copy = Request::Seal { station, epoch: id, released: 0, records, purpose };
+                    join_all(next.addresses().map(|holder| ask(&node, holder, copy.clone()))).await;
+                }
+            }
+        }
     }
 
     pub fn can_do_without_the_destroyed(&self) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::world::{Node, Sim};
+use super::world::{Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
 use crate::{BLOCK_TIME, Block, Reader, Station};
@@ -23,6 +23,8 @@ pub enum Broken {
     Invented(usize, usize),
     /// It was read once, is still kept, and cannot be read again.
     Lost(usize, usize),
+    /// One of its station's holders has no copy, long after the faults.
+    TooFewCopies(usize, usize),
     /// It lacks a frame that one of its holders had drafted.
     FalseGap(usize, usize),
     /// It is not released, though the faults have stopped.
@@ -117,6 +119,35 @@ impl Job {
     pub async fn await_copies(&self) {
         let kept = self.dusk.elapsed() - BLOCK_TIME * (self.sim.lock().keep - FIRST_BLOCK) as u32;
         sleep(kept / 2 + Duration::from_secs(8)).await;
+    }
+
+    /// Each present holder must have every block that is kept.
+    pub async fn count_copies(&self) -> Result<(), Broken> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        for station in 0..STATIONS {
+            let blocks = self.seen().blocks[station].len();
+            for index in 0..blocks {
+                while self.lacks_copy(station as Station, FIRST_BLOCK + index as Block) {
+                    if Instant::now() > deadline {
+                        return Err(Broken::TooFewCopies(station, index));
+                    }
+                    sleep(milliseconds(500)).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lacks_copy(&self, station: Station, block: Block) -> bool {
+        let state = self.sim.lock();
+        let history = &state.logs[&station];
+        let (epoch, holders) =
+            (&history[epoch_of(history, block).unwrap()], history.last().unwrap().addresses());
+        let machines =
+            (0..).zip(&state.machines).filter(|(index, _)| holders.contains(&super::address(*index)));
+        let has_it = |life: &&Life| life.holder.has_sealed(station, block, epoch.id);
+        block >= epoch.first_sealed.max(state.keep)
+            && machines.flat_map(|(_, it)| &it.life).filter(has_it).count() < 3
     }
 
     /// Reads the kept blocks again, as other workers would.

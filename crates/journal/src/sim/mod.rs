@@ -80,7 +80,11 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
         let gaps = draft.content.as_ref().map(|content| content.digest.gaps.clone());
         // Frames of a block that the machine drafted before it restarted have come too late.
         let is_late = gaps.is_some() && sim.lock().machines[machine].has_written(key.1, key.2);
-        sim.lock().machines[machine].dropped_draft = is_late;
+        // A listener that took over 3 s to learn the time was not in service meanwhile.
+        let is_stale = crate::BLOCK_TIME * (key.2 + 1).saturating_sub(FIRST_BLOCK) as u32
+            + Duration::from_secs(3)
+            < moment.now;
+        sim.lock().machines[machine].dropped_draft = is_late || is_stale;
         holder.hear(draft);
         let mut state = sim.lock();
         if !state.machines[machine].dropped_draft {
@@ -149,7 +153,11 @@ async fn night(seed: u64) -> Result<u32, Broken> {
             }
             sim.replace_destroyed().await;
             job.catch_up().await?;
+            sim.finish_lost_races().await;
             job.await_copies().await;
+            if !has_small_disks {
+                job.count_copies().await?;
+            }
             job.replay().await?;
         }
         job.check_gaps()
@@ -211,7 +219,10 @@ macro_rules! is_caught {
         #[test]
         fn $test() {
             PLANTED.set(Some(Bug::$bug));
-            let caught = ($seed..$seed + 3000).find_map(|seed| Some((seed, run(seed).err()?)));
+            // Other bugs may only confuse the check of gaps, which is not to catch them.
+            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks);
+            let is_telling = |broken: &Broken| makes_gaps == matches!(broken, Broken::FalseGap(..));
+            let caught = ($seed..$seed + 400).find_map(|seed| Some((seed, run(seed).err().filter(is_telling)?)));
             let (seed, broken) = caught.expect("some seed catches it");
             println!("{:?}: seed {seed}, {broken:?}", PLANTED.take());
             run(seed).expect("the seed breaks nothing without the bug");
@@ -221,23 +232,23 @@ macro_rules! is_caught {
 
 is_caught! {
     an_owner_that_asks_only_itself: AskAll 0,
-    an_owner_that_trusts_only_its_own_clock: AllClocks 2,
+    an_owner_that_trusts_only_its_own_clock: AllClocks 3,
     a_holder_that_compares_no_checksum: Checksum 0,
-    holders_that_do_not_sync: SyncAll 0,
+    holders_that_do_not_sync: SyncAll 1,
     records_that_are_not_synced: SyncRecord 0,
-    one_place_for_all_epochs: KeepEpochsApart 1107,
-    a_release_before_all_have_synced: AllThree 8,
-    a_restarted_process_that_stays_in_its_epoch: Named 0,
-    a_listing_without_a_fence: Fence 46,
+    one_place_for_all_epochs: KeepEpochsApart 0,
+    a_release_before_all_have_synced: AllThree 0,
+    a_restarted_process_that_stays_in_its_epoch: Named 20,
+    a_listing_without_a_fence: Fence 85,
     a_tail_beyond_a_hole: FirstHole 2,
-    a_tail_that_is_not_copied: CopyTail 57,
-    an_append_that_ignores_a_race: Compare 6,
-    believing_a_restarted_holder: Witness 14,
+    a_tail_that_is_not_copied: CopyTail 93,
+    an_append_that_ignores_a_race: Compare 97,
+    believing_a_restarted_holder: Witness 12,
     waiting_for_destroyed_holders: GiveUp 0,
     ignoring_the_mark: Mark 139,
-    reading_any_epoch: EpochFromLog 63,
+    reading_any_epoch: EpochFromLog 145,
     a_replaced_holder_that_deletes: KeepOnLeaving 1,
     freeing_what_is_kept: NoOverwrite 3,
     a_disk_without_a_reserve: Reserve 3,
-    history_that_is_not_copied: Recopy 20,
+    history_that_is_not_copied: Recopy 0,
 }

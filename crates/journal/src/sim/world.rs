@@ -13,6 +13,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{RATE, STATIONS, milliseconds};
+use crate::message::Purpose;
 use crate::planted::{Bug, planted};
 use crate::{
     Block, Cluster, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station, World,
@@ -164,6 +165,11 @@ impl Sim {
 
     async fn deliver(self, from: usize, to: usize, request: Request) -> Result<Reply> {
         self.travel(from, to).await;
+        // A change that is held up here loses its race, and its copies land among the winner's blocks.
+        if matches!(request, Request::Seal { purpose: Purpose::Tail, .. }) && self.lock().trigger.is_some() {
+            let delay = self.lock().random.choice([0, 0, 1500, 6000]).unwrap();
+            sleep(milliseconds(delay)).await;
+        }
         let is_decisive = matches!(request, Request::Seal { .. } | Request::Fence { .. });
         let answer = self.lock().machines[to].life.as_mut().map(|life| {
             let holder = life.holder.clone();

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use kahn_client::Client;
 use kahn_ingest::{AntennaMap, Binding, Journal, Route};
 use rustix::process::Signal;
 
-use crate::scene::{Running, Scene, eventually, signal};
+use crate::scene::{Running, Scene, eventually, parent_if_alive, signal};
 
 const STATIONS: u16 = 2;
 /// Slow enough that no socket overflows on a busy machine.
@@ -62,11 +63,23 @@ impl Night {
             spares: spares.into(),
         };
         night.with_journal(async |_, journal| journal.array().set_map(map).await.unwrap());
-        (0..workers).for_each(|worker| night.start(worker));
+        night.start_all();
+        night
+    }
+
+    fn start_all(&mut self) {
+        (0..self.workers.len()).for_each(|worker| self.start(worker));
         let up =
             async |_: &Client, journal: &Journal| journal.array().disk_status().await.unwrap().unwrap().up;
-        eventually("the workers", || (night.with_journal(up) == workers).then_some(()));
-        night
+        eventually("the workers", || (self.with_journal(up) == self.workers.len()).then_some(()));
+    }
+
+    /// Returns once all that was sent so far is released, with the seconds from the start that cover it.
+    fn await_present(&self, job: &str, start: u64) -> usize {
+        let seconds = (unix_second() + 1 - start) as usize;
+        let durable = |source: &str| self.scene.status(job)["live_sources"][source]["durable"].as_u64();
+        let is_durable = |source| durable(source) >= Some((seconds * SECOND) as u64);
+        eventually("the samples", || (is_durable("antenna_0") && is_durable("antenna_1")).then_some(seconds))
     }
 
     fn with_journal<T>(&self, work: impl AsyncFnOnce(&Client, &Journal) -> T) -> T {
@@ -198,10 +211,7 @@ fn what_was_acknowledged_outlives_a_crash_of_all_and_the_loss_of_two_disks() {
     night.submit("keeper", start, None);
     night.scene.expect(0, "cancel keeper");
     night.send(3, "").expect(0);
-    let seconds = (unix_second() + 1 - start) as usize;
-    let durable = |source: &str| night.scene.status("keeper")["live_sources"][source]["durable"].as_u64();
-    let is_durable = |source| durable(source) >= Some((seconds * SECOND) as u64);
-    eventually("the samples", || (is_durable("antenna_0") && is_durable("antenna_1")).then_some(()));
+    let seconds = night.await_present("keeper", start);
     night.workers[2] = None;
     (0..2).for_each(|worker| night.destroy(worker));
     (0..3).for_each(|worker| night.start(worker));
@@ -234,4 +244,44 @@ fn a_full_disk_makes_a_gap_and_keeps_what_a_job_needs() {
     eventually("the disks to be freed", || {
         (night.scene.status("night")["disks"]["kept_bytes"] == 0).then_some(())
     });
+}
+
+#[test]
+fn disks_keep_their_samples_while_the_log_is_too_old_a_backup() {
+    let (mut night, start) = (Night::new(3, 3, ""), unix_second());
+    let store = night.scene.path("kahn-store");
+    let copy = |from: &str, to: &str| {
+        let script = r#"mkdir -p "$1" && rm -rf "$1/log" "$1/logs" && cp -a "$0/log" "$0/logs" "$1""#;
+        let mut command = Command::new("sh");
+        assert!(
+            command
+                .args(["-c", script, from, to])
+                .current_dir(store.parent().unwrap())
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    night.workers.fill_with(|| None);
+    copy("kahn-store", "old");
+    night.start_all();
+    night.submit("keeper", start, None);
+    night.scene.expect(0, "cancel keeper");
+    night.send(2, "").expect(0);
+    let seconds = night.await_present("keeper", start);
+    night.workers.fill_with(|| None);
+    copy("kahn-store", "new");
+
+    copy("old", "kahn-store");
+    (0..3).for_each(|worker| night.start(worker));
+    let is_refused = |worker: &Running| parent_if_alive(worker.id()).is_none();
+    eventually("the workers to refuse the log", || {
+        night.workers.iter().flatten().all(is_refused).then_some(())
+    });
+    copy("new", "kahn-store");
+    night.start_all();
+    night.submit("night", start, Some(seconds));
+    night.scene.expect(0, "wait night");
+    let (sent, saved) = night.sent_and_saved("night", 1);
+    assert!(saved.starts_with(&sent));
 }

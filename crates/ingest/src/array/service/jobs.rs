@@ -16,7 +16,7 @@ use crate::array::map::{Bound, Change};
 use crate::packets::moment;
 
 /// Some holder or other looks for jobs that are over about this often.
-const SWEEP_EVERY: Duration = Duration::from_secs(2);
+const SWEEP_EVERY: Duration = Duration::from_secs(4);
 
 pub struct Jobs {
     store: Store,
@@ -37,6 +37,11 @@ impl Jobs {
         let tail = self.store.log().read(ledger.index + 1).await?;
         ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
         Ok(ledger)
+    }
+
+    /// A large job's state takes megabytes.
+    pub async fn forget(&self) {
+        *self.ledger.lock().await = Ledger::default();
     }
 
     /// The block after the last of a station's that any job's checkpoint has used.
@@ -73,7 +78,7 @@ impl Jobs {
     pub async fn release_spent(self: Arc<Self>, array: Array) {
         let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
         loop {
-            let machines = log.view().state.map.as_ref().map_or(1, |map| map.machines().len().max(1));
+            let machines = log.view().state.machines();
             sleep(SWEEP_EVERY.mul_f64((2.0 * fastrand::f64() * machines as f64).max(0.5))).await;
             // A job is submitted before it is bound, so the bindings are listed first.
             let folders = Vec::from_iter(log.view().state.jobs.keys().cloned());
@@ -83,6 +88,7 @@ impl Jobs {
                         .make(format_args!("cannot tell whether jobs still need their samples: {error:#}"));
                 }
             }
+            self.forget().await;
         }
     }
 

@@ -15,6 +15,8 @@ use crate::array::Array;
 use crate::array::map::Bound;
 
 const SHORTEST_REST: Duration = Duration::from_secs(1);
+/// All holders may have news at once, and their appends must not crowd the leader's out.
+const REST_PER_MACHINE: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(120);
 /// A change of holders fails once or twice in passing.
 const STALLS_BEFORE_EVENT: u32 = 6;
@@ -96,7 +98,9 @@ impl News {
     pub async fn pass_on(self: Arc<Self>, array: Array, jobs: Arc<Jobs>) {
         let (log, mut rest) = (array.log().await.expect("it is open"), SHORTEST_REST);
         loop {
-            sleep(rest).await;
+            let machines = log.view().state.machines() as u32;
+            rest = rest.max(REST_PER_MACHINE * machines);
+            sleep(rest.mul_f64(0.5 + fastrand::f64())).await;
             let stations = {
                 let pending = &mut self.lock().stations;
                 let is_brewing =
@@ -117,6 +121,7 @@ impl News {
                     }
                 }
             }
+            jobs.forget().await;
             rest = if is_quiet { SHORTEST_REST } else { LONGEST_REST.min(2 * rest) };
         }
     }
