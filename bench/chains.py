@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the runtime's own cost: chains of `add` stages on one worker, and a corner turn between several.
+"""Measures the runtime's own cost: chains of light stages on one worker, and a corner turn between several.
 
 Each chain or lane ends in a `zip` that reduces all its tokens to one word, which is checked.
 """
@@ -36,12 +36,14 @@ def digest(values: Iterable[int], size: int) -> int:
     return h
 
 
-def chains(count: int, tokens: int, size: int) -> Json:
+def chains(count: int, tokens: int, size: int, kind: str = "add") -> Json:
+    """`add` changes a token in place, and `map` makes a new one with the same bytes."""
+    stage: Json = {"kind": "add"} if kind == "add" else {"kind": "map", "add": 1, "size": size}
     processes: Json = {}
     channels = []
     for chain in range(count):
         stages: list[Json] = [{"kind": "count", "tokens": tokens, "size": size}]
-        stages += [{"kind": "add"}] * STAGES + [{"kind": "zip", "counts": [tokens]}, {"kind": "sink"}]
+        stages += [stage] * STAGES + [{"kind": "zip", "counts": [tokens]}, {"kind": "sink"}]
         names = [f"{stage['kind']}_{chain}_{index}" for index, stage in enumerate(stages)]
         processes.update(zip(names, stages, strict=True))
         channels += [{"from": a, "to": b} for a, b in pairwise(names)]
@@ -85,6 +87,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shape", choices=["chains", "turn"])
     parser.add_argument("--chains", type=int, default=1500)
+    parser.add_argument("--kind", choices=["add", "map"], default="add", help="of the stages in a chain")
     parser.add_argument("--size", type=int, default=4096, help="bytes in a token")
     parser.add_argument("--tokens", type=int, default=20_000, help="tokens in each chain or lane")
     parser.add_argument("--threads", type=int, default=16, help="threads for chains, or workers for a turn")
@@ -95,7 +98,7 @@ def main() -> None:
     if options.shape == "chains":
         with cluster(1, options.threads, "8GiB") as workers:
             expected = digest(range(STAGES, tokens + STAGES), size)
-            start, seconds = run(workers, chains(options.chains, tokens, size), expected)
+            start, seconds = run(workers, chains(options.chains, tokens, size, options.kind), expected)
             cpu = sum(workers.cpu_seconds())
         hops = options.chains * STAGES * tokens / seconds
         print(f"started in {start:.3f} s, ran {seconds:.1f} s with {cpu:.1f} s of CPU")

@@ -130,7 +130,7 @@ impl Workload {
         // Only quick firings come in bursts of whole pages.
         let longest_quick = pick(random, &[2, 120, 120]) * MICROSECOND;
         let pace = |(counted, process): (&Pace, &GraphProcess)| {
-            // Only a line of very quick stages relays its tokens.
+            // Only very quick stages edit whole pages of tokens.
             let longest_quick = if process.kind == "add" { 2 * MICROSECOND } else { longest_quick };
             draw_pace(random, counted.fired, longest_quick)
         };

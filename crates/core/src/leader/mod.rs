@@ -97,10 +97,10 @@ impl Leader {
         mut act: impl FnMut(&mut Job, &mut Scope),
     ) {
         let Self { own, members, health, log, jobs, .. } = self;
-        let (ledger, commits) = log.split();
+        let ((ledger, commits), count) = (log.split(), jobs.len());
         for (name, job) in jobs.iter_mut().filter(|(name, job)| is_meant(name, job)) {
             let (run, record) = (job.run(), &ledger.jobs[name]);
-            act(job, &mut Scope { io, name, run, job: record, own, members, health, commits });
+            act(job, &mut Scope { io, name, run, job: record, own, members, health, commits, jobs: count });
         }
     }
 
@@ -211,7 +211,17 @@ impl Leader {
         });
         for (name, job) in ledger.jobs.iter().filter(|(_, job)| !job.state.has_stopped()) {
             if !jobs.contains_key(name) {
-                let scope = &mut Scope { io, name, run: job.run, job, own, members, health, commits };
+                let scope = &mut Scope {
+                    io,
+                    name,
+                    run: job.run,
+                    job,
+                    own,
+                    members,
+                    health,
+                    commits,
+                    jobs: jobs.len(),
+                };
                 jobs.insert(name.clone(), Job::new(scope, silence));
             }
         }

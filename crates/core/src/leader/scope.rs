@@ -30,6 +30,8 @@ pub(super) struct Scope<'a> {
     pub members: &'a mut Members,
     pub health: &'a mut Health,
     pub commits: &'a mut Commits,
+    /// How many jobs have not stopped.
+    pub jobs: usize,
 }
 
 impl Scope<'_> {

@@ -102,7 +102,7 @@ fn run(mut shard: Shard) -> Vec<u8> {
 
 /// The one token in the loop is all the input that its fork will ever have at once.
 #[test]
-fn a_scatterer_does_not_keep_waiting_for_input_that_depends_on_it() {
+fn a_wide_writer_does_not_keep_waiting_for_input_that_depends_on_it() {
     let laps = |outputs: u32| {
         let network = r#"
             name = "loop"

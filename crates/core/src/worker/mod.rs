@@ -289,7 +289,7 @@ impl Worker {
             self.stop(io, run);
         }
         let mut next = self.requests.retry(io);
-        let mut is_short = false;
+        let (mut is_short, runs) = (false, self.runs.len());
         let mut needs_light =
             self.budget.room() < self.budget.limit() / 16 || io.now >= self.led_at + ORPHAN_TIMEOUT;
         for (&id, run) in &mut self.runs {
@@ -312,6 +312,7 @@ impl Worker {
             if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);
             }
+            run.uploads.pacing.share_with(runs);
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
             run.uploads.take_news().for_each(|news| run.outbox.push(news));
             if let Some(complaint) = run.complaint(io, id, &self.requests) {

@@ -61,7 +61,7 @@ pub(super) struct Uploads {
     shards: usize,
     /// An object is sent once it is this large, and output also when it is due.
     object_bytes: u64,
-    pacing: Pacing,
+    pub pacing: Pacing,
     output: BTreeMap<ProcessId, (Segment, Pack)>,
     output_charged: u64,
     ended: Vec<(ProcessId, SinkPosition, Ending)>,

@@ -8,6 +8,7 @@ mod bins;
 mod cluster;
 mod fit;
 mod holders;
+mod loops;
 mod refine;
 mod spread;
 
@@ -137,15 +138,19 @@ fn place_from(
     let mut staying = tasks.clone();
     staying.iter_mut().zip(kept).for_each(|(task, worker)| task.pinned = task.pinned.or(worker));
 
-    let crossing = Crossing::between_workers(hosts);
-    let links = graph.channels.iter().map(|channel| link(channel, crossing, |process| process));
+    let (crossing, waking) = (Crossing::between_workers(hosts), loops::waking_work(graph));
+    let links = graph
+        .channels
+        .iter()
+        .zip(&waking)
+        .map(|(channel, &waking)| link(channel, crossing, waking, |process| process));
     let links: Vec<_> = links.collect();
     let mut workers = spread(&staying, &links, &speeds);
     if may_move || has_antennas {
         workers = improve(&tasks, &links, &speeds, &clusters_for(&tasks, &links, hosts.len()), workers).0;
     }
     workers.truncate(graph.processes.len());
-    let wishes = choose_threads(graph, &tasks, &workers, hosts);
+    let wishes = choose_threads(graph, &tasks, &waking, &workers, hosts);
     fit::fit(graph, memory, hosts, &groups, wishes)
 }
 
@@ -157,11 +162,11 @@ pub fn bottleneck(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
     let mut add = |seat: Seat, work: f64| loads[seat.worker as usize][seat.thread as usize] += work;
     graph.processes.iter().zip(seats).for_each(|(process, &seat)| add(seat, process.cost));
     let between_workers = Crossing::between_workers(hosts);
-    for channel in &graph.channels {
+    for (channel, waking) in graph.channels.iter().zip(loops::waking_work(graph)) {
         let ends = [channel.writer, channel.reader].map(|process| seats[process as usize]);
         if ends[0] != ends[1] {
             let crossing = if ends[0].worker == ends[1].worker { BETWEEN_THREADS } else { between_workers };
-            ends.into_iter().for_each(|seat| add(seat, crossing.work(channel) / 2.0));
+            ends.into_iter().for_each(|seat| add(seat, (crossing.work(channel) + waking) / 2.0));
         }
     }
     let times = loads.iter().zip(hosts).flat_map(|(loads, host)| loads.iter().map(|load| load / host.speed));
@@ -224,7 +229,13 @@ fn deal_groups(groups: &BTreeMap<&str, Vec<usize>>, tasks: &mut [Task], speeds: 
     }
 }
 
-fn choose_threads(graph: &Graph, tasks: &[Task], workers: &[usize], hosts: &[Host]) -> Vec<Seat> {
+fn choose_threads(
+    graph: &Graph,
+    tasks: &[Task],
+    waking: &[f64],
+    workers: &[usize],
+    hosts: &[Host],
+) -> Vec<Seat> {
     let mut local_tasks = vec![Vec::new(); hosts.len()];
     let mut local_index = Vec::with_capacity(tasks.len());
     for (task, &worker) in tasks.iter().zip(workers) {
@@ -232,10 +243,10 @@ fn choose_threads(graph: &Graph, tasks: &[Task], workers: &[usize], hosts: &[Hos
         local_tasks[worker].push(Task { pinned: None, sockets: 0.0, ..*task });
     }
     let mut local_links = vec![Vec::new(); hosts.len()];
-    for channel in &graph.channels {
+    for (channel, &waking) in graph.channels.iter().zip(waking) {
         let worker = workers[channel.writer as usize];
         if worker == workers[channel.reader as usize] {
-            local_links[worker].push(link(channel, BETWEEN_THREADS, |process| local_index[process]));
+            local_links[worker].push(link(channel, BETWEEN_THREADS, waking, |process| local_index[process]));
         }
     }
     let on_host = |(worker, host): (usize, &Host)| {
@@ -249,10 +260,10 @@ fn choose_threads(graph: &Graph, tasks: &[Task], workers: &[usize], hosts: &[Hos
     workers.iter().zip(local_index).map(seat).collect()
 }
 
-fn link(channel: &GraphChannel, crossing: Crossing, task_of: impl Fn(usize) -> usize) -> Link {
+fn link(channel: &GraphChannel, crossing: Crossing, waking: f64, task_of: impl Fn(usize) -> usize) -> Link {
     Link {
         from: task_of(channel.writer as usize),
         to: task_of(channel.reader as usize),
-        work: crossing.work(channel),
+        work: crossing.work(channel) + waking,
     }
 }

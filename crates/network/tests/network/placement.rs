@@ -209,3 +209,35 @@ fn a_hot_chain_is_not_cut_for_a_slight_gain() {
         assert_eq!(cut_channels(&graph, &place_small(&graph, &hosts(8, 1)), "c0-"), cuts);
     }
 }
+
+#[test]
+fn a_loop_of_one_token_stays_on_one_thread() {
+    let network = r#"
+        name = "loop"
+        channels = [
+          { from = "numbers", to = "join.0" },
+          { from = "join", to = "split" },
+          { from = "split.0", to = "add0" },
+          { from = "add{i}", to = "add{i + 1}" },
+          { from = "add6", to = "join.1", initial = [7] },
+          { from = "split.1", to = "out" },
+        ]
+        ranges = { i = 6, j = 7 }
+        [processes]
+        numbers = { kind = "count" }
+        join = { kind = "zip" }
+        split = { kind = "fork" }
+        "add{j}" = { kind = "add" }
+        out = { kind = "sink" }"#;
+    let graph =
+        kahn_network::Network::parse(network, kahn_network::Format::Toml, &kahn_kinds::registry()).unwrap().1;
+    for (workers, threads) in [(1, 4), (2, 4), (4, 1)] {
+        let seats = place_small(&graph, &hosts(workers, threads));
+        let on_loop = graph
+            .processes
+            .iter()
+            .zip(seats)
+            .filter(|(process, _)| !["numbers", "out"].contains(&&*process.name));
+        assert_eq!(on_loop.map(|(_, seat)| seat).collect::<BTreeSet<_>>().len(), 1, "{workers} x {threads}");
+    }
+}

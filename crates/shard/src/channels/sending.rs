@@ -13,6 +13,8 @@ use crate::outbox::Outbox;
 
 /// About the most weight in one message, so that no message holds up a connection or a thread for long.
 const MESSAGE_WEIGHT: u64 = 256 << 10;
+/// Credit comes back for each half of a window, so with this many writes in one, it is rare beside them.
+const WRITES_IN_A_WINDOW: u64 = 8;
 
 pub(crate) struct Outbound {
     pub reader: Place,
@@ -22,7 +24,7 @@ pub(crate) struct Outbound {
     pub(super) codec: Option<CodecId>,
     sent_weight: u64,
     ending_sent: bool,
-    /// Its window has held it up, or cut a write short, although the reader was keeping up.
+    /// Its window has held it up, or is too small for large writes and rare credit, although the reader was keeping up.
     is_short_of_window: bool,
 }
 
@@ -65,7 +67,7 @@ impl Channels {
         self.owed_credit.push(index);
     }
 
-    /// Whether a writer's end has been held up by its window, or made to write early, since the last call.
+    /// Whether a writer's end has been held up by its window, or would do with fewer writes in a wider one, since the last call.
     pub fn take_short_of_window(&mut self, index: QueueIndex) -> bool {
         std::mem::take(&mut self.outbound(index).is_short_of_window)
     }
@@ -114,8 +116,10 @@ impl Channels {
         let (room, has_sent) = (room(outbound), held_weight > 0);
         let is_out_of_credit = room < sizes.heaviest();
         // The reader cannot give credit for what it has not seen.
-        let is_urgent = is_out_of_credit || 2 * held_weight >= credit.window.min(credit.share);
-        outbound.is_short_of_window |= is_urgent && credit.is_keeping_up;
+        let window = credit.window.min(credit.share);
+        let is_urgent = is_out_of_credit || 2 * held_weight >= window;
+        let needs_much_credit = WRITES_IN_A_WINDOW * held_weight.min(MESSAGE_WEIGHT) > window;
+        outbound.is_short_of_window |= (is_urgent || needs_much_credit) && credit.is_keeping_up;
         if has_sent {
             held.schedule(now, index, if is_urgent { Urgency::Now } else { Urgency::Soon });
         }

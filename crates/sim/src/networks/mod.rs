@@ -122,7 +122,7 @@ impl Builder<'_> {
         self.stage(kind, params, 1, 1);
     }
 
-    /// Neighbours that edit in place relay long tokens past their queues.
+    /// Neighbours that edit in place pass whole pages of short tokens on.
     fn line_of_adds(&mut self) {
         let mut stream = self.take();
         let (length, groups) = (pick(self.random, &[1, 1, 3, 6]), self.groups);
@@ -141,7 +141,6 @@ impl Builder<'_> {
 
     /// Like queues that all wait on one late stream.
     fn comb(&mut self) {
-        // The widest are scheduled as scatterers.
         let (teeth, skip) = (pick(self.random, &[3, 4, 5, 6, 3, 4, 5, 6, 32]), spread(self.random, 2, 40));
         let mut branches = self.fork(teeth + 1);
         branches[0] = self.add("slice", json!({ "skip": skip }), [branches[0].clone()]);

@@ -14,6 +14,7 @@ use crate::io::Link;
 /// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
 const LEAST_REST: Time = 250 * MILLISECOND;
 const REST_PER_PROCESS: Time = 200 * MICROSECOND;
+const PERIOD_PER_JOB: Time = 20 * MILLISECOND;
 /// Each worker writes checkpoints at no more than this, on average.
 const BYTES_PER_SECOND: u64 = 20 << 20;
 /// While a job saves no output it is probably idle, and the rest doubles up to this.
@@ -51,6 +52,11 @@ pub(super) struct Checkpoints {
     /// Since when a move has waited for a checkpoint.
     pub urged_at: Option<Time>,
     has_output: bool,
+}
+
+/// The least time between the starts of two routine checkpoints of a job, when so many share the store and the log.
+pub(super) fn least_period(jobs: usize) -> Time {
+    jobs as Time * PERIOD_PER_JOB
 }
 
 impl Checkpoints {
@@ -100,13 +106,15 @@ impl Checkpoints {
         self.has_output = true;
     }
 
-    pub fn due(&mut self, now: Time) -> Option<Directive> {
+    pub fn due(&mut self, now: Time, jobs: usize) -> Option<Directive> {
         match self.state {
             State::Gathering(_) if self.urged_at.is_some() && self.urged < self.number => {
                 self.urged = self.number;
                 Some(Directive::Urge(self.number))
             }
-            State::Resting(due) if now >= due => {
+            State::Resting(due)
+                if now >= due && (self.urged_at.is_some() || now >= self.began + least_period(jobs)) =>
+            {
                 (self.number, self.began, self.state) =
                     (self.number + 1, now, State::Gathering(BTreeMap::new()));
                 Some(Directive::Checkpoint {

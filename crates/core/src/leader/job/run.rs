@@ -307,10 +307,12 @@ impl Run {
             return None;
         }
         if !is_audit {
-            while let Some(directive) = self.checkpoints.due(now) {
+            while let Some(directive) = self.checkpoints.due(now, scope.jobs) {
                 self.roster.direct(scope.io, &directive);
             }
-            if let Some(directive) = self.lights.due(scope, self.checkpoints.last()) {
+            if now >= self.lights.began + super::checkpoints::least_period(scope.jobs)
+                && let Some(directive) = self.lights.due(scope, self.checkpoints.last())
+            {
                 self.roster.direct(scope.io, &directive);
             }
             self.changes.advance(scope, &self.roster, graph);
