@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use kahn_network::did_you_mean;
 use kahn_protocol::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
@@ -21,6 +21,8 @@ pub struct Client {
     pub(crate) store: Store,
     pub(crate) patience: Patience,
     ledger: Ledger,
+    /// The one job whose archive it reads, or with `None` it reads all.
+    pub(crate) focus: Option<String>,
     pub(crate) opened_at: Instant,
     /// When the leader was last seen to write.
     pub(crate) beat_seen_at: Option<Instant>,
@@ -31,20 +33,32 @@ pub struct Client {
 impl Client {
     /// Opens a store that exists.
     pub async fn open(location: &str) -> Result<Self> {
-        Self::opened(Patience::BRIEF.retry(|| Store::open_existing(location)).await).await
+        Self::opened(Patience::BRIEF.retry(|| Store::open_existing(location)).await, None).await
+    }
+
+    /// Opens a store that exists, to look at one job, or at none if the name is empty. That spares reading the
+    /// records of others that have moved from the log to the store.
+    pub async fn open_for(location: &str, job: &str) -> Result<Self> {
+        Self::opened(Patience::BRIEF.retry(|| Store::open_existing(location)).await, Some(job.into())).await
     }
 
     /// Opens a store, and sets it up if it is a new directory.
     pub async fn open_or_create(location: &str) -> Result<Self> {
-        Self::opened(Patience::BRIEF.retry(|| Store::open(location)).await).await
+        Self::opened(Patience::BRIEF.retry(|| Store::open(location)).await, None).await
     }
 
-    async fn opened(store: kahn_store::Result<Store>) -> Result<Self> {
+    /// As [`Client::open_or_create`], to submit or look at one job.
+    pub async fn open_or_create_for(location: &str, job: &str) -> Result<Self> {
+        Self::opened(Patience::BRIEF.retry(|| Store::open(location)).await, Some(job.into())).await
+    }
+
+    async fn opened(store: kahn_store::Result<Store>, focus: Option<String>) -> Result<Self> {
         let store = store.map_err(opening_error)?;
         let mut client = Self {
             store,
             patience: Patience::BRIEF,
             ledger: Ledger::default(),
+            focus,
             opened_at: Instant::now(),
             beat_seen_at: None,
             log_trouble: None,
@@ -65,6 +79,17 @@ impl Client {
 
     /// A job, as last read.
     pub fn job(&self, name: &str) -> Result<&Job> {
+        let job = self.record(name)?;
+        match job.archive.as_ref().filter(|_| job.lacks_archive()) {
+            Some(extent) => {
+                bail!("the sinks of job `{name}` are listed in {}, which cannot be read", extent.object)
+            }
+            None => Ok(job),
+        }
+    }
+
+    /// A job as the log has it, which may lack its archive.
+    pub(crate) fn record(&self, name: &str) -> Result<&Job> {
         self.ledger.jobs.get(name).ok_or_else(|| {
             let names = self.ledger.jobs.keys().map(String::as_str);
             let hint = if names.len() == 0 { "it has none".into() } else { did_you_mean(name, names) };
@@ -84,6 +109,7 @@ impl Client {
         if index > 0 && self.ledger.beat != beat {
             self.beat_seen_at = Some(Instant::now());
         }
+        self.read_archives().await;
         // A leader that cannot write to the log cannot say so there.
         self.log_trouble = None;
         if self.ledger.leader.is_some() && self.leader().is_none() {
@@ -91,6 +117,20 @@ impl Client {
             self.log_trouble = full.map(|error| format!("the log is full: {error}"));
         }
         Ok(())
+    }
+
+    /// One that cannot be read costs only its own job, and is tried again the next time.
+    async fn read_archives(&mut self) {
+        let is_wanted = |name: &String| self.focus.as_ref().is_none_or(|focus| focus == name);
+        let lacking = self.ledger.jobs.iter().filter(|(name, job)| job.lacks_archive() && is_wanted(name));
+        let lacking: Vec<_> =
+            lacking.filter_map(|(name, job)| Some((name.clone(), job.archive.clone()?))).collect();
+        for (name, extent) in lacking {
+            let archive = self.read_extent(&extent).await.and_then(|bytes| ledger::decode(&bytes));
+            if let (Ok(archive), Some(job)) = (archive, self.ledger.jobs.get_mut(&name)) {
+                job.fill_from(archive);
+            }
+        }
     }
 
     /// Waits for the next record, for half a second at most, and reads the job again. From now on the

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use anyhow::ensure;
 use bytes::Bytes;
 use kahn_network::{ChannelSpec, Graph, Network, ProcessSpec};
 use kahn_process::Registry;
@@ -62,7 +63,7 @@ impl Client {
                 self.patience.retry(|| self.store.put(&object, vec![bytes.clone()])).await?;
             }
             let change = Change::Submit(name.clone(), submission.clone(), options);
-            self.commit(|client| Ok(client.job(name).is_err().then(|| change.clone()))).await?;
+            self.commit(|client| Ok(client.record(name).is_err().then(|| change.clone()))).await?;
             if self.job(name)?.submission.folder == submission.folder {
                 return self.job(name);
             }
@@ -115,7 +116,12 @@ impl Client {
     /// Gives a job new options, and resumes it if it had stopped before its end.
     pub async fn resubmit(&mut self, name: &str, options: JobOptions) -> Result<()> {
         self.change_job(name, |job| {
-            Ok((!job.state.is_final()).then(|| Change::Job(name.into(), JobChange::Resubmit(options))))
+            ensure!(!job.lacks_archive(), "the list of the sinks of job `{name}` cannot be read");
+            let change = match job.archive {
+                Some(_) => JobChange::Reopen(options, job.to_archive()),
+                None => JobChange::Resubmit(options),
+            };
+            Ok((!job.state.is_final()).then(|| Change::Job(name.into(), change)))
         })
         .await
     }
@@ -134,9 +140,9 @@ impl Client {
         name: &str,
         decide: impl Fn(&Job) -> Result<Option<Change>>,
     ) -> Result<()> {
-        let folder = self.job(name)?.submission.folder.clone();
+        let folder = self.record(name)?.submission.folder.clone();
         self.commit(|client| {
-            client.job(name).ok().filter(|job| job.submission.folder == folder).map_or(Ok(None), &decide)
+            client.record(name).ok().filter(|job| job.submission.folder == folder).map_or(Ok(None), &decide)
         })
         .await
     }

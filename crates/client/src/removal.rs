@@ -18,7 +18,7 @@ impl Client {
     /// that is empty, so any later call finishes what an interrupted one has left.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
         let is_half_removed = self.ledger().removed.values().any(|removed| removed == name);
-        match self.job(name).cloned() {
+        match self.record(name).cloned() {
             Ok(job) => self.forget(name, &job).await?,
             Err(_) if is_half_removed => {}
             Err(unknown) => return Err(unknown),

@@ -121,7 +121,8 @@ enum Purpose {
     Read,
     Watch,
     Compact,
-    Chapter(String, JobChange),
+    /// Part of a job leaves the log for the store, and this change follows.
+    Object(String, JobChange),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -275,14 +276,16 @@ impl Log {
                 }
             }
             // It goes first, or the open chapter would grow by all that is waiting.
-            (Purpose::Chapter(job, change), _) => self.commits.changes.insert(0, Change::Job(job, change)),
+            (Purpose::Object(job, change), _) => self.commits.changes.insert(0, Change::Job(job, change)),
             _ => {}
         }
         vec![]
     }
 
     fn tidy(&mut self, io: &mut Io) {
-        let is_closing = |change: &Change| matches!(change, Change::Job(_, JobChange::CloseChapter { .. }));
+        let is_closing = |change: &Change| {
+            matches!(change, Change::Job(_, JobChange::CloseChapter { .. } | JobChange::Archive(..)))
+        };
         if self.requests.pending().next().is_some() || self.commits.changes.iter().any(is_closing) {
             return;
         }
@@ -293,6 +296,18 @@ impl Log {
             let request =
                 Request::Compact { index: self.ledger.index, snapshot: ledger::encode(&self.ledger) };
             return self.requests.ask(io, request, Purpose::Compact);
+        }
+        if let Some((name, job)) = self.ledger.jobs.iter().find(|(_, job)| job.needs_archiving()) {
+            let object =
+                format!("{}/chapters/{:x}-{}-archive", job.submission.folder, self.contact.id, io.number());
+            let bytes = ledger::encode(&job.to_archive());
+            let change =
+                JobChange::Archive(Extent::whole(object.clone(), &bytes), job.stopped_at.unwrap_or(0.0));
+            self.requests.ask(
+                io,
+                Request::Put { name: object, chunks: vec![bytes] },
+                Purpose::Object(name.clone(), change),
+            );
         }
         for (name, job) in &self.ledger.jobs {
             let recent = &job.recent;
@@ -312,7 +327,7 @@ impl Log {
                 self.requests.ask(
                     io,
                     Request::Put { name: object, chunks: vec![bytes] },
-                    Purpose::Chapter(name.clone(), change),
+                    Purpose::Object(name.clone(), change),
                 );
             }
         }

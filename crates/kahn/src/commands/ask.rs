@@ -94,7 +94,7 @@ pub struct Why {
 
 impl Why {
     pub async fn run(self) -> Result<()> {
-        let (mut client, job) = (self.job.store.open().await?, &self.job.name);
+        let (mut client, job) = (self.job.open().await?, &self.job.name);
         let network = client.network(client.job(job)?).await?;
         let names = || network.processes.iter().map(|process| process.name.as_str());
         if !names().any(|name| name == self.process) {

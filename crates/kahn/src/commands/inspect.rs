@@ -34,7 +34,7 @@ struct FullStatus<'a> {
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let client = self.job.store.open().await?.look_for_leader().await?;
+        let client = self.job.open().await?.look_for_leader().await?;
         let status = client.status(&self.job.name)?;
         let job = client.job(&self.job.name)?;
         let (journal, usage) = tokio::join!(JournalStatus::of(&client, job), usage_now(&client, &status));
@@ -79,7 +79,7 @@ pub struct Events {
 
 impl Events {
     pub async fn run(self) -> Result<()> {
-        let mut client = self.job.store.open().await?;
+        let mut client = self.job.open().await?;
         let (mut cursor, mut output) = (Cursor::default(), Output::open()?);
         let mut show = |event: &Event| match self.json {
             true => output.line(serde_json::to_string(event)?),
@@ -107,7 +107,7 @@ pub struct Jobs {
 
 impl Jobs {
     pub async fn run(self) -> Result<()> {
-        let client = self.store.open().await?.look_for_leader().await?;
+        let client = self.store.open_with_all_jobs().await?.look_for_leader().await?;
         let jobs: Vec<_> =
             client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
         for name in client.ledger().removed.values() {

@@ -86,7 +86,7 @@ impl LocalCluster {
         played: Option<(&Observation, &Path)>,
     ) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
-        let mut client = Client::open_or_create(&self.store.location).await?;
+        let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
         let _server = self.http.start(&self.store.location)?;
         let journal = Journal::new(client.store().clone());
         let (rehearsal, job) = match played {

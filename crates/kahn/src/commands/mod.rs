@@ -127,8 +127,8 @@ impl Command {
             Self::Submit(submit) => block_on(submit.run(&registry)),
             Self::Wait(job) => return block_on(job.wait()),
             Self::Stop(stop) => return block_on(stop.run()),
-            Self::Cancel(job) => block_on(async { job.store.open().await?.cancel(&job.name).await }),
-            Self::Rm(job) => block_on(async { job.store.open().await?.remove(&job.name).await }),
+            Self::Cancel(job) => block_on(async { job.open().await?.cancel(&job.name).await }),
+            Self::Rm(job) => block_on(async { job.open().await?.remove(&job.name).await }),
             Self::Map(map) => block_on(map.run()),
             Self::Feed(feed) => block_on(feed.run()),
             Self::Capture(capture) => block_on(capture.run()),
@@ -174,6 +174,10 @@ fn trimmed(text: &str) -> Result<String> {
 
 impl StoreArgument {
     async fn open(&self) -> Result<Client> {
+        Client::open_for(&self.location, "").await
+    }
+
+    async fn open_with_all_jobs(&self) -> Result<Client> {
         Client::open(&self.location).await
     }
 }
@@ -188,8 +192,12 @@ pub struct JobArgument {
 }
 
 impl JobArgument {
+    async fn open(&self) -> Result<Client> {
+        Client::open_for(&self.store.location, &self.name).await
+    }
+
     async fn wait(&self) -> Result<Exit> {
-        let mut client = self.store.open().await?;
+        let mut client = self.open().await?;
         let (mut held, mut told) = ((None, Instant::now()), None);
         while !client.job(&self.name)?.state.has_stopped() {
             let cause = client.status(&self.name)?.cause.map(String::from);

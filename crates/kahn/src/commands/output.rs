@@ -43,7 +43,7 @@ pub struct Cat {
 
 impl Cat {
     pub async fn run(self) -> Result<()> {
-        let mut client = self.job.store.open().await?;
+        let mut client = self.job.open().await?;
         let job = client.job(&self.job.name)?;
         let selection = Selection { bytes: self.range.bytes(), ..Selection::named(job, &[&self.sink])? };
         if selection.sinks.len() > 1 {
@@ -81,7 +81,7 @@ pub struct Export {
 
 impl Export {
     pub async fn run(self) -> Result<()> {
-        let client = self.job.store.open().await?;
+        let client = self.job.open().await?;
         let job = client.job(&self.job.name)?;
         let sinks =
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };

@@ -79,7 +79,7 @@ pub struct Submit {
 impl Submit {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (network, graph) = self.network.load(registry)?;
-        let mut client = Client::open_or_create(&self.store.location).await?;
+        let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
         let job = self.switches.start(&mut client, (&network, &graph), registry, self.workers).await?;
         confirm(format!("job `{}` is {}", network.name, state_name(job.state)));
         Ok(())

@@ -27,7 +27,7 @@ pub struct Stop {
 
 impl Stop {
     pub async fn run(self) -> Result<Exit> {
-        let (name, mut client) = (&self.job.name, self.job.store.open().await?);
+        let (name, mut client) = (&self.job.name, self.job.open().await?);
         let state = client.job(name)?.state;
         if state.is_final() {
             print(format!("job `{name}` is already {}", state_name(state)))?;

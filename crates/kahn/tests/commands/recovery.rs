@@ -160,3 +160,57 @@ fn a_live_source_is_restored_between_its_short_last_token_and_its_end() {
     scene.expect(0, "reference network.toml right --feed early=early --feed late=late");
     scene.assert_right("tail");
 }
+
+#[test]
+fn a_wide_job_leaves_the_log_when_it_stops_and_is_still_read_and_resumed() {
+    let scene = scene(
+        r#"name = "wide"
+        ranges = { n = 40 }
+        channels = [{ from = "numbers{n}", to = "out{n}" }]
+        [processes]
+        "numbers{n}" = { kind = "count", tokens = 400, rate = 100 }
+        "out{n}" = { kind = "sink" }"#,
+    );
+    scene.expect(0, "reference network.toml right");
+    let _worker = scene.start(WORKER);
+    let await_archives = |count: usize| {
+        eventually("the job to be archived", || {
+            let files = walkdir::WalkDir::new(scene.path("kahn-store/log")).into_iter().flatten();
+            let records = files.filter_map(|file| std::fs::read(file.path()).ok());
+            let archives = records.filter(|record| String::from_utf8_lossy(record).contains("-archive"));
+            (archives.count() >= count).then_some(())
+        })
+    };
+    scene.expect(0, "submit network.toml");
+    let saved = scene.await_saved("wide", "out0", 0);
+    scene.expect(0, "cancel wide");
+    await_archives(1);
+    assert!(scene.status("wide")["sinks"]["out0"]["saved_bytes"].as_u64().unwrap() >= saved);
+    scene.expect(0, "submit network.toml");
+    scene.expect(0, "wait wide");
+    scene.assert_right("wide");
+    assert_eq!(scene.events("wide", "resume").len(), 1);
+    assert!(scene.expect(0, "jobs").text().contains("finished"));
+}
+
+#[test]
+fn a_job_whose_checkpoint_is_lost_replays_from_its_beginning() {
+    let scene = paced_scene();
+    let run = scene.start(RUN);
+    let checkpoints = || {
+        let entries = walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().flatten();
+        entries.filter(|entry| {
+            entry.file_type().is_file() && entry.path().iter().any(|part| part == "checkpoints")
+        })
+    };
+    eventually("a second checkpoint, which follows the first's commit", || {
+        checkpoints().find(|entry| {
+            entry.file_name().to_string_lossy().split('-').nth(1).is_some_and(|number| number != "1")
+        })
+    });
+    run.workers().into_iter().for_each(|worker| signal(worker, Signal::KILL));
+    run.expect(1);
+    checkpoints().for_each(|entry| std::fs::remove_file(entry.path()).unwrap());
+    scene.expect(0, RUN).complains_of(&["replays from its beginning"]);
+    scene.assert_right("uneven");
+}

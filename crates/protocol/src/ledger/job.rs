@@ -47,6 +47,9 @@ pub struct Job {
     pub least_age: f64,
     /// When it stopped, in Unix seconds.
     pub stopped_at: Option<f64>,
+    /// Where its [`Archive`](super::Archive) is, if that has left the log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<Extent>,
     /// Its sinks.
     pub sinks: BTreeMap<ProcessId, Sink>,
     /// Its last checkpoint.
@@ -136,6 +139,7 @@ impl Job {
             paused_at: None,
             stall: None,
             deaths: 0,
+            archive: None,
             workers: vec![],
             most_workers: 0,
             origin: None,
@@ -161,7 +165,20 @@ impl Job {
     pub(super) fn apply(&mut self, change: &JobChange, time: f64) {
         let is_live = !self.state.has_stopped();
         match change {
-            JobChange::Resubmit(options) if !self.state.is_final() => {
+            JobChange::Archive(extent, stopped_at)
+                if !is_live
+                    && self.stopped_at.is_some_and(|at| (at - stopped_at).abs() < 1e-5)
+                    && extent.object.starts_with(&format!("{}/", self.submission.folder)) =>
+            {
+                (self.archive, self.sinks, self.reached) =
+                    (Some(extent.clone()), BTreeMap::new(), BTreeMap::new());
+            }
+            JobChange::Reopen(options, archive) if !self.state.is_final() && self.archive.is_some() => {
+                self.archive = None;
+                self.fill_from(archive.clone());
+                self.apply(&JobChange::Resubmit(*options), time);
+            }
+            JobChange::Resubmit(options) if !self.state.is_final() && self.archive.is_none() => {
                 (self.options, self.most_workers, self.deaths) = (*options, 0, 0);
                 if !is_live {
                     (self.paused_at, self.stall) = (self.origin.and(self.stopped_at), None);

@@ -2,6 +2,7 @@
 //!
 //! Records, snapshots and chapters are JSON, each with the version of the format.
 
+mod archive;
 mod event;
 mod job;
 mod record;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::archive::Archive;
 pub use self::event::*;
 pub use self::job::{Chapter, Job, Sink};
 pub use self::record::*;

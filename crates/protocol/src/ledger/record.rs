@@ -10,7 +10,7 @@ use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{Event, RunId, WorkerId};
+use super::{Archive, Event, RunId, WorkerId};
 use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;
 use crate::usage::Usage;
@@ -50,6 +50,10 @@ pub enum JobChange {
     Resubmit(JobOptions),
     /// A user vouches that kinds with these fingerprints can carry it on.
     AcceptCode(BTreeMap<String, u64>),
+    /// As [`JobChange::Resubmit`], for a job that was archived.
+    Reopen(JobOptions, Archive),
+    /// Its [`Archive`] is in the store, as it was when the job stopped at this time.
+    Archive(Extent, f64),
     /// A user stops it.
     Cancel,
     /// Something happened outside its runs.

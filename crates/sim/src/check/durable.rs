@@ -58,7 +58,17 @@ impl Checker<'_> {
                 Change::Job(_, JobChange::InRun(..)) => before_stale = Some(ledger::encode(self.job())),
                 _ => {}
             }
+            let is_archiving = matches!(change, Change::Job(_, JobChange::Archive(..)));
+            let whole = is_archiving.then(|| ledger::encode(&self.job().to_archive()));
             self.ledger.apply(&Record { author, time, changes: vec![change] });
+            if let Some(job) =
+                self.ledger.jobs.get_mut(&self.workload.network.name).filter(|job| job.lacks_archive())
+            {
+                let stored = read(objects, job.archive.as_ref().expect("it has one"));
+                assert!(whole.as_ref() == Some(&stored), "the archive is not what the log had");
+                job.fill_from(ledger::decode(&stored).expect("an archive can be read"));
+                self.tally.add("jobs archived", 1);
+            }
             assert!(
                 before_stale.is_none_or(|before| before == ledger::encode(self.job())),
                 "a run that was over has changed its job"

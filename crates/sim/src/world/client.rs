@@ -82,7 +82,14 @@ impl World<'_> {
     }
 
     pub(super) fn resubmit(&mut self, job: usize) {
-        self.change_job(job, JobChange::Resubmit(self.scenario.workloads[job].options));
+        let options = self.scenario.workloads[job].options;
+        let archive =
+            self.checkers[job].job().archive.as_ref().map(|extent| &self.storage.objects[&extent.object]);
+        let archive = archive.map(|bytes| ledger::decode(bytes).expect("an archive can be read"));
+        self.change_job(
+            job,
+            archive.map_or(JobChange::Resubmit(options), |archive| JobChange::Reopen(options, archive)),
+        );
     }
 
     pub(super) fn change_job(&mut self, job: usize, change: JobChange) {

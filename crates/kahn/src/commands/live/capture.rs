@@ -54,7 +54,7 @@ pub struct Capture {
 
 impl Capture {
     pub async fn run(mut self) -> Result<()> {
-        let mut client = self.job.store.open().await?;
+        let mut client = self.job.open().await?;
         let network = client.network(client.job(&self.job.name)?).await?;
         self.streams.sample_rate = choose_rate(&network, self.streams.sample_rate)?;
         let (name, stations) = (&self.job.name, &self.streams.stations);

@@ -40,7 +40,7 @@ pub struct Feed {
 
 impl Feed {
     pub async fn run(self) -> Result<()> {
-        let mut client = self.job.store.open().await?;
+        let mut client = self.job.open().await?;
         let (name, source) = (&self.job.name, &self.source);
         let job = client.job(name)?;
         check_source(job, source)?;
