@@ -21,6 +21,8 @@ struct Faulty {
     /// It never returns, instead of panicking.
     #[serde(default)]
     hangs: bool,
+    /// It ends its worker in this way, instead of panicking.
+    crash: Option<String>,
     #[serde(skip)]
     unsaved: u64,
 }
@@ -47,6 +49,12 @@ impl Kind for Faulty {
         if self.hangs && token[0] == self.panic_at {
             std::thread::sleep(std::time::Duration::MAX);
         }
+        match self.crash.as_deref().filter(|_| token[0] == self.panic_at) {
+            Some("abort") => std::process::abort(),
+            Some("exit") => std::process::exit(0),
+            Some(_) => _ = overflow_the_stack(),
+            None => {}
+        }
         assert!(token[0] != self.panic_at, "an unlucky number");
         self.unsaved += 1;
         let added = if self.counts { self.unsaved } else { std::process::id().into() };
@@ -58,6 +66,11 @@ impl Kind for Faulty {
     fn sync(&mut self, (): &()) -> Result<()> {
         Ok(())
     }
+}
+
+fn overflow_the_stack() -> u8 {
+    let frame = std::hint::black_box([1; 4096]);
+    if frame[0] == 1 { overflow_the_stack() ^ frame[1] } else { 0 }
 }
 
 /// A paced source that cannot say when it is due once it has written its last token.
@@ -109,6 +122,19 @@ fn a_panic_fails_the_job_by_name() {
     scene(13, false).expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
 }
 
+fn a_process_that_ends_its_worker_fails_the_job_and_ends_no_other() {
+    for (crash, at) in [("abort", 0), ("exit", 500), ("stack overflow", 500)] {
+        let scene = scene(at, false);
+        let network = std::fs::read_to_string(scene.path("network.toml")).unwrap();
+        scene.write_network(&network.replace("counts =", &format!("crash = '{crash}', counts =")));
+        let _workers = [(); 3].map(|()| scene.start("worker --threads 1 --memory 128MiB"));
+        scene.expect(0, "submit network.toml --workers 3");
+        scene.expect(1, "wait job").complains_of(&["`culprit`", crash]);
+        let failures = scene.events("job", "failure");
+        assert!(failures.len() == 1 && failures[0]["fatal"] == true, "{failures:?}");
+    }
+}
+
 /// Its last firing overfills its queue, so it is still there to be asked when the shard reports.
 fn a_source_that_panics_when_asked_for_its_lag_ends_no_worker() {
     let network = r#"name = "job"
@@ -136,7 +162,7 @@ fn a_process_hangs(at: u64) {
     assert_eq!(stall["chain"].as_array().unwrap().last().unwrap(), "culprit");
 }
 
-fn a_worker_that_lacks_the_kind_gives_up_the_lead() {
+fn a_leader_needs_none_of_a_jobs_kinds() {
     let scene = scene(13, false);
     let mut plain = std::process::Command::new(env!("CARGO_BIN_EXE_kahn"));
     let like = scene.command("worker --threads 1 --memory 128MiB");
@@ -259,11 +285,12 @@ fn main() -> ExitCode {
             )
         }),
         test("no_command_outlives_a_thread", no_command_outlives_a_thread),
-        test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),
         test(
-            "a_worker_that_lacks_the_kind_gives_up_the_lead",
-            a_worker_that_lacks_the_kind_gives_up_the_lead,
+            "a_process_that_ends_its_worker_fails_the_job",
+            a_process_that_ends_its_worker_fails_the_job_and_ends_no_other,
         ),
+        test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),
+        test("a_leader_needs_none_of_a_jobs_kinds", a_leader_needs_none_of_a_jobs_kinds),
         test(
             "a_source_that_panics_when_asked_for_its_lag_ends_no_worker",
             a_source_that_panics_when_asked_for_its_lag_ends_no_worker,

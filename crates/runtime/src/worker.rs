@@ -56,6 +56,7 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     let set_aside = config.disk.as_ref().map_or(0, |_| Service::memory(config.memory));
     let budget = Arc::new(Budget::for_worker(config.memory - set_aside, config.threads));
     memory::configure(config.memory, budget.clone());
+    crate::crash::install();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
         .worker_threads(config.threads.div_ceil(2) as usize)

@@ -24,6 +24,7 @@ pub(crate) use self::hosted::Mail;
 use self::schedule::{Schedule, Taken};
 use self::side::Side;
 use crate::clock::RealClock;
+use crate::crash;
 use crate::inputs::Inputs;
 use crate::memory;
 use crate::peers::Peers;
@@ -221,7 +222,11 @@ impl Lanes {
         began: Time,
     ) {
         let lane = &self.lanes[index];
-        let (due, firing) = hosted.take_turn(self, mail, |id| process.store(id, Relaxed));
+        let (due, firing) = hosted.take_turn(self, mail, |id| {
+            process.store(id, Relaxed);
+            crash::enter(Some((run, id)));
+        });
+        crash::enter(None);
         let mut state = lock(&lane.state);
         state.schedule.charge(run, self.clock.now() - began);
         if let Some(stopped) = state.schedule.put_back(run, hosted, due) {
@@ -249,7 +254,9 @@ impl Lanes {
     /// Returns how long it took.
     fn fire(&self, index: usize, run: RunId, mut firing: Box<Firing>) -> Time {
         let began = self.clock.now();
+        crash::enter(Some((run, firing.process_id())));
         firing.fire();
+        crash::enter(None);
         let took = self.clock.now() - began;
         self.post(index as u32, [Mail::Fired(run, firing, took)]);
         took

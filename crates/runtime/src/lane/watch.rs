@@ -41,6 +41,9 @@ impl Lanes {
 
     /// Stands in for lanes that are held up, and names processes that don't return.
     pub fn watch(self: &Arc<Self>) {
+        if let Some((run, process, error)) = crate::crash::take() {
+            self.inputs.give(Input::Report(run, 0, Report::Notice(Notice::Failed(process, error))));
+        }
         let is_held_up =
             |index: usize| lock(&self.lanes[index].state).duty.is_held_up(self.clock.now(), STAND_IN_AFTER);
         if (0..self.lanes.len()).any(is_held_up) {

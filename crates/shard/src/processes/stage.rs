@@ -14,6 +14,7 @@ use crate::index::ProcessIndex;
 /// A fire phase, with all that it needs from the shard.
 pub struct Firing {
     process: ProcessIndex,
+    id: kahn_network::ProcessId,
     instance: Box<dyn Process>,
     ports: Ports,
     queues: Vec<Queue>,
@@ -22,6 +23,11 @@ pub struct Firing {
 }
 
 impl Firing {
+    /// Whose firing it is.
+    pub fn process_id(&self) -> kahn_network::ProcessId {
+        self.id
+    }
+
     /// About the longest that its process's recent firings took.
     pub fn expected_time(&self) -> Time {
         self.expected_time
@@ -79,6 +85,7 @@ impl Processes {
         (process.wait, process.since) = (Wait::Firing, now);
         Ok(Ok(Firing {
             process: index,
+            id: process.id,
             instance,
             ports,
             queues,
