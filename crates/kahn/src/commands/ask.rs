@@ -59,7 +59,7 @@ pub struct Workers {
 
 impl Workers {
     pub async fn run(self) -> Result<()> {
-        let overview = ask_leader(&mut self.store.open().await?, kahn_runtime::overview).await?;
+        let overview = ask_leader(&mut self.store.open_for_cluster().await?, kahn_runtime::overview).await?;
         if self.json {
             return print_json(&overview);
         }

@@ -22,7 +22,7 @@ pub struct Drain {
 
 impl Drain {
     pub async fn run(self) -> Result<()> {
-        let (mut client, address) = (self.store.open().await?, self.worker);
+        let (mut client, address) = (self.store.open_for_cluster().await?, self.worker);
         let worker = ask_leader(&mut client, async |store, leader| {
             kahn_runtime::may_leave(store, leader, address).await
         })

@@ -107,7 +107,7 @@ pub struct Jobs {
 
 impl Jobs {
     pub async fn run(self) -> Result<()> {
-        let client = self.store.open_with_all_jobs().await?.look_for_leader().await?;
+        let client = self.store.open().await?.look_for_leader().await?;
         let jobs: Vec<_> =
             client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
         for name in client.ledger().removed.values() {

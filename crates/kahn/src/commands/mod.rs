@@ -174,11 +174,12 @@ fn trimmed(text: &str) -> Result<String> {
 
 impl StoreArgument {
     async fn open(&self) -> Result<Client> {
-        Client::open_for(&self.location, "").await
+        Client::open(&self.location).await
     }
 
-    async fn open_with_all_jobs(&self) -> Result<Client> {
-        Client::open(&self.location).await
+    /// For commands that look at no job's record.
+    async fn open_for_cluster(&self) -> Result<Client> {
+        Client::open_for(&self.location, "").await
     }
 }
 
