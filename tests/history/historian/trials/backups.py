@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -94,6 +95,9 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
         follower = subprocess.Popen(site.line("cat", job.name, "out", "--follow"), stdout=output)
     yield save(site, 24_000)
     comes_true(lambda: followed.stat().st_size == 24_000)
+    # Until etcd is gone, a leader rightly deletes what dead runs never committed.
+    etcd.server.kill()
+    time.sleep(1)
     # A put under way has a name with "#", which it is about to lose.
     output_files = [path for path in site.store.rglob("output/*/*") if "#" not in path.name]
 
