@@ -149,6 +149,11 @@ impl Running {
         Pid::from_child(&self.child)
     }
 
+    /// Waits until it has logged these words.
+    pub fn await_logged(&self, words: &str) {
+        eventually(words, || fs::read_to_string(&self.streams[1]).unwrap().contains(words).then_some(()))
+    }
+
     /// Its living children.
     pub fn workers(&self) -> Vec<Pid> {
         let names =
