@@ -40,9 +40,9 @@ Of the model's 25 planted bugs, 21 apply, as 20 switches. Each is caught within 
 
 | what the job sees | bugs |
 | --- | --- |
-| a block changes | `Checksum`, `Fence`, `Witness`, `NamedHolder` with `NamedOwner`, `Compare`, `Mark`, `EpochFromLog` |
-| a holder lacks a block for good | `SyncAll`, `SyncRecord`, `AllThree`, `KeepEpochsApart`, `KeepOnLeaving`, `Recopy` |
-| reading is stuck | `FirstHole`, `CopyTail`, `GiveUp`, `NoOverwrite`, `Reserve` |
+| a block changes | `Checksum`, `Fence`, `Witness`, `NamedHolder` with `NamedOwner`, `Mark`, `EpochFromLog` |
+| a holder lacks a block for good | `SyncAll`, `SyncRecord`, `Compare`, `KeepEpochsApart`, `KeepOnLeaving`, `Recopy` |
+| reading is stuck | `AllThree`, `FirstHole`, `CopyTail`, `GiveUp`, `NoOverwrite`, `Reserve` |
 | a drafted frame is a gap | `AskAll`, `AllClocks` |
 
 `Frozen` cannot be planted, since a version is named by its checksum, and `Window`, `Reach` and `EndRun` are gone for the reasons above.
@@ -63,6 +63,12 @@ listener that heard under 0.1 s of frames at its start, learnt the time only aft
 Replacing a holder that syncs in 1.5 s was not enough. As a listener it came back after 2, 4, 8 s and so on, and each time held its antennas up again, so the simulated
 job fell up to 10 s behind. Now it stays out until its own writes are quick. A listener that loses most frames is not replaced: sending it what it lacks costs no more than
 sending a spare everything.
+
+## A reach that was too short
+
+A full disk first took only the 10 s after the oldest checkpoint. In a rehearsal with disks of 800 MB and two machines cut off, that held the job still for two minutes at a
+time. The likely cause: a checkpoint with older snapshots is itself many seconds behind the sources, so the job could not read enough to move it on. The simulation had missed it, because its checkpoint
+was only 2 s behind. With 15 s it is stuck too. The reach is now two minutes. Taking whatever a reader waits for would need no number, but a second job at the present would then fill a disk without limit.
 
 ## What it costs
 

@@ -17,7 +17,8 @@ const DRAFT_PATIENCE: Duration = Duration::from_millis(500);
 /// A listener that knows no time after this long hears nothing, and no gap waits for it.
 const DEAF_AFTER: Duration = Duration::from_secs(3);
 /// Even a full disk takes this many blocks from those that jobs keep on, so that they can go on and free it.
-const REACH: u64 = 100;
+/// A checkpoint can be many seconds behind what its job has read, and is not taken often.
+const REACH: u64 = 1200;
 
 impl<W: World> Holder<W> {
     /// Answers a request. The call may be dropped.

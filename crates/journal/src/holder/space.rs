@@ -23,7 +23,8 @@ const UNFIT_FOR: Duration = Duration::from_secs(10);
 const ENTRY_BYTES: u64 = 64;
 /// About what an entry takes in memory.
 const INDEX_BYTES: u64 = 72;
-const MOST_RESERVED_BYTES: u64 = 1 << 30;
+/// Enough for the reach of ten antennas.
+const MOST_RESERVED_BYTES: u64 = 6 << 30;
 
 #[derive(Default)]
 struct Segment {

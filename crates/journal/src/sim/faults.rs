@@ -50,11 +50,11 @@ impl Sim {
         state.cuts.extend(pairs.map(|other| ((machine.min(other), machine.max(other)), until)));
     }
 
-    fn strike_at_a_bad_moment(&self, machine: usize) {
-        let draw = self.lock().random.u16(..250);
+    fn strike_at_a_bad_moment(&self, machine: usize, odds: u16) {
+        let draw = self.lock().random.u16(..4 * odds);
         match draw {
             0 => self.strike(machine, true),
-            1 => self.strike(machine, false),
+            1 => self.strike(machine, odds < 10),
             2 => self.cut(machine, 0..=APART),
             3 => self.cut_power(),
             _ => {}

@@ -11,8 +11,8 @@ use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
 use crate::{BLOCK_TIME, Block, Reader, Station};
 
-/// A checkpoint is this many blocks behind what has been read.
-const CHECKPOINT_LAG: u64 = 20;
+/// A checkpoint is this many blocks behind what has been read, as one with older snapshots is.
+const CHECKPOINT_LAG: u64 = 150;
 
 /// A promise that was broken, at a station and a block since dusk.
 #[derive(Clone, Debug, PartialEq)]

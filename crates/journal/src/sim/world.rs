@@ -61,8 +61,8 @@ impl Machine {
     }
 }
 
-/// A moment at which a fault does the most harm.
-pub type Trigger = fn(&Sim, usize);
+/// May strike a machine, at these odds, at a moment at which a fault does the most harm.
+pub type Trigger = fn(&Sim, usize, u16);
 
 type Gaps = Box<[Range<u32>]>;
 
@@ -146,9 +146,9 @@ impl Sim {
         machine.is_silent = random.u8(..4) == 0;
     }
 
-    fn pull_trigger(&self, machine: usize) {
+    fn pull_trigger(&self, machine: usize, odds: u16) {
         let trigger = self.lock().trigger;
-        trigger.into_iter().for_each(|trigger| trigger(self, machine));
+        trigger.into_iter().for_each(|trigger| trigger(self, machine, odds));
     }
 
     async fn travel(&self, from: usize, to: usize) {
@@ -182,7 +182,7 @@ impl Sim {
         if reply.is_err() && self.lock().machines[to].is_silent {
             sleep(Duration::from_secs(60)).await;
         } else if is_decisive {
-            self.pull_trigger(to);
+            self.pull_trigger(to, 60);
         }
         self.travel(to, from).await;
         reply?
@@ -236,7 +236,7 @@ impl World for Node {
             }
             log.push(epoch);
         }
-        self.sim.pull_trigger(self.index);
+        self.sim.pull_trigger(self.index, 2);
         self.sim.travel(APART, self.index).await;
         Ok(true)
     }
