@@ -14,6 +14,7 @@ use super::moves::Move;
 use super::placement::{LEAST_GAIN, Placement};
 use super::roster::Roster;
 use super::trial::Trial;
+use super::warm_up::WarmUp;
 use crate::leader::scope::Scope;
 
 /// Readings are taken at the longest of these periods, so that they cost the leader little.
@@ -31,8 +32,10 @@ const WARM_UP: Time = 50 * MILLISECOND;
 const MOST_DOUBLINGS: f64 = 8.0;
 /// ...and an even load for this many times the price of a move undoes one doubling.
 const CALM_PRICES: f64 = 4.0;
+/// An uneven load takes this many times as long over that.
+const UNEVEN_CALM: f64 = 4.0;
 /// A move that had to be undone counts as this many more.
-const DOUBLINGS_FOR_HARM: f64 = 3.0;
+const DOUBLINGS_FOR_HARM: f64 = 1.0;
 /// Slow machines are looked for in windows of this length, since a longer one would hide a change for long.
 const BRIEF: Time = 2 * SECOND;
 
@@ -49,6 +52,8 @@ pub(super) struct History {
 pub(super) struct Balance {
     history: History,
     gauge: Gauge,
+    /// Nothing is judged until it is over.
+    warm_up: Option<WarmUp>,
     period: Time,
     read_at: Time,
     /// How long the run took to start, and the last urgent checkpoint to come.
@@ -93,6 +98,7 @@ impl Balance {
         Self {
             history,
             gauge: Gauge::new(roster.shards),
+            warm_up: start_time.map(|time| WarmUp::new(now, roster, time)),
             period,
             read_at: now,
             start_time: start_time.unwrap_or(0) + WARM_UP,
@@ -126,6 +132,7 @@ impl Balance {
         let Verdict::Uneven { since, evenness, mendable } = self.verdict else { return false };
         let gain = (1.0 - evenness) * mendable;
         self.gauge.recent().is_telling()
+            && self.gauge.recent().span() >= self.start_time
             && gain * (then - since) as f64 >= self.price(replay, gain) * self.history.doublings.exp2()
     }
 
@@ -149,7 +156,21 @@ impl Balance {
             roster.layout.workers.iter().map(|worker| scope.members.find(worker.id).map(|(_, member)| member))
         };
         let machines = || members().map(|member| member?.status.machine).collect();
-        if !self.gauge.take(load, machines, cycle.max(2 * self.period)) {
+        if !self.gauge.take(load, machines, cycle.max(2 * self.period).max(2 * self.start_time)) {
+            return false;
+        }
+        if let Some(warm_up) = &mut self.warm_up {
+            self.read_at = now + self.period.max(4 * (now - self.gauge.latest().at));
+            if let Some((length, lost)) = warm_up.review(now, &mut self.gauge) {
+                tracing::debug!(
+                    "the run is steady after {} ms, of which {} were lost",
+                    length / MILLISECOND,
+                    lost / MILLISECOND
+                );
+                // A move keeps most paths and grown queues.
+                (self.warm_up, self.start_time) = (None, self.start_time + lost / 2);
+                self.gauge.start_afresh();
+            }
             return false;
         }
         self.judge(now, members().flatten().map(|member| member.profile.threads).sum());
@@ -157,12 +178,11 @@ impl Balance {
         let period = self.period.max(4 * (now - self.gauge.latest().at));
         let is_calm = self.gauge.recent().span() > 0 && self.gauge.recent().holdup().is_none();
         self.read_at = now + if is_calm { period.max(CALM_PERIOD) } else { period };
+        let prices = CALM_PRICES * if matches!(self.verdict, Verdict::Even) { 1.0 } else { UNEVEN_CALM };
+        let calm =
+            (self.gauge.latest().at - before) as f64 / (prices * self.price(self.checkpoint_time, 0.0));
+        self.history.doublings = (self.history.doublings - calm).max(0.0);
         match self.verdict {
-            Verdict::Even if before > 0 => {
-                let calm = (self.gauge.latest().at - before) as f64
-                    / (CALM_PRICES * self.price(self.checkpoint_time, 0.0));
-                self.history.doublings = (self.history.doublings - calm).max(0.0);
-            }
             Verdict::Even => {}
             Verdict::Uneven { .. }
                 if !self.is_worth_moving(now + self.checkpoint_time, self.checkpoint_time) => {}
@@ -247,7 +267,8 @@ impl Balance {
         let (now, window) = (scope.io.now, self.gauge.take_brief(BRIEF)?);
         let slow =
             window.holdup().filter(|&worker| placement.has_slowed(scope, &roster.layout, &window, worker));
-        if std::mem::replace(&mut self.slow, slow).is_none() && slow.is_some() {
+        let before = std::mem::replace(&mut self.slow, slow);
+        if before.is_none() && slow.is_some() {
             if window.span() < self.gauge.recent().span() {
                 self.gauge.keep_only(&window);
             }
@@ -258,7 +279,9 @@ impl Balance {
             return None;
         }
         // What little has been done since it slowed doesn't count, or waiting would only raise the price.
-        let (Some(_), Verdict::Uneven { since, .. }) = (slow, self.verdict) else { return None };
+        let (Some(_), Verdict::Uneven { since, .. }) = (slow.filter(|_| slow == before), self.verdict) else {
+            return None;
+        };
         self.consider(scope, roster, placement, pieces, since.saturating_sub(self.restorable_at?))
     }
 

@@ -19,7 +19,7 @@ const FEWEST_WITNESSES: usize = 3;
 /// A worker whose speed is this near to what was expected is taken to have that. Short firings must show more.
 const SAME_SPEED: std::ops::Range<f64> = 0.9..1.11;
 const SLOW_AT_SHORT_FIRINGS: f64 = 0.5;
-/// A worker with less of its expected speed is replaced, if there is a spare.
+/// A worker with less of its expected speed is far too slow.
 pub(super) const SLOW: f64 = 0.7;
 const LEAST_SPEED: f64 = 0.05;
 /// A speed is forgotten after this long, since a worker that is left idle cannot show that it has recovered.

@@ -56,6 +56,12 @@ impl Window {
         self.1.is_late
     }
 
+    /// Firings a second.
+    pub fn pace(&self) -> f64 {
+        (0..self.1.processes.len()).map(|index| self.process(index).firings).sum::<u64>() as f64
+            / self.seconds()
+    }
+
     /// What a process did in it.
     pub fn process(&self, index: usize) -> ProcessLoad {
         let (before, after) = (self.0.processes[index], self.1.processes[index]);
@@ -75,7 +81,7 @@ impl Window {
     }
 
     /// How busy each shard was. Unless the job keeps up, whatever else takes its machine's time counts too.
-    fn loads(&self) -> impl Iterator<Item = (usize, f64)> {
+    pub fn loads(&self) -> impl Iterator<Item = (usize, f64)> {
         self.1.shards.iter().map(|(seat, &(elapsed, busy))| {
             let (before, worker) =
                 (self.0.shards.get(seat).copied().unwrap_or_default(), seat.worker as usize);
@@ -161,14 +167,19 @@ impl Gauge {
         };
         self.latest = Arc::new(Reading { machines: machines(), ..reading });
         if self.first.shards.is_empty() {
-            (self.first, self.brief) = (self.latest.clone(), self.latest.clone());
-            self.forget();
+            self.start_afresh();
         } else if self.latest.at >= self.marks[1].at + horizon
             && Window(self.marks[1].clone(), self.latest.clone()).is_telling()
         {
             self.marks = [self.marks[1].clone(), self.latest.clone()];
         }
         true
+    }
+
+    /// Leaves all that is past out of every window.
+    pub fn start_afresh(&mut self) {
+        (self.first, self.brief) = (self.latest.clone(), self.latest.clone());
+        self.forget();
     }
 
     /// Leaves all that is past out of the recent window.

@@ -73,13 +73,13 @@ impl Lights {
     }
 
     /// `durable` is the number of the last durable checkpoint that was ordered.
-    pub fn due(&mut self, scope: &Scope, durable: u64) -> Option<Directive> {
+    pub fn due(&mut self, scope: &Scope, durable: u64, is_for_move: bool) -> Option<Directive> {
         let (now, job) = (scope.io.now, scope.job);
         match self.state {
             State::Gathering(_) if now >= self.began + TIMEOUT => self.abandon(now, self.number),
             // Any other job can catch up at its leisure.
             State::Resting(due)
-                if now >= due && (job.is_paced || !job.submission.live_sources.is_empty()) =>
+                if now >= due && (is_for_move || job.is_paced || !job.submission.live_sources.is_empty()) =>
             {
                 (self.number, self.after, self.began) = (self.number + 1, durable, now);
                 self.state = State::Gathering(BTreeMap::new());

@@ -21,6 +21,7 @@ mod run;
 mod speeds;
 mod store_waits;
 mod trial;
+mod warm_up;
 
 use std::collections::BTreeSet;
 

@@ -30,6 +30,8 @@ use crate::plan::{Planner, Unfit, reservations};
 const STAYING_ALLOWANCE: f64 = 1.15;
 /// The least part of the time that a move must save.
 pub(super) const LEAST_GAIN: f64 = 0.08;
+/// A worker with this part of the busiest one's load would soon hold the job up in its place.
+const NEARLY_AS_BUSY: f64 = 0.75;
 /// A job that could not be placed is tried again this often, and whenever workers or memory come.
 const RETRY: Time = SECOND;
 /// If most of a job's workers go at once, they get this long to come back.
@@ -113,7 +115,7 @@ impl Placement {
 
     /// Of these, the workers that a run would get now: those it had, then the least loaded and the fastest.
     /// Listeners come first for a job that reads antennas, and after the others for any other. The
-    /// leader and its standby come after those, and workers that have proved slow come last.
+    /// leader and its standby come after those, and spares that have proved slow come last.
     pub fn choose<'a>(&self, scope: &Scope, mut chosen: Chosen<'a>) -> Chosen<'a> {
         let before = self.last.as_ref().map_or(&scope.job.workers, |last| &last.workers);
         let before: BTreeMap<Contact, usize> = before.iter().copied().zip(0..).collect();
@@ -124,10 +126,9 @@ impl Placement {
         chosen.sort_by_cached_key(|&(link, member)| {
             let (load, is_slow) =
                 (member.other_runs(scope.run).count(), self.costs.is_slow(member.contact().id, scope.io.now));
-            let rank = if is_slow { usize::MAX } else { index(member) };
             let is_unsuited = member.profile.listening.stations.is_empty() == self.has_antennas;
             (
-                rank,
+                index(member),
                 is_slow,
                 is_unsuited,
                 load,
@@ -137,7 +138,6 @@ impl Placement {
             )
         });
         chosen.truncate(scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize));
-        chosen.sort_by_key(|(_, member)| index(member));
         // The last fill the places of those that have gone, so that the others keep theirs.
         for at in 0..chosen.len().min(before.len()) {
             if index(chosen[at].1) != at {
@@ -204,6 +204,40 @@ impl Placement {
         self.costs.forget(&mut self.loaded.graph);
     }
 
+    /// The workers for a move: those of the run, with spares in the places of the busiest of the slower ones. Several
+    /// go at once, since the next would otherwise hold the job up nearly as much.
+    fn with_spares<'a>(&self, scope: &'a Scope, present: &Layout, window: &Window) -> Chosen<'a> {
+        let (candidates, now) = (Self::candidates(scope, false), scope.io.now);
+        let mut chosen = self.choose(scope, candidates.clone());
+        if !contacts(&chosen).starts_with(&present.workers) {
+            return chosen;
+        }
+        let speed = |member: &Member| self.costs.speed(member.contact().id, now);
+        let taken: BTreeSet<Link> = chosen.iter().map(|&(link, _)| link).collect();
+        let mut spares = candidates;
+        spares.retain(|(link, member)| !taken.contains(link) && speed(member) >= 1.0);
+        // The leader and its standby go only where a worker is far too slow.
+        let leads = |&(link, member): &(Link, &Member)| {
+            link == Link::Own || scope.members.standby() == Some(member.contact())
+        };
+        spares.sort_by_key(|spare| (leads(spare), spare.0 == Link::Own));
+        let mut loads: Vec<(usize, f64)> = window.loads().collect();
+        loads.sort_by(|one, other| other.1.total_cmp(&one.1));
+        let (least, mut spares) =
+            (loads.first().map_or(0.0, |(_, most)| most * NEARLY_AS_BUSY), spares.into_iter().peekable());
+        for (worker, _) in loads.into_iter().take_while(|(_, load)| *load >= least) {
+            let member = chosen[worker].1;
+            let is_listener = self.has_antennas && !member.profile.listening.stations.is_empty();
+            let is_better = |spare: &(Link, &Member)| {
+                !is_listener && speed(member) < if leads(spare) { SLOW } else { 1.0 }
+            };
+            if let Some(spare) = spares.next_if(is_better) {
+                chosen[worker] = spare;
+            }
+        }
+        chosen
+    }
+
     /// A layout that would be worth a move, with the part of the time that it saves. Of spares in the places of slow
     /// workers, moving a few processes, and placing all afresh, each must clearly beat those before it.
     pub fn improve(
@@ -213,7 +247,7 @@ impl Placement {
         window: &Window,
         pieces: &[PieceEntry],
     ) -> Option<(Layout, f64)> {
-        let (graph, chosen) = (self.graph(), self.choose(scope, Self::candidates(scope, false)));
+        let (graph, chosen) = (self.graph(), self.with_spares(scope, present, window));
         // A move must never be what runs a job out of memory, nor read a large backlog back from the store.
         let mut restored = vec![0; present.workers.len()];
         for piece in pieces {

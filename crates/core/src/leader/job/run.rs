@@ -311,7 +311,11 @@ impl Run {
                 self.roster.direct(scope.io, &directive);
             }
             if now >= self.lights.began + super::checkpoints::least_period(scope.jobs)
-                && let Some(directive) = self.lights.due(scope, self.checkpoints.last())
+                && let Some(directive) = self.lights.due(
+                    scope,
+                    self.checkpoints.last(),
+                    self.balance.as_ref().is_some_and(Balance::wants_checkpoint),
+                )
             {
                 self.roster.direct(scope.io, &directive);
             }
