@@ -174,10 +174,19 @@ def test_other_formats_are_refused(refusal, path):
 
 
 @pytest.mark.parametrize("name", [*SHIPPED_VDIF, *SHIPPED_DADA])
-@pytest.mark.parametrize("kept", [20, 500, -8])
-def test_truncated_recordings_are_refused(refusal, tmp_path, name, kept):
+@pytest.mark.parametrize("kept", [20, 500])
+def test_recordings_with_no_whole_frame_are_refused(refusal, tmp_path, name, kept):
     (tmp_path / name).write_bytes((SHIPPED / name).read_bytes()[:kept])
     assert "truncated" in refusal(tmp_path / name)
+
+
+@pytest.mark.parametrize("name", [*SHIPPED_VDIF, *SHIPPED_DADA])
+def test_a_cut_end_costs_only_the_last_frame(decode, tmp_path, name):
+    (tmp_path / name).write_bytes((SHIPPED / name).read_bytes()[:-8])
+    (whole, _), (cut, description) = decode(SHIPPED / name), decode(tmp_path / name)
+    assert "truncated" in description["truncation"]
+    assert len(cut) >= len(whole) / 2
+    assert np.array_equal(cut, whole[: len(cut)])
 
 
 @pytest.mark.parametrize("bits", LEVELS)

@@ -33,24 +33,15 @@ struct Stream {
     polarization: usize,
     #[arg(long)]
     sample_rate: Option<f64>,
-    #[arg(long)]
-    allow_truncated: bool,
 }
 
 impl Stream {
     /// Gives the number of samples.
     fn decode(self, mut out: impl Write) -> Result<u64> {
-        let Self { path, thread, channel, polarization, sample_rate, allow_truncated } = self;
+        let Self { path, thread, channel, polarization, sample_rate } = self;
         let reader = Reader::open(
             &path,
-            &Selection {
-                thread,
-                channel,
-                polarization,
-                sample_rate,
-                allow_truncated,
-                ..Selection::default()
-            },
+            &Selection { thread, channel, polarization, sample_rate, ..Selection::default() },
         )?;
         eprintln!("{}", serde_json::to_string(reader.description())?);
         let samples = reader.description().samples;

@@ -30,8 +30,6 @@ pub struct Selection {
     pub polarization: usize,
     /// Samples per second. It places the frames of a file that states no rate, and must match one that does.
     pub sample_rate: Option<f64>,
-    /// Whether to read what there is of a file that was cut short, instead of refusing it.
-    pub allow_truncated: bool,
     /// Whether to leave a DADA header's time unread, since it is known to be wrong.
     pub ignore_start: bool,
     /// About when it was recorded, in Unix seconds. VDIF's epochs repeat from 2032 on, and this tells them apart.
@@ -57,6 +55,8 @@ pub struct Description {
     pub sideband: Option<Sideband>,
     /// Why what the file says of its band or its time makes no sense. Those are then left out.
     pub objection: Option<String>,
+    /// How the file was cut short, if it was. All that is whole is read.
+    pub truncation: Option<String>,
     /// Of the length and a few parts of the file, and of those that follow it.
     pub checksum: u32,
 }
@@ -203,6 +203,3 @@ pub(crate) fn check_choice(what: &str, chosen: usize, count: usize) -> Result<()
     ensure!(chosen < count, "it has no {what} {chosen}: there are {count}, numbered from 0");
     Ok(())
 }
-
-/// What to do about a file that was cut short.
-pub(crate) const TRUNCATION_ADVICE: &str = "set `allow_truncated` to read what there is";

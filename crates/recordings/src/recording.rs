@@ -35,9 +35,9 @@ pub struct Recording {
     /// The file's samples per second, real or complex, if it states none. A file that states another is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sample_rate: Option<f64>,
-    /// Plays what there is of a file that was cut short, instead of refusing it.
-    #[serde(default)]
-    pub allow_truncated: bool,
+    /// If false, a file that was cut short is refused. By default all that is whole is played.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allow_truncated: Option<bool>,
     /// The time of the first sample to play, such as "2027-01-05T14:00:00Z"; by default the file's first. Zeros are
     /// played until the file starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -93,12 +93,9 @@ impl Recording {
 
     /// Opens the stream.
     pub fn open_player(&self) -> Result<Player> {
-        let &Self {
-            thread, channel, polarization, sample_rate, allow_truncated, start, ignore_start, ..
-        } = self;
+        let &Self { thread, channel, polarization, sample_rate, start, ignore_start, .. } = self;
         let near = start.map(|start| start.as_second().max(0) as u64);
-        let selection =
-            Selection { thread, channel, polarization, sample_rate, allow_truncated, ignore_start, near };
+        let selection = Selection { thread, channel, polarization, sample_rate, ignore_start, near };
         let reader = Reader::open(&self.path, &selection)?;
         let is_same = self.checksum.is_none_or(|checksum| checksum == reader.description().checksum);
         ensure!(is_same, "{} {REPLACED}", self.path.display());
@@ -131,6 +128,11 @@ impl Recording {
             tracing::warn!("{} is damaged; {when}, {faults}", self.path.display());
             state.reported = faults.weight();
         }
+        if let Some(truncation) =
+            self.player().description().truncation.as_ref().filter(|_| state.blocks() == 1)
+        {
+            tracing::warn!("{} was cut short, and the rest is played: {truncation}", self.path.display());
+        }
     }
 }
 
@@ -146,6 +148,9 @@ impl Kind for Recording {
         }
         let (player, path) = (self.open_player()?, self.path.display());
         let (description, span) = (player.description(), player.span());
+        if let (Some(truncation), Some(false)) = (&description.truncation, self.allow_truncated) {
+            bail!("{path} was cut short, and `allow_truncated` is false: {truncation}");
+        }
         let rate = description.complex_rate();
         if let Some(start) = self.start {
             ensure!(!self.ignore_start, "`start` cannot be given with `ignore_start`");

@@ -206,15 +206,11 @@ impl Observation {
         statements.extend(file.iter().map(|file| ("the array file".to_owned(), file.tuning())));
         statements.extend(recordings.tunings());
         let tuning = Tuning::agreed(&statements)?;
-        if tuning.lacks_frequency() && !is_all_generated {
-            let lack = "the sample rate is not the seeded sky's, and nothing tells the centre frequency";
-            // The seeded array's positions are not the recordings', so its phases mean nothing at any frequency.
-            ensure!(
-                file.is_none(),
-                "{lack}; give the array file a `centre_frequency` in hertz, and a `sideband`"
-            );
-            doubts.push(format!("{lack}; it is taken to be 150 MHz unless you give --centre-frequency"));
-        }
+        ensure!(
+            is_all_generated || !tuning.lacks_frequency(),
+            "the sample rate is not the seeded sky's, and nothing tells the centre frequency; give \
+             --centre-frequency and --sideband, or the array file's `centre_frequency` and `sideband`"
+        );
         let band = tuning.band()?;
         ensure!(
             heard.is_empty() || band.sample_rate % if self.live { 1000.0 } else { 1.0 } == 0.0,

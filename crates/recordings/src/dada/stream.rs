@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::header::{Header, Layout};
 use crate::packing::Packing;
-use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, TRUNCATION_ADVICE, check_choice, instant};
+use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, check_choice, instant};
 use crate::source_file::SourceFile;
 use crate::{Description, SAMPLE_RATE, Sample, Selection};
 
@@ -38,6 +38,7 @@ pub(crate) struct Stream {
     stream: usize,
     /// Both their starts and their ends rise.
     segments: Vec<Segment>,
+    truncation: Option<String>,
 }
 
 impl Stream {
@@ -60,6 +61,7 @@ impl Stream {
                 polarization * channels + channel
             },
             segments: Vec::new(),
+            truncation: None,
         };
         this.add_file(file, selection)?;
         for path in sequels {
@@ -83,6 +85,7 @@ impl Stream {
             centre_frequency: tuning.centre_of(channel, &layout),
             sideband: tuning.sideband(),
             objection: this.first.tuning.clone().err(),
+            truncation: this.truncation.take(),
             checksum,
         };
         Ok((this, description))
@@ -123,19 +126,19 @@ impl Stream {
         let mut bytes = file.metadata()?.len().saturating_sub(file_offset);
         if let Some(stated) = header.stated_bytes {
             let is_whole = bytes >= stated || bytes + header.header_bytes == stated;
-            ensure!(
-                is_whole || selection.allow_truncated,
-                "FILE_SIZE is {stated}, but the samples are truncated after {bytes} bytes; {TRUNCATION_ADVICE}"
-            );
+            if !is_whole {
+                self.truncation =
+                    Some(format!("FILE_SIZE is {stated}, but the samples are truncated after {bytes} bytes"));
+            }
             let mut sizes = [stated, stated.saturating_sub(header.header_bytes)].into_iter();
             let is_before_header = |&size: &u64| size < bytes && has_header_at(file, file_offset + size);
             bytes = sizes.find(is_before_header).unwrap_or(bytes);
         }
         let step = self.step_bytes();
-        ensure!(
-            bytes % step == 0 || selection.allow_truncated,
-            "its {bytes} bytes are truncated within a time step of {step}; {TRUNCATION_ADVICE}"
-        );
+        if bytes % step != 0 {
+            self.truncation =
+                Some(format!("{bytes} bytes of samples are truncated within a time step of {step}"));
+        }
         let first_sample = self.place(header.observation_offset)?;
         let segment = Segment { file: source.clone(), file_offset, first_sample, samples: bytes / step };
         if self.segments.last().is_none_or(|last| segment.end() > last.end()) {

@@ -14,7 +14,7 @@ use super::extent::{self, Extent};
 use super::file::{Frame, Frames, find_format};
 use super::packet::VTP_BYTES;
 use super::thread::{REORDER_FRAMES, Thread};
-use crate::reader::{TRUNCATION_ADVICE, check_choice};
+use crate::reader::check_choice;
 use crate::source_file::SourceFile;
 use crate::{Description, Faults, Position, Sample, Selection};
 
@@ -48,12 +48,13 @@ impl Stream {
         let opened = file.open()?;
         let format = find_format(&opened, file.bytes)?;
         let frames = &mut Frames::in_runs(&opened, file.bytes, format).headers();
-        if let Some(Frame { offset, .. }) = frames.cut_frame()?.filter(|_| !selection.allow_truncated) {
-            let (rest, whole) = (file.bytes - offset, format.frame_bytes as u64);
-            let number = offset / whole;
-            bail!(
-                "frame {number} at byte {offset}: it is truncated after {rest} of its {whole} bytes; {TRUNCATION_ADVICE}"
-            );
+        let whole = format.frame_bytes as u64;
+        let truncation = frames.cut_frame()?.map(|Frame { offset, .. }| {
+            let (number, rest) = (offset / whole, file.bytes - offset);
+            format!("frame {number} at byte {offset} is truncated after {rest} of its {whole} bytes")
+        });
+        if let Some(truncation) = truncation.as_ref().filter(|_| file.bytes < whole) {
+            bail!("{truncation}");
         }
         ensure!(selection.polarization == 0, "VDIF has no `polarization`; choose a `thread` or a `channel`");
         check_choice("channel", selection.channel, format.channels)?;
@@ -72,6 +73,7 @@ impl Stream {
             centre_frequency: None,
             sideband: thread.sideband(),
             objection: None,
+            truncation,
             checksum: file.checksum,
         };
         Ok((Self { file, format, thread, channel: selection.channel, extent, first_offset }, description))

@@ -1,6 +1,6 @@
 use kahn_recordings::{Reader, Selection, Sideband};
 
-use crate::{Folder, assert_refused, real_parts};
+use crate::{Folder, assert_refused, assert_truncated, real_parts};
 
 /// `keys` override the usual ones.
 pub fn dada(keys: &str, payload: &[u8]) -> Vec<u8> {
@@ -84,11 +84,19 @@ fn a_bad_header_names_its_key() {
         ("NANT 2", "NANT is 2"),
         ("STATE Intensity", "STATE is"),
         ("ENCODING FLOAT", "ENCODING is"),
-        ("FILE_SIZE 8", "truncated after 4 bytes"),
-        ("NCHAN 3", "truncated within a time step"),
     ];
     for (keys, cause) in faults {
         assert_refused(&Folder::new().file("a", &dada(keys, &[1; 4])), &Selection::default(), cause);
+    }
+}
+
+#[test]
+fn a_file_that_was_cut_short_plays_its_whole_samples() {
+    for (keys, bytes, cause) in [("FILE_SIZE 8", 4, "after 4 bytes"), ("", 5, "within a time step")] {
+        let folder = Folder::new();
+        let path = folder.file("a", &dada(&format!("NDIM 2\n{keys}"), &[1, 2, 3, 4, 5][..bytes]));
+        assert_eq!(real_parts(&path, &Selection::default()), [1, 3]);
+        assert_truncated(&path, cause);
     }
 }
 

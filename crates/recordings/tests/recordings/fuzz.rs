@@ -83,7 +83,6 @@ fn read_some(path: &Path, random: &mut Random) -> Result<()> {
         channel: random.below(4) / 3,
         polarization: random.below(10) / 9,
         sample_rate: [None, None, None, Some(8000.0)][random.below(4)],
-        allow_truncated: random.below(2) == 0,
         ..Selection::default()
     };
     let (reader, mut position) = (Reader::open(path, &selection)?, Position::default());

@@ -83,7 +83,10 @@ fn what_cannot_be_an_antenna_is_refused_when_declared() {
     let folder = Folder::new();
     let good = folder.file("good", &dada("NDIM 2", &[1; 8]));
     let fast = folder.file("fast", &dada("NDIM 2\nTSAMP 0.0625", &[1; 8]));
+    let cut = folder.file("cut", &dada("NDIM 2\nFILE_SIZE 64", &[1; 8]));
+    assert!(play(json!({ "path": cut })) == play(json!({ "path": good })));
     let refusals = [
+        (json!({ "path": cut, "allow_truncated": false }), "was cut short"),
         (json!({ "path": good, "start": "2027-01-05T14:00:00Z" }), "tells no time"),
         (json!({ "path": good, "checksum": 1 }), "has been changed or replaced"),
         (json!({ "path": good, "sample_rate": 1e6 }), "but `sample_rate` is 1000000"),

@@ -88,12 +88,18 @@ fn a_writer_replaces_no_file() {
     assert_eq!(std::fs::read(path).unwrap(), b"precious");
 }
 
+/// The reader tells how the file was cut.
+fn assert_truncated(path: &Path, cause: &str) {
+    let reader = Reader::open(path, &Selection::default()).unwrap();
+    assert!(reader.description().truncation.as_ref().unwrap().contains(cause), "{:?}", reader.description());
+}
+
 #[test]
 fn an_unfinished_dada_file_reads_as_truncated() {
     let folder = Folder::new();
     let path = folder.path("cut.dada");
     Writer::create(&path, SAMPLE_RATE).unwrap().write(&noise(100)).unwrap();
-    assert_refused(&path, &Selection::default(), "truncated");
+    assert_truncated(&path, "truncated");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 use kahn_recordings::vdif::{FrameFormat, FrameHeader};
 use kahn_recordings::{Reader, Selection, Sideband};
 
-use crate::{Folder, Random, assert_refused, real_parts};
+use crate::{Folder, Random, assert_refused, assert_truncated, real_parts};
 
 /// A frame of four 8+8-bit samples, from a recorder that states no rate.
 pub fn header(thread: u16, second: u32, number: u32) -> FrameHeader {
@@ -97,14 +97,11 @@ fn the_length_of_a_second_is_counted_unless_it_is_given() {
 }
 
 #[test]
-fn a_cut_frame_is_refused_unless_allowed() {
+fn a_cut_last_frame_costs_only_itself() {
     let bytes = &frames(&[header(0, 0, 0), header(0, 0, 1), header(0, 0, 2)])[..115];
-    assert_refused(
-        &Folder::new().file("a", bytes),
-        &thread(0),
-        "frame 2 at byte 80: it is truncated after 35",
-    );
-    assert_plays(bytes, Selection { allow_truncated: true, ..thread(0) }, &[1, 2]);
+    assert_truncated(&Folder::new().file("a", bytes), "frame 2 at byte 80 is truncated after 35");
+    assert_plays(bytes, thread(0), &[1, 2]);
+    assert_refused(&Folder::new().file("a", &bytes[..35]), &thread(0), "truncated after 35");
 }
 
 #[test]
