@@ -69,3 +69,16 @@ It must keep its work: a confirmed pulse every 20 s, two dumped blocks for each,
 
 In 18 seeds of 4, 8 and 14 antennas, all 54 pulses were found at 59 to 157 σ, every train and nothing else took 57 blocks, and nothing else was confirmed. One pulse, in 4 uncalibrated antennas, was
 strongest in the wrong beam. [The manual](../docs/observation.md#what-the-search-finds) has the figures for injected pulses.
+
+## Pulses that saturate
+
+Saturated blocks were zeroed at the antenna, so the brightest pulses vanished: one of 200 ms at a measure of 25 was found at 10 times an
+antenna's noise and lost at 30, and one of 20 ms was lost at 1,000. Visibilities must not have those samples, and the beams need them.
+
+They now carry a mark as far as the beamformer, in a value that calibration never gives, so that no channel is added to the corner turn. Giving
+them all to the beams would let one overdriven antenna drown the rest. Asking for a sweep within the block, as for flagged channels, cannot work
+where a wide pulse fills the block. Neither was built. The beams use them only where most antennas are saturated, and then there is little else to drown.
+
+In one antenna, 54 pulses of 2 to 200 ms, with measures of 20 to 280 and 10 to 10,000 times the noise, are now each found once, and none of 18 undispersed
+bursts as bright is confirmed. Past 100 to 1,000 times the noise, the widest ones' signal-to-noise ratio falls again, to no less than 10,000. The seeded sky's
+bytes are the same.

@@ -142,14 +142,13 @@ def test_dumps_are_equal(scene):
 
 
 def test_gains_and_their_qualities_agree(scene):
-    # Rounding may end a fit a round sooner, which moves it by 1e-4, and may tip a choice that is right at a limit.
+    # Rounding may end a fit a round sooner, which moves it by up to 1e-4.
+    assert_allclose(scene.product.gains, scene.exact.gains, rtol=1e-4)
+    assert np.isclose(scene.product.gains, scene.exact.gains, rtol=5e-6, atol=0).mean() > 0.99
     product, exact = scene.product.qualities, scene.exact.qualities
-    is_alike = np.isclose(scene.product.gains, scene.exact.gains, rtol=5e-4)
-    is_alike &= np.isclose(product["error"], exact["error"], rtol=0.01) & (
-        product["weight"] == exact["weight"]
-    )
-    is_alike &= abs(product["beam_weight"].astype(int) - exact["beam_weight"]) <= 1
-    assert is_alike.mean() > 0.995
+    assert_allclose(product["error"], exact["error"], rtol=2e-3)
+    assert np.array_equal(product["weight"], exact["weight"])
+    assert_allclose(product["beam_weight"].astype(int), exact["beam_weight"], atol=1)
     assert np.isfinite(product["error"][-1]).mean() > 0.95
 
 

@@ -129,6 +129,28 @@ def test_brighter_is_never_worse(kahn, tmp_path, measure, width):
     assert (np.diff(ratios) > 0).all(), ratios
 
 
+def test_pulses_that_saturate_every_antenna_are_found_and_stay_out_of_the_visibilities(kahn, tmp_path):
+    pulses = [Burst(0.6, 25, 0.2, 30), Burst(2.6, 100, 0.02, 1000), Burst(4.6, 25, 0.002, 1e4)]
+    night = hear(
+        kahn, tmp_path, [*pulses, Burst(6.6, 0, 0.1, 1000)], 7.5, antennas=2, flags="--integration 1"
+    )
+    assert (reported(night, pulses) > 10_000).all()
+    assert_dumps_hold(night, pulses)
+    assert not night.weights[[6, 27, 44, 63]].any()
+    powers = night.sink("visibilities_100", "<c8", 3)[:, [0, 2]].real
+    assert np.array_equal(powers > 0, night.weights[:, :, 100] == 1)
+
+
+def test_one_saturated_antenna_does_not_blind_the_beam(kahn, tmp_path):
+    random, burst = np.random.default_rng(0), pulse(0.5, 50, 0.005, 15)
+
+    def voltages(block):
+        shared = sky(random, [burst], block, BAND, floor=0)
+        return [shared + noise(random), shared + noise(random), 20 * noise(random)]
+
+    assert reported(observe(kahn, tmp_path, 15, voltages), [burst]) > 24
+
+
 @pytest.mark.parametrize("period", [0.033, 0.25])
 def test_every_pulse_of_a_pulsar_is_a_candidate(kahn, tmp_path, period):
     bursts = [pulse(0.5 + period * turn, 57, 0.003, 25) for turn in range(21)]

@@ -21,6 +21,7 @@ mod band;
 mod channel;
 pub mod elements;
 mod observation;
+mod saturation;
 mod search;
 pub mod sky;
 mod spares;

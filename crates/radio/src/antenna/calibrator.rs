@@ -1,13 +1,14 @@
 use bytemuck::{cast_slice, cast_slice_mut};
-use kahn_dsp::{BLOCK_SAMPLES, calibrate};
+use kahn_dsp::{BLOCK_SAMPLES, SPECTRA, calibrate};
 use kahn_process::prelude::*;
 
+use super::weigher::Factors;
 use crate::band::Band;
-use crate::elements::{BLOCK_BYTES, Cf32, Sample, Voltage};
-use crate::selected_isa;
+use crate::elements::{BLOCK_BYTES, Sample, Voltage};
 use crate::spares::{self, SPARE_BYTES};
+use crate::{saturation, selected_isa};
 
-/// Multiplies each channel of a block by its factor, and requantizes to 8 + 8 bits.
+/// Multiplies each channel of a block by its factor, and requantizes to 8 + 8 bits. It marks the saturated ones.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Calibrator {
@@ -17,14 +18,14 @@ pub struct Calibrator {
 }
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
-pub const FACTORS: In<Cf32> = In::new(1, "factors");
+pub const FACTORS: In<Factors> = In::new(1, "factors");
 pub const CALIBRATED: Out<Sample> = Out::new(0, "calibrated");
 
 impl Kind for Calibrator {
     const NAME: &str = "calibrator";
     const VERSION: u32 = 2;
     type State = ();
-    type Input = (Token<Voltage>, Token<Cf32>);
+    type Input = (Token<Voltage>, Token<Factors>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input(VOLTAGES);
@@ -40,9 +41,13 @@ impl Kind for Calibrator {
     }
 
     fn fire(&mut self, (): &mut (), (voltages, factors): Self::Input, writes: &mut Writes) -> Result<()> {
+        let Factors { factors, saturated } = factors.first().context("read no factors")?;
         let mut calibrated = spares::take(BLOCK_SAMPLES);
         let out = cast_slice_mut(calibrated.make_mut());
-        calibrate(selected_isa()?, cast_slice(&voltages), cast_slice(&factors), out);
+        calibrate(selected_isa()?, cast_slice(&voltages), cast_slice(factors), out);
+        for (row, _) in out.chunks_mut(SPECTRA).zip(saturated).filter(|&(_, &flag)| flag == 1) {
+            saturation::mark(row);
+        }
         spares::give(voltages);
         writes.write(CALIBRATED, calibrated);
         Ok(())

@@ -1,5 +1,5 @@
 use bytemuck::{cast_slice, cast_slice_mut};
-use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, Ci8, HISTORY, channelize};
+use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, Ci8, HISTORY, SPECTRA, channelize};
 use kahn_process::prelude::*;
 
 use super::VOLTAGE_BYTES;
@@ -7,9 +7,11 @@ use crate::band::{Band, Sideband};
 use crate::elements::{Sample, Voltage};
 use crate::selected_isa;
 use crate::spares::{self, SPARE_BYTES};
+use crate::units::ALIASED_CHANNEL;
 
 /// Splits each raw block into 256 channels of ascending frequency, as `[channel][spectrum]`. A block with a
-/// gap, which is a spectrum's worth of zero samples, gives only zeros, and so does one that is saturated.
+/// gap, which is a spectrum's worth of zero samples, gives only zeros. One that is saturated is marked by zeros in
+/// the aliased channel, which is never used.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Channelizer {
@@ -77,8 +79,10 @@ impl Kind for Channelizer {
         let out = cast_slice_mut(voltages.make_mut());
         channelize(selected_isa()?, cast_slice(history), samples, out);
         super::offset::remove(out);
-        if samples.chunks(CHANNELS).any(crate::is_silent) || is_saturated(samples) {
+        if samples.chunks(CHANNELS).any(crate::is_silent) {
             bytemuck::fill_zeroes(out);
+        } else if is_saturated(samples) {
+            bytemuck::fill_zeroes(&mut out[ALIASED_CHANNEL * SPECTRA..][..SPECTRA]);
         }
         history.make_mut().copy_from_slice(&raw[BLOCK_SAMPLES - HISTORY..]);
         writes.write(VOLTAGES, voltages);

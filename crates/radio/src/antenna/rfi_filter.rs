@@ -7,6 +7,7 @@ use kahn_process::prelude::*;
 use super::{VOLTAGE_BYTES, sweeps};
 use crate::band::Band;
 use crate::elements::Voltage;
+use crate::units::ALIASED_CHANNEL;
 use crate::{median, selected_isa};
 
 /// Gaussian noise falls outside these limits about once in 50,000 times.
@@ -58,9 +59,9 @@ pub struct RfiFilter {
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
 pub const PASSED: Out<Voltage> = Out::new(0, "voltages");
-/// Each channel's sum of `|v|^2`, or 0 if it is flagged or masked.
+/// Each channel's sum of `|v|^2`, or 0 if it is flagged or masked. It is infinite if the block is saturated.
 pub const LEVELS: Out<f32> = Out::new(1, "levels");
-/// 1 for each flagged channel, or an empty token for a gap.
+/// 1 for each flagged channel, or an empty token for a gap or a saturated block.
 pub const FLAGS: Out = Out::new(2, "flags");
 
 impl RfiFilter {
@@ -98,10 +99,17 @@ impl Kind for RfiFilter {
 
     fn fire(&mut self, level: &mut Option<f32>, voltages: Token<Voltage>, writes: &mut Writes) -> Result<()> {
         let sums = power_sums(selected_isa()?, cast_slice(&voltages));
-        let is_gap = sums.iter().all(|sums| sums.power == 0.0);
         let (mut levels, mut kurtoses) = (sums.map(|sums| sums.power), sums.map(|sums| sums.kurtosis()));
         for &channel in &self.flagging.masked {
             (levels[usize::from(channel)], kurtoses[usize::from(channel)]) = (0.0, 1.0);
+        }
+        if sums[ALIASED_CHANNEL].power == 0.0 {
+            // A gap or a saturated block, whose statistics mean nothing.
+            let levels = levels.map(|level| if level > 0.0 { f32::INFINITY } else { 0.0 });
+            writes.write(FLAGS, Token::from_slice(&[]));
+            writes.write(PASSED, voltages);
+            writes.write(LEVELS, Token::from_slice(&levels));
+            return Ok(());
         }
         let limit = self.flagging.loudest * self.quiet_level(level, &levels);
         let mut flags: [_; CHANNELS] =
@@ -112,7 +120,7 @@ impl Kind for RfiFilter {
         sweeps::swept(cast_slice(&voltages), &suspects).for_each(|channel| flags[channel] = 0);
 
         levels.iter_mut().zip(flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
-        writes.write(FLAGS, Token::from_slice(if is_gap { &[] } else { &flags }));
+        writes.write(FLAGS, Token::from_slice(&flags));
         writes.write(PASSED, voltages);
         writes.write(LEVELS, Token::from_slice(&levels));
         Ok(())

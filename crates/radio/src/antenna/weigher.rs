@@ -1,9 +1,10 @@
+use bytemuck::{Pod, Zeroable};
 use kahn_dsp::{CHANNELS, NOISE_GAIN, SPECTRA};
 use kahn_process::prelude::*;
 
 use crate::band::Band;
 use crate::channel::solution::Solution;
-use crate::elements::Cf32;
+use crate::elements::{Cf32, single};
 use crate::units::{CALIBRATED_DEVIATION, MOST_POWER, RAW_DEVIATION};
 use crate::{check_integration, takes_solution};
 
@@ -16,8 +17,9 @@ const NOISE_LEVEL: f32 = 2.0 * SPECTRA as f32 * (RAW_DEVIATION * NOISE_GAIN) * (
 /// Decides for each channel of an antenna's block what the calibrator multiplies it by, and what weight it has.
 /// From the third integration on, it reads new solutions at the start of each.
 ///
-/// A channel that is flagged, or would saturate, is zeroed. One whose solution has no weight is passed on all the
-/// same, or it could never be solved; the solver zeroes its visibilities.
+/// A channel that is flagged is zeroed. One that is saturated is marked, and goes no further than the beams. One
+/// whose solution has no weight is passed on all the same, or it could never be solved; the solver zeroes its
+/// visibilities.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Weigher {
@@ -30,8 +32,21 @@ pub struct Weigher {
 
 pub const LEVELS: In<f32> = In::new(0, "levels");
 pub const SOLUTIONS: In<Solution> = In::new(1, "solutions");
-pub const FACTORS: Out<Cf32> = Out::new(0, "factors");
+pub const FACTORS: Out<Factors> = Out::new(0, "factors");
 pub const WEIGHTS: Out = Out::new(1, "weights");
+
+/// What the calibrator does to each channel of a block.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Factors {
+    pub factors: [Cf32; CHANNELS],
+    /// 1 where it is saturated.
+    pub saturated: [u8; CHANNELS],
+}
+
+impl Element for Factors {
+    const TYPE: &'static str = "factors";
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Applied {
@@ -53,7 +68,7 @@ impl Kind for Weigher {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         check_integration(self.integration)?;
-        let factor_bytes = CHANNELS * size_of::<Cf32>();
+        let factor_bytes = size_of::<Factors>();
         declare.input(LEVELS);
         declare.input(SOLUTIONS);
         declare.output(FACTORS, Size::Exactly(factor_bytes)).traffic(self.band.per_second(factor_bytes));
@@ -77,17 +92,18 @@ impl Kind for Weigher {
         if let Some(solutions) = solutions {
             state.solutions = solutions;
         }
-        let (mut factors, mut weights) = (Token::zeroed(CHANNELS), Token::zeroed(CHANNELS));
-        let outputs = factors.make_mut().iter_mut().zip(weights.make_mut());
-        for ((factor, weight), (solution, &level)) in outputs.zip(state.solutions.iter().zip(levels.iter())) {
-            let power = solution.gain.norm_sqr();
-            if level > 0.0 && level <= MOST_POWER * NOISE_LEVEL * power {
-                *factor = Cf32(solution.gain.conj() * (SCALE / power));
-                *weight = solution.quality.weight as u8;
+        let (mut block, mut weights) = (Factors::zeroed(), [0; CHANNELS]);
+        for (channel, (solution, &level)) in state.solutions.iter().zip(levels.iter()).enumerate() {
+            if level > 0.0 {
+                let power = solution.gain.norm_sqr();
+                let is_saturated = level > MOST_POWER * NOISE_LEVEL * power;
+                block.factors[channel] = Cf32(solution.gain.conj() * (SCALE / power));
+                block.saturated[channel] = is_saturated.into();
+                weights[channel] = if is_saturated { 0 } else { solution.quality.weight as u8 };
             }
         }
-        writes.write(FACTORS, factors);
-        writes.write(WEIGHTS, weights);
+        writes.write(FACTORS, single(block));
+        writes.write(WEIGHTS, Token::from_slice(&weights));
         state.next_block += 1;
         Ok(())
     }

@@ -7,6 +7,7 @@ use kahn_process::prelude::*;
 use super::antenna_rows;
 use crate::band::Band;
 use crate::elements::{Quality, Sample};
+use crate::saturation::SaturatedRows;
 use crate::sky::{Field, Layout, steady_blocks, steering};
 use crate::units::PACKET_ANTENNAS;
 use crate::{check_integration, selected_isa, takes_solution};
@@ -15,7 +16,7 @@ use crate::{check_integration, selected_isa, takes_solution};
 const STEERING_BLOCKS: u64 = 8;
 
 /// The second half of the corner turn: reads one channel's packet from each packer, writes the beams' powers
-/// as `[beam][time]`, and passes the packets on. From the third integration on, it reads the antennas' weights at
+/// as `[beam][time]`, and passes the packets on, less what is saturated. From the third integration on, it reads the antennas' weights at
 /// the start of each.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -113,16 +114,21 @@ impl Kind for Beamformer {
     fn fire(
         &mut self,
         state: &mut Forming,
-        (packets, shares): Self::Input,
+        (mut packets, shares): Self::Input,
         writes: &mut Writes,
     ) -> Result<()> {
         if let Some(shares) = shares.filter(|shares| **shares != *state.shares) {
             (state.shares, self.steered) = (shares, None);
         }
+        let saturated = SaturatedRows::unmark(&mut packets);
+        if !saturated.are_most_of(self.layout.antennas()) {
+            saturated.zero(&mut packets);
+        }
         let rows = antenna_rows(&packets, self.layout.antennas())?;
         let mut powers = Token::zeroed(self.field.beams() * POWERS);
         form_beams(selected_isa()?, &rows, self.weights(state), powers.make_mut());
         writes.write(BEAMS, powers);
+        saturated.zero(&mut packets);
         packets.into_iter().for_each(|packet| writes.write(PACKETS, packet));
         state.next_block += 1;
         Ok(())

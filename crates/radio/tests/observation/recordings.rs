@@ -88,6 +88,8 @@ fn what_disagrees_is_refused_by_name() {
     }
     (0..2).for_each(|antenna| record(directory.path(), antenna, "BW 10", 1));
     assert!(array(directory.path(), "").network().unwrap_err().to_string().contains("`centre_frequency`"));
+    let without_array = Observation { array: None, ..array(directory.path(), "") };
+    assert!(without_array.network().unwrap_err().to_string().contains("--centre-frequency"));
 }
 
 #[test]
