@@ -103,6 +103,8 @@ def turning_sky(kahn, tmp_path_factory):
     (folder / "simulated.toml").write_text(simulated)
     (folder / "recorded.toml").write_text(recorded)
     antennas = record(kahn, folder, 20, "--array=simulated.toml")
+    for samples in antennas[:4]:
+        amplify(samples[15], 8.0)  # Most antennas are saturated, so the beams take them.
     yield from play(kahn, folder, antennas, "--array=recorded.toml --integration=6")
 
 

@@ -70,19 +70,31 @@ def observe(
         for block in range(first, min(first + length, blocks)):
             # Whole numbers in f64, where every sum and product below is exact.
             calibrated = np.zeros((CHANNELS, count, SPECTRA), complex)
+            is_saturated = np.zeros((CHANNELS, count), bool)
             for antenna, samples in enumerate(antennas):
-                voltages = channelize(samples, block, filter_bank)
-                flags[block, antenna], levels, classes[block, antenna] = filters[antenna].flag(voltages)
-                is_passed = ~flags[block, antenna] & (
-                    levels <= calibration.SATURATED * abs(applied[antenna]) ** 2
+                voltages, is_clipped = channelize(samples, block, filter_bank), clips(samples[block])
+                flags[block, antenna], levels, classes[block, antenna] = filters[antenna].flag(
+                    voltages * (not is_clipped)
                 )
-                weights[block, antenna] = is_passed & (quality["weight"][antenna] == 1)
-                calibrated[:, antenna] = calibration.apply(voltages, applied[antenna], is_passed)
+                is_passed = ~flags[block, antenna]
+                is_saturated[:, antenna] = is_passed & (
+                    levels > calibration.SATURATED * abs(applied[antenna]) ** 2
+                )
+                is_saturated[1:, antenna] |= is_clipped
+                weights[block, antenna] = (
+                    is_passed & ~is_saturated[:, antenna] & (quality["weight"][antenna] == 1)
+                )
+                calibrated[:, antenna] = calibration.apply(
+                    voltages, applied[antenna], is_passed | is_saturated[:, antenna]
+                )
+            calibrated[is_saturated, 0] = 0
+            calibrated[is_saturated & (is_saturated.mean(axis=1, keepdims=True) <= 0.5)] = 0
+            pointing = (block // POINTING_BLOCKS + 0.5) * POINTING_BLOCKS * BLOCK_SECONDS
+            beams[block] = _powers(sky.beam_weights(pointing, quality["beam_weight"].T / 256) @ calibrated)
+            calibrated[is_saturated] = 0
             sums += calibrated @ calibrated.conj().mT
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
-            pointing = (block // POINTING_BLOCKS + 0.5) * POINTING_BLOCKS * BLOCK_SECONDS
-            beams[block] = _powers(sky.beam_weights(pointing, quality["beam_weight"].T / 256) @ calibrated)
         rows, columns = np.tril_indices(count)
         visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)
         models = cache(sky.block_visibilities)
@@ -109,9 +121,12 @@ def observe(
     )
 
 
+def clips(block: NDArray[np.int8]) -> bool:
+    return bool(np.mean(abs(block.reshape(SPECTRA, -1)[::64].astype(int)) >= 127) > 0.05)
+
+
 def channelize(samples: NDArray[np.int8], block: int, filter_bank: FilterBank) -> NDArray[np.complex128]:
-    spectra = samples[block].reshape(SPECTRA, -1)
-    if not spectra.any(axis=1).all() or np.mean(abs(spectra[::64].astype(int)) >= 127) > 0.05:
+    if not samples[block].reshape(SPECTRA, -1).any(axis=1).all():
         return np.zeros((CHANNELS, SPECTRA), complex)
     history = samples[block - 1, -HISTORY:] if block > 0 else np.zeros((HISTORY, 2), np.int8)
     return filter_bank(np.concatenate([history, samples[block]]))
