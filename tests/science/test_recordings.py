@@ -64,7 +64,8 @@ def refusal(recording_tool):
         done = subprocess.run([recording_tool, "decode", path], capture_output=True, check=False)
         assert (done.returncode, done.stdout) == (1, b"")
         assert str(path) in done.stderr.decode()
-        return " ".join(done.stderr.decode().split())
+        # The path has the test's name in it, which may hold the words that are looked for.
+        return " ".join(done.stderr.decode().replace(str(path), "").split())
 
     return refusal
 
@@ -174,10 +175,10 @@ def test_other_formats_are_refused(refusal, path):
 
 
 @pytest.mark.parametrize("name", [*SHIPPED_VDIF, *SHIPPED_DADA])
-@pytest.mark.parametrize("kept", [20, 500])
-def test_recordings_with_no_whole_frame_are_refused(refusal, tmp_path, name, kept):
+@pytest.mark.parametrize(("kept", "cause"), [(20, "neither VDIF nor DADA"), (500, "truncated after 500")])
+def test_recordings_with_no_whole_frame_are_refused(refusal, tmp_path, name, kept, cause):
     (tmp_path / name).write_bytes((SHIPPED / name).read_bytes()[:kept])
-    assert "truncated" in refusal(tmp_path / name)
+    assert cause in refusal(tmp_path / name)
 
 
 @pytest.mark.parametrize("name", [*SHIPPED_VDIF, *SHIPPED_DADA])

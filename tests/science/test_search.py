@@ -142,13 +142,18 @@ def test_pulses_that_saturate_every_antenna_are_found_and_stay_out_of_the_visibi
 
 
 def test_one_saturated_antenna_does_not_blind_the_beam(kahn, tmp_path):
-    random, burst = np.random.default_rng(0), pulse(0.5, 50, 0.005, 15)
+    burst = pulse(0.5, 50, 0.005, 15)
 
-    def voltages(block):
-        shared = sky(random, [burst], block, BAND, floor=0)
-        return [shared + noise(random), shared + noise(random), 20 * noise(random)]
+    def heard_beside(level):
+        random = np.random.default_rng(0)
 
-    assert reported(observe(kahn, tmp_path, 15, voltages), [burst]) > 24
+        def voltages(block):
+            shared = sky(random, [burst], block, BAND, floor=0)
+            return [shared + noise(random), shared + noise(random), level * noise(random)]
+
+        return reported(observe(kahn, tmp_path / str(level), 15, voltages), [burst])
+
+    assert heard_beside(20) == heard_beside(0) > 0
 
 
 @pytest.mark.parametrize("period", [0.033, 0.25])
