@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::alloc::{Layout, alloc, alloc_zeroed, dealloc, handle_alloc_error};
+use std::cell::Cell;
 use std::fmt;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
@@ -38,22 +39,60 @@ unsafe impl Sync for Buffer {}
 /// The block that holds the bytes, and where in it they start. Any space before them is the header's.
 #[inline(always)]
 fn layout(len: usize) -> (Layout, usize) {
-    let (offset, align) = if len <= LINE_BYTES {
-        (size_of::<Header>(), align_of::<Header>())
-    } else {
-        (if len < APART_FROM { LINE_BYTES } else { 0 }, LINE_BYTES)
-    };
-    (Layout::from_size_align(offset + len, align).expect("a token fits in memory").pad_to_align(), offset)
+    if len <= LINE_BYTES {
+        return (Layout::new::<(Header, [u8; LINE_BYTES])>(), size_of::<Header>());
+    }
+    let offset = if len < APART_FROM { LINE_BYTES } else { 0 };
+    (
+        Layout::from_size_align(offset + len, LINE_BYTES).expect("a token fits in memory").pad_to_align(),
+        offset,
+    )
+}
+
+/// The blocks of buffers of up to a line, which are all alike. A light stage drops one and makes one in each
+/// firing, and a call of the allocator costs as much as the rest of that.
+struct Spares([Cell<Option<NonNull<u8>>>; 2]);
+
+thread_local! {
+    static SPARES: Spares = const { Spares([const { Cell::new(None) }; 2]) };
+}
+
+impl Spares {
+    #[inline(always)]
+    fn take() -> Option<NonNull<u8>> {
+        SPARES.try_with(|spares| spares.0.iter().find_map(Cell::take)).ok()?
+    }
+
+    /// Returns whether there was room for it.
+    #[inline(always)]
+    fn keep(block: NonNull<u8>) -> bool {
+        let keep =
+            |spares: &Self| Some(spares.0.iter().find(|slot| slot.get().is_none())?.replace(Some(block)));
+        matches!(SPARES.try_with(keep), Ok(Some(_)))
+    }
+}
+
+impl Drop for Spares {
+    fn drop(&mut self) {
+        // SAFETY: each is an unused block with this layout.
+        self.0
+            .iter()
+            .filter_map(Cell::take)
+            .for_each(|block| unsafe { dealloc(block.as_ptr(), layout(0).0) });
+    }
 }
 
 impl Buffer {
     /// Unless they are zeroed, the bytes must all be written before the buffer is read or shared.
-    #[inline]
+    #[inline(always)]
     fn allocate(len: usize, is_zeroed: bool) -> Self {
         let (layout, offset) = layout(len);
-        // SAFETY: the layout is never empty.
-        let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
-        let block = NonNull::new(block).unwrap_or_else(|| handle_alloc_error(layout));
+        let spare = if len <= LINE_BYTES && !is_zeroed { Spares::take() } else { None };
+        let block = spare.unwrap_or_else(|| {
+            // SAFETY: the layout is never empty.
+            let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
+            NonNull::new(block).unwrap_or_else(|| handle_alloc_error(layout))
+        });
         // SAFETY: the block has `offset + len` bytes.
         let header = Header { owners: AtomicUsize::new(1), len, bytes: unsafe { block.add(offset) } };
         if offset == 0 {
@@ -66,10 +105,15 @@ impl Buffer {
 
     /// # Safety
     /// It must have no other owner, and must not be used again.
+    #[inline]
     unsafe fn free(header: NonNull<Header>) {
         // SAFETY: this undoes `allocate`, with the same layout.
         unsafe {
-            let (bytes, (layout, offset)) = (header.as_ref().bytes, layout(header.as_ref().len));
+            let Header { bytes, len, .. } = *header.as_ref();
+            if len <= LINE_BYTES && Spares::keep(header.cast()) {
+                return;
+            }
+            let (layout, offset) = layout(len);
             if offset == 0 {
                 drop(Box::from_raw(header.as_ptr()));
             }
@@ -91,11 +135,11 @@ impl Buffer {
     /// A buffer of `len` zero bytes.
     #[inline]
     pub fn zeroed(len: usize) -> Self {
-        Self::allocate(len, true)
+        if len <= LINE_BYTES { Filling::new(len).finish() } else { Self::allocate(len, true) }
     }
 
     /// A copy of `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let mut filling = Filling::new(bytes.len());
         filling.unfilled().write_copy_of_slice(bytes);
@@ -179,7 +223,7 @@ pub struct Filling {
 
 impl Filling {
     /// Room for exactly `len` bytes.
-    #[inline]
+    #[inline(always)]
     pub fn new(len: usize) -> Self {
         Self { buffer: Buffer::allocate(len, false), filled: 0 }
     }
@@ -195,7 +239,7 @@ impl Filling {
     }
 
     /// The buffer, in which whatever was not written is zero.
-    #[inline]
+    #[inline(always)]
     pub fn finish(mut self) -> Buffer {
         if self.has_remaining_mut() {
             self.unfilled().fill(MaybeUninit::new(0));

@@ -44,6 +44,7 @@ impl Queue {
         if self.summed_from < u64::MAX {
             return None;
         }
+        let Segment::Page { .. } = self.segments.front()? else { return None };
         let Run::Packed { len: len @ 1.., count, bytes } = self.runs().next()? else { return None };
         let room = to.pause_above.saturating_sub(to.weight()) / to.weigh(len);
         let count = (count as u64).min(most).min(room.saturating_add(1));
@@ -84,13 +85,13 @@ impl Queue {
 
     /// Every segment leaves this way, or the bookmark would point past its place.
     #[inline(always)]
-    fn pop_segment(&mut self) -> Option<Segment> {
+    pub(super) fn pop_segment(&mut self) -> Option<Segment> {
         self.freed_segments += 1;
         self.segments.pop_front()
     }
 
     #[inline(always)]
-    fn shrink_if_sparse(&mut self) {
+    pub(super) fn shrink_if_sparse(&mut self) {
         if self.segments.capacity() > 64 && self.segments.capacity() > 4 * self.segments.len() {
             self.segments.shrink_to(2 * self.segments.len());
         }

@@ -93,6 +93,14 @@ impl Queue {
             stretch.count -= taken;
             self.front.passed += taken as usize;
             self.advance_head(taken * self.stretch.weight);
+        } else if taken == 1
+            && self.front.segment == 0
+            && self.front.passed == 0
+            && matches!(self.segments.front(), Some(Segment::Whole(_)))
+        {
+            self.advance_head(self.taken_weight);
+            self.pop_segment();
+            self.shrink_if_sparse();
         } else {
             self.consume_by_cursor();
         }
