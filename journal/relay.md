@@ -1,5 +1,7 @@
 # Short chains of long tokens
 
+The relay has since been deleted; see [light-stages.md](light-stages.md).
+
 ## The problem
 
 Sixteen chains of ten `add` stages made 0.71 of Flink's hops at 4 KiB, where the aim is to be level. Flink fuses such stages into function

@@ -1,5 +1,7 @@
 # A scatterer in a loop
 
+This rule has since been replaced by the [flush rule](flush.md).
+
 A process with 32 or more outputs of short tokens lets others go first, for up to 10 ms, while it has under 24 KiB of input.
 That was made for the `switch` of `bench/skew.py`. But input may depend on the process's own output. A loop of one token
 through a `fork` of 33 outputs, on a thread with other work, made about 100 laps a second. Under a virtual clock it made 99 laps where

@@ -1,0 +1,49 @@
+# Making every light stage quick
+
+## The problem
+
+`add` made 100 M hops a CPU-second on 8-byte tokens, and `map` 12. Only `add` had `EDITS_IN_PLACE`, and a [relay](relay.md) for long tokens.
+
+## What it was
+
+I expected the queue's bookkeeping. The profile had most samples on a few 16-byte loads. A token was 80 bytes, with room for 64 inline. It was written in
+words and then moved in wider pieces, and the processor cannot forward such stores, so it stalled several times in each hop. Long tokens paid too, since their
+pointer was moved in the same way.
+
+## Changes
+
+Ten stages in one shard, in M hops a CPU-second: the best of three, on a busy machine whose speed drifted twofold. The first row already lacks the relay. Each adds to the one before.
+
+| change | `map` | `filter` | `slice` | `zip` | `merge` | `switch` | `map`, 64 B |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 12 to 17 | 9 to 10 | 10 to 12 | 9 to 14 | 7 to 12 | 8 to 13 | 11 to 18 |
+| a token is a tag and one word, and longer ones have one allocation | 40 | 35 | 23 | 23 | 15 | 19 | 18 |
+| reads within a run are only counted (1bd2fbc has both) | 60 | 50 | 50 | 48 | 27 | 31 | 21 |
+
+`add` made 102 to 112 before. So four kinds are within a factor of three of it, and `merge` and `switch` are near four; `merge` spends its time in its own heap.
+The `switch` column counts its `fork` and a `repeat` too.
+
+Tokens of 9 to 64 bytes now need an allocation, which took back most of their gain. Keeping two spare blocks for each thread gave `map` 25, 27 and 16 at 64 B, by turns
+with 19, 13 and 10 without them, and 15, 15 and 11 before. At 4 KiB every build swung between 3 and 12 from run to run, so nothing is established there.
+
+## What is left of `EDITS_IN_PLACE`
+
+| part | with it | without | verdict |
+| --- | --- | --- | --- |
+| editing a page of 8-byte tokens | 141 | about as `map`, 60 | kept |
+| of 64-byte tokens | 104 | about as `map`, 21 | kept |
+| passing a long token on without a firing, at 4 KiB | 9.9 | 10.5 | deleted |
+| the relay | 1.2 to 1.35 times, by its own journal | | deleted (ecd3823): it was a third way to fire, for one kind. Its loss was not timed again |
+
+The rule that put off a [writer with many outputs](scatterers.md) went too, since the [flush rule](flush.md) now merges its crumbs.
+
+## Small loops
+
+A loop of one token through nine stages took five times the CPU on four threads as on one. Placement priced a crossing at 40 ns a token, which is true only in a burst. A
+channel on a loop now also costs a wake-up, divided by the loop's initial tokens (1d754a4). The loop then took 0.47 CPU-seconds on one thread, and 0.52 on four.
+
+## Many slow jobs
+
+200 jobs of 100 tokens a second were not dear in their shards, which took 0.3 cores. Each put its output 50 times a second and took four checkpoints a second: 8,000 to 10,000
+files a second in all. A worker's runs now share its rate of puts, and checkpoints come 20 ms apart for each job. That left 360 files a second, and 1.2 to 1.7 cores where the build before took
+3.2. With the store in memory, 82c55b8 took 1.4 on the same machine. Half of what is left is the worker's main thread, which looks at every job for each batch of output.
