@@ -46,4 +46,5 @@ channel on a loop now also costs a wake-up, divided by the loop's initial tokens
 
 200 jobs of 100 tokens a second were not dear in their shards, which took 0.3 cores. Each put its output 50 times a second and took four checkpoints a second: 8,000 to 10,000
 files a second in all. A worker's runs now share its rate of puts, and checkpoints come 20 ms apart for each job. That left 360 files a second, and 1.2 to 1.7 cores where the build before took
-3.2. With the store in memory, 82c55b8 took 1.4 on the same machine. Half of what is left is the worker's main thread, which looks at every job for each batch of output.
+3.2. With the store in memory, 82c55b8 took 1.4 on the same machine. Half of what was left was the worker's main thread, which looks at every job for each batch of output. It now rests
+while only output arrives, and one run then took 0.99 cores.

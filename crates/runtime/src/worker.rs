@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kahn_core::io::{Action, Input};
@@ -13,6 +13,7 @@ use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::plan::Contact;
+use kahn_shard::Report;
 use kahn_store::{Patience, Store};
 use kahn_transport::Listener;
 use tokio::io::AsyncReadExt;
@@ -32,6 +33,11 @@ use crate::{machine, memory, timings};
 
 /// Under the 30 s after which service managers commonly kill.
 const TERMINATION_GRACE: Duration = Duration::from_secs(25);
+/// With nothing but output to see to, the node rests this many times as long as it has just worked.
+const REST_PER_WORK: u32 = 30;
+/// A shorter rest would save nothing, since timers count milliseconds.
+const LEAST_REST: Duration = Duration::from_millis(2);
+const LONGEST_REST: Duration = Duration::from_millis(10);
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]
@@ -138,7 +144,9 @@ async fn serve(
     let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));
     loop {
         memory::tidy();
+        let began = Instant::now();
         let due = node.advance(clock.moment());
+        let rest = (began.elapsed() * REST_PER_WORK).min(LONGEST_REST);
         for action in std::iter::from_fn(|| node.action()) {
             if matches!(action, Action::Exit) {
                 return Ok(());
@@ -148,6 +156,12 @@ async fn serve(
         tokio::select! {
             _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)) => {}
             error = &mut superseded => return Err(error.into()),
+        }
+        // Advancing looks at every job, and output comes a few tokens at a time, so let more of that gather.
+        let is_output = |event: &Event| matches!(event, Event::Input(Input::Report(_, _, Report::Output(_))));
+        if rest >= LEAST_REST && !arrived.is_empty() && arrived.iter().all(is_output) {
+            tokio::time::sleep(rest).await;
+            arrived.extend(std::iter::from_fn(|| events.try_recv().ok()));
         }
         let moment = clock.moment();
         for event in arrived.drain(..) {
