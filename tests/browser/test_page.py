@@ -143,6 +143,19 @@ def test_live_input_shows_its_lag(scene, page):
     expect(tile(page, "Saved").locator("strong")).to_contain_text("MiB")
 
 
+def test_the_time_that_the_disks_would_last_is_shown(scene, page):
+    for name in "abc":
+        scene.worker(f"--disk={name}", "--disk-size=200MiB")
+    scene.eventually(lambda: scene.run("map", "--antennas=1", "--senders=127.0.0.1").returncode == 0)
+    listeners = re.search(r"\S+,\S+,\S+", scene.run("map").stdout)[0]
+    scene.start("antenna-sim", f"--to={listeners}", "--stations=0", "--seconds=60")
+    scene.submit("live", {"dish": {"kind": "live", "size": 1000}, "out": {"kind": "sink"}}, [("dish", "out")])
+    address = scene.watch()
+    page.goto(address)
+    expect(tile(page, "Disk left")).to_contain_text(re.compile(r"3\d s.*3 of 3 up"))
+    assert "kahn_disk_left_seconds 3" in page.request.get(address.rstrip("/") + "/metrics").text()
+
+
 def test_the_token_is_asked_for(scene, page):
     (scene.directory / "token").write_text(TOKEN + "\n")
     scene.run("submit", scene.examples / "uneven.toml")
