@@ -31,6 +31,17 @@ def recorder_for(options: argparse.Namespace, store: str) -> Recorder:
     return recorder
 
 
+def print_paths_taken(logs: Path) -> None:
+    """No promise rests on these. They show whether the run has tried the quick ways of recovering."""
+    text = "".join(path.read_text(errors="replace") for path in logs.glob("*.log"))
+    for words in (
+        "is adopted",
+        "is restored from a light checkpoint",
+        "has lost a part of its light checkpoint",
+    ):
+        print(f"{text.count(words)} times a run {words}")
+
+
 def local(options: argparse.Namespace) -> int:
     """Run a cluster in network namespaces, inject faults, record and judge. Needs root and nftables."""
     hosts.isolate()
@@ -48,6 +59,7 @@ def local(options: argparse.Namespace) -> int:
         server.kill()
     for disk in cluster.disks.values():
         disk.cut_power()
+    print_paths_taken(cluster.hosts.logs)
     if (code := judge(options)) == 0:
         shutil.rmtree(cluster.data)
     return code

@@ -18,10 +18,15 @@ RUNS = {
     "four_minio_on_disks": "--seed 3 --minio 4 --disks "
     "--faults power_cut_all power_cut_minio power_cut_etcd destroy_minio",
     "clocks_and_garbage": "--seed 4 --clocks --faults kill_all clock_ahead leader_clock_back garbage",
+    "losses_and_slow_disks": "--seed 5 --faults lose lose_leader slow_disk slow_disks",
+    "lost_etcd_and_slow_servers": "--seed 6 --minio 1 --faults lose_etcd lose_leader slow_disks",
 }
 NEED_LOOP_DEVICES = {
     "four_minio_on_disks",
     "directory_survives_power_cuts",
+    "listeners_lose_no_sky",
+    "released_samples_survive_any_two",
+    "disks_outlast_an_old_log",
 }
 
 

@@ -85,9 +85,10 @@ class Cluster:
             await_success(kahn, "init", "--store", self.store, "--etcd", members, "--trusted-network")
         hosts = [self.hosts.add(1 + index) for index in range(layout.workers)]
         for host in hosts:
+            self.hosts.environments[host] = {"KAHN_LOG": os.environ.get("KAHN_LOG", "info")}
             if layout.clocks:
                 self.clocks[host] = Clock(self.hosts.logs / f"{host}.clock")
-                self.hosts.environments[host] = self.clocks[host].environment
+                self.hosts.environments[host] |= self.clocks[host].environment
         self.workers = [Worker(self.hosts, host, kahn, self.store, self.record) for host in hosts]
 
     def start_etcd(self, hosts: list[str]) -> None:

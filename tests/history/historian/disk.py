@@ -1,14 +1,38 @@
-"""A file system in a file, which can lose power."""
+"""A file system in a file, which can lose power, and disks that are slow."""
 
 import fcntl
 import os
 import struct
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from .hosts import run
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = struct.pack("I", 2)
+
+
+@contextmanager
+def slowed(processes: list[int], seconds: float) -> Iterator[None]:
+    """Each of their syncs takes that much longer. Unlike a frozen file system, this cannot outlive the check."""
+    calls = "fsync,fdatasync,syncfs"
+    line = [
+        "strace",
+        "-f",
+        "-qq",
+        "-o",
+        os.devnull,
+        f"--trace={calls}",
+        f"--inject={calls}:delay_exit={seconds}s",
+    ]
+    tracers = [subprocess.Popen([*line, "-p", str(process)]) for process in processes]
+    yield
+    assert all(tracer.poll() is None for tracer in tracers), "strace has ended, or what it traced"
+    for tracer in tracers:
+        tracer.terminate()
+        tracer.wait()
 
 
 class Disk:

@@ -7,16 +7,23 @@ from random import Random
 
 from . import garbage
 from .cluster import WORKER_PORT, Cluster, Server
-from .disk import Disk
+from .disk import Disk, slowed
 from .hosts import CLIENT
-from .limits import RESUME_SECONDS
+from .limits import EXPLAIN_SECONDS, KILLED_SECONDS, RESUME_SECONDS
 from .recorder import STOPPED, Recorder
 
 LENGTHS = (0.3, 1.5, 3, 3, 5, 7, 12)
 CLOCK_JUMPS = (5, 60, 3600)
 # Faults through which the rest of the cluster can hold every job, and so must carry on.
 SURVIVABLE = {"kill", "kill_leader", "restart", "pause", "pause_leader", "isolate", "isolate_leader"}
-SURVIVABLE |= {"kill_etcd", "pause_etcd", "destroy", "power_cut_etcd"}
+SURVIVABLE |= {"kill_etcd", "pause_etcd", "destroy", "power_cut_etcd", "lose", "lose_leader", "lose_etcd"}
+# So long that a job which waits for the repair is found out.
+FIXED_LENGTHS = {
+    "lose": KILLED_SECONDS + 1,
+    "lose_leader": KILLED_SECONDS + 1,
+    "lose_etcd": EXPLAIN_SECONDS + 1,
+}
+SYNC_DELAYS = (0.1, 0.4, 1.5)
 # It is told how long to last, and returns the hosts that it touched.
 Fault = Callable[[float], list[str]]
 
@@ -73,6 +80,11 @@ class Injector:
         time.sleep(seconds)
         for server in servers:
             server.process.send_signal(signal.SIGCONT)
+        return hosts_of(servers)
+
+    def slow_down(self, servers: Sequence[Server], seconds: float) -> list[str]:
+        with slowed([server.process.pid for server in servers], self.dice.choice(SYNC_DELAYS)):
+            time.sleep(seconds + 3)
         return hosts_of(servers)
 
     def cut(self, side: Sequence[Server], seconds: float, other: list[str] | None = None) -> list[str]:
@@ -138,6 +150,11 @@ class Injector:
             "one_way": self.one_way,
             "flap": self.flap,
             "garbage": self.send_garbage,
+            "lose": lambda seconds: self.kill(self.some(1), seconds),
+            "lose_leader": lambda seconds: self.kill(self.leader(), seconds),
+            # Workers write a directory store themselves.
+            "slow_disk": lambda seconds: self.slow_down([choice(self.store or self.workers)], seconds),
+            "slow_disks": lambda seconds: self.slow_down(self.store or self.workers, seconds),
         }
         if self.cluster.clocks:
             faults |= {
@@ -150,6 +167,7 @@ class Injector:
             faults |= {
                 "kill_etcd": lambda seconds: self.kill([choice(etcd)], seconds),
                 "pause_etcd": lambda seconds: self.pause([choice(etcd)], seconds),
+                "lose_etcd": lambda seconds: self.pause([choice(etcd)], seconds),
                 "kill_minio": lambda seconds: self.kill([choice(minio)], seconds),
                 "kill_store": lambda seconds: self.kill(self.store, seconds),
                 "cut_store": lambda seconds: self.cut(self.store, seconds, hosts_of(self.workers)),
@@ -187,10 +205,11 @@ class Injector:
         while time.time() < until:
             kinds = kinds or self.dice.sample(list(only or faults), len(only or faults))
             kind, start = kinds.pop(), time.time()
-            hosts = faults[kind](min(self.dice.choice(LENGTHS), until - start))
+            length = min(FIXED_LENGTHS.get(kind) or self.dice.choice(LENGTHS), until - start)
+            hosts = faults[kind](length)
             store = not set(hosts).isdisjoint(hosts_of(self.store))
             fault = {"kind": kind, "hosts": hosts, "store": store, "survivable": kind in SURVIVABLE}
-            self.cluster.record.note("fault", start=start, **fault)
+            self.cluster.record.note("fault", start=start, seconds=length, **fault)
             for worker in self.workers:
                 if worker.process.poll() is not None:
                     worker.start()

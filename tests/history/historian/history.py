@@ -42,6 +42,11 @@ def span_of(entry: Entry) -> Span:
     return entry["start"], entry["time"]
 
 
+def takes_store_down(fault: Entry) -> bool:
+    """The loss of one etcd member of three does not."""
+    return bool(fault["store"] and not fault["survivable"])
+
+
 class History:
     def __init__(self, folder: Path) -> None:
         self.entries = record.load(folder)
@@ -99,6 +104,23 @@ class History:
             seen = next((entry for entry in statuses if entry["start"] > moved), last)
             return list(seen["status"]["workers"])
         return []
+
+    def leader_at(self, time: float) -> list[str]:
+        members = [entry["workers"] for entry in self.entries["members"] if entry["time"] < time]
+        return [member["address"] for last in members[-1:] for member in last if member["is_leader"]]
+
+    def recoveries(self, job: workload.Job, span: Span) -> list[Entry]:
+        events = self.events[job.name]
+        return [each for each in events if each["event"] == "recovery" and span[0] < each["time"] < span[1]]
+
+    def until_next(self, index: int) -> Span:
+        """From a fault's start to that of the next."""
+        following = self.faults[index + 1 :]
+        return self.faults[index]["start"], following[0]["start"] if following else self.end
+
+    def dates_are_right(self, span: Span) -> bool:
+        """Events bear the leader's date, so they can be placed only while no clock is off."""
+        return not any("clock" in each["kind"] and overlap(span_of(each), span) > 0 for each in self.faults)
 
     def at(self, time: float) -> str:
         return f"{time - self.origin:.1f} s"

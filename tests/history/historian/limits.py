@@ -5,6 +5,8 @@ STALL_SECONDS = 5
 UNTOUCHED_SECONDS = 4
 # Noticing a silent worker (3 s), then resuming (5 s), then saving and polling.
 REPLACE_SECONDS = 10
+# A killed worker's connections close, so there is no silence to wait for.
+KILLED_SECONDS = 6
 # After a fault, servers of the store must also restart or elect, and TCP must retry.
 RESUME_SECONDS = 15
 # A worker that is asked to leave exits within 25 s, drained or not.

@@ -8,9 +8,13 @@ from collections.abc import Callable, Iterator
 
 from . import limits
 from .evidence import Evidence, Findings, at_most, print_verdict
-from .history import History, overlap, span_of
+from .history import History, Span, overlap, span_of, takes_store_down
 from .model import port_of
+from .record import Entry
 from .workload import Job
+
+KILLS = {"kill", "kill_leader", "lose", "lose_leader"}
+HARMLESS = {"garbage", "slow_disk", "slow_disks"}
 
 
 def identical_output(history: History) -> Findings:
@@ -169,7 +173,7 @@ def pauses_are_explained(history: History) -> Findings:
                 # A store that is down can't be told, or asked. One that has been back for long can.
                 if all(overlap(calm, (start, end)) <= limits.EXPLAIN_SECONDS for calm in calms):
                     causes += [
-                        fault["store"]
+                        takes_store_down(fault)
                         for fault in history.faults
                         if overlap(span_of(fault), (start, end)) > 0
                     ]
@@ -179,62 +183,104 @@ def pauses_are_explained(history: History) -> Findings:
                 yield Evidence(any(causes), what)
 
 
-def stillness_during_faults(history: History, job: Job) -> Iterator[tuple[int, float]]:
-    """For each fault, by index, that found the job running: the longest that it then saved nothing."""
+def stillness_during_faults(history: History, job: Job) -> Iterator[tuple[int, Span]]:
+    """For each fault, by index, that found the job running: the longest span in which it then saved nothing.
+
+    The span may outlast the fault, and ends with the next one.
+    """
     gaps = list(history.gaps(job))
     for index, fault in enumerate(history.faults):
         healed = max((other["time"] for other in history.faults[:index]), default=history.origin)
         during = [gap for gap in gaps if overlap(gap, span_of(fault)) > 0]
         if during and healed + 0.5 < during[0][0] < fault["start"]:
-            yield index, max(overlap(gap, span_of(fault)) for gap in during)
+            since, until = history.until_next(index)
+            start, end = max(during, key=lambda gap: overlap(gap, (since, until)))
+            yield index, (max(start, since), min(end, until))
+
+
+def standing_still(history: History, job: Job, fault: Entry) -> str:
+    return f"seconds that {job.name} stood still in {fault['kind']} at {history.at(fault['start'])}"
 
 
 def lost_workers_are_replaced(history: History) -> Findings:
     for job in history.jobs:
-        for index, still in stillness_during_faults(history, job):
+        for index, (start, end) in stillness_during_faults(history, job):
             if (fault := history.faults[index])["survivable"]:
-                what = (
-                    f"seconds that {job.name} stood still in {fault['kind']} at {history.at(fault['start'])}"
-                )
-                yield at_most(still, limits.REPLACE_SECONDS, what)
+                limit = limits.KILLED_SECONDS if fault["kind"] in KILLS else limits.REPLACE_SECONDS
+                yield at_most(end - start, limit, standing_still(history, job, fault))
 
 
 def untouched_jobs_go_on(history: History) -> Findings:
+    """The death of a leader that runs none of the job leaves it untouched too. A silent one takes longer."""
     for job in history.jobs:
         for index, still in stillness_during_faults(history, job):
             fault = history.faults[index]
-            workers = history.workers_of(job, fault["start"])
-            members = [
-                entry["workers"] for entry in history.entries["members"] if entry["time"] < fault["start"]
-            ]
-            leaders = [member["address"] for last in members[-1:] for member in last if member["is_leader"]]
-            needed = {address.split(":")[0] for address in workers + leaders}
+            workers, leaders = history.workers_of(job, fault["start"]), history.leader_at(fault["start"])
+            needed = workers if fault["kind"] in KILLS and len(fault["hosts"]) == 1 else workers + leaders
             # A feeder may be sending through any worker.
-            if (
-                workers
-                and leaders
-                and not job.fed
-                and not fault["store"]
-                and needed.isdisjoint(fault["hosts"])
-            ):
-                what = (
-                    f"seconds that {job.name} stood still in {fault['kind']} at {history.at(fault['start'])}"
-                )
-                yield at_most(still, limits.UNTOUCHED_SECONDS, what)
+            if workers and leaders and not job.fed and not fault["store"] and spares(fault, needed):
+                what = standing_still(history, job, fault)
+                yield at_most(overlap(still, span_of(fault)), limits.UNTOUCHED_SECONDS, what)
+
+
+def spares(fault: Entry, addresses: list[str]) -> bool:
+    return {address.split(":")[0] for address in addresses}.isdisjoint(fault["hosts"])
+
+
+def nothing_is_rolled_back_for_nothing(history: History) -> Findings:
+    """Not for the death of another job's worker, even the leader; nor for garbage, or a disk that is slow."""
+    for job in history.jobs:
+        for index, _ in stillness_during_faults(history, job):
+            fault, span = history.faults[index], history.until_next(index)
+            workers = history.workers_of(job, fault["start"])
+            is_elsewhere = fault["kind"] in KILLS and len(fault["hosts"]) == 1 and spares(fault, workers)
+            if workers and (is_elsewhere or fault["kind"] in HARMLESS) and history.dates_are_right(span):
+                found = history.recoveries(job, span)
+                yield Evidence(not found, f"{job.name}, {fault['kind']} at {history.at(span[0])}: {found}")
+
+
+def outages_are_logged(history: History) -> Findings:
+    """A job that had no worker at all logs a recovery, with no less than the time for which that was so."""
+    for job in history.jobs:
+        for index, (_, end) in stillness_during_faults(history, job):
+            fault, span = history.faults[index], history.until_next(index)
+            resumed = fault["time"] + 0.5 < end < span[1]
+            goes_on = any(start > end for start, _ in history.gaps(job))
+            if fault["kind"] == "kill_all" and resumed and goes_on and history.dates_are_right(span):
+                logged = sum(event["paused_ms"] for event in history.recoveries(job, span)) / 1000
+                least = fault.get("seconds", 0)
+                what = f"{job.name} logged {logged:.2f} s for an outage of {least} s at {history.at(span[0])}"
+                yield Evidence(logged > least, what)
+
+
+def is_excused(history: History, exited: Entry) -> bool:
+    command, code = exited["command"], exited["code"]
+    if "panicked" in exited["errors"]:
+        return False
+    # The check itself kills with signal 9.
+    if code in (0, -9) or (command, code) == ("wait", 3):
+        return True
+    if code != 1 or command in ("wait", "follow"):
+        return False
+    recent = exited["time"] - limits.RESUME_SECONDS, exited["time"]
+    faults = [fault for fault in history.faults if overlap(span_of(fault), recent) > 0]
+    if command in ("workers", "why"):
+        # They need a leader to answer.
+        return bool(faults)
+    if command == "feed" and any(
+        ack["start"] > exited["start"] - 0.1 and ack["time"] < exited["time"]
+        for ack in history.of("ack", exited["job"])
+    ):
+        # Once it has begun, it waits for the store.
+        return False
+    return any(map(takes_store_down, faults))
 
 
 def commands_ride_out_faults(history: History) -> Findings:
     for entry in history.entries["exit"]:
-        command, code = entry["command"], entry["code"]
-        recent = entry["start"] - limits.RESUME_SECONDS, entry["time"]
-        store_was_down = any(
-            fault["store"] and overlap(span_of(fault), recent) > 0 for fault in history.faults
-        )
-        # The check itself kills with signal 9; `workers` and `why` need a leader to answer.
-        excused = code in (0, -9) or command in ("workers", "why") or (command, code) == ("wait", 3)
-        excused |= store_was_down and code == 1 and command not in ("wait", "follow")
-        what = f"{command} {entry['job'] or ''} exited with {code} at {history.at(entry['time'])}"
-        yield Evidence(excused, f"{what}: {entry['errors'].strip()}")
+        what = f"{entry['command']} {entry['job'] or ''} exited with {entry['code']}"
+        what += f" at {history.at(entry['time'])}: {entry['errors'].strip()}"
+        yield Evidence(is_excused(history, entry), what)
 
 
 PROMISES: list[Callable[[History], Findings]] = [
@@ -252,6 +298,8 @@ PROMISES: list[Callable[[History], Findings]] = [
     pauses_are_explained,
     lost_workers_are_replaced,
     untouched_jobs_go_on,
+    nothing_is_rolled_back_for_nothing,
+    outages_are_logged,
     commands_ride_out_faults,
 ]
 

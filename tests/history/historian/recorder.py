@@ -53,9 +53,9 @@ class Recorder:
             code = client.wait()
             self.clients.discard(client)
             errors.seek(0)
-            if code != 0 or command in ("wait", "feed"):
+            text = errors.read().decode(errors="replace")[-2000:]
+            if code != 0 or command in ("wait", "feed") or "panicked" in text:
                 name = "follow" if "--follow" in arguments else command
-                text = errors.read().decode(errors="replace")[-2000:]
                 self.record.note("exit", command=name, job=job, start=start, code=code, errors=text)
 
     def ask(self, command: str, job: str | None, *arguments: str) -> bytes | None:
@@ -85,7 +85,7 @@ class Recorder:
             self.record.note("members", start=start, workers=self.members)
 
     def ask_why(self) -> None:
-        """No promise rests on this. Its positions tell a job that is replaying from one that hangs."""
+        """It must not fail, and its positions tell a job that is replaying from one that hangs."""
         for job, status in list(self.statuses.items()):
             if status["state"] == "running" and time.time() > self.advanced_at[job] + STALL_SECONDS:
                 self.record.note("why", job=job, answer=(self.ask("why", job, "out") or b"").decode())

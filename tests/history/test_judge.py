@@ -1,0 +1,125 @@
+"""The judge passes a good record, and fails each bad one for the right promise."""
+
+import json
+import zlib
+
+import pytest
+
+from historian import model, promises, workload
+from historian.history import History
+
+PLAN = {"seed": 1, "seconds": 5, "rate": 40, "workers": 4}
+JOBS = workload.jobs(**PLAN)
+RIGHT = {job.name: model.outputs(job.network, job.fed) for job in JOBS}
+WORKER, LEADER, ETCD = "10.0.0.1", "10.0.0.2", "10.0.0.101"
+END = 60
+
+
+def job_entries(job, still, events):
+    """It runs on WORKER, and saves a byte every half second, but for the span `still`."""
+
+    def seen(length):
+        return {sink: right[:length] for sink, right in RIGHT[job.name].items()}
+
+    def status(time, state, length):
+        sinks = {
+            sink: {"saved_bytes": len(saved), "crc32": zlib.crc32(saved)}
+            for sink, saved in seen(length).items()
+        }
+        shown = {"state": state, "cause": None, "workers": [f"{WORKER}:7400"], "sinks": sinks}
+        return {"type": "status", "time": time, "start": time, "status": shown}
+
+    length = 0
+    for tick in range(1, 2 * END):
+        length += not still[0] < tick / 2 < still[1]
+        yield status(tick / 2 + 0.01, "running", length)
+    yield status(END, "deadlocked" if job.deadlock else "finished", None)
+    yield exited("wait", 3 if job.deadlock else 0, END)
+    if job.fed:
+        yield {"type": "ack", "time": 1, "start": 0.5, "durable": 0, "sent": 0}
+        yield {"type": "ack", "time": END, "start": 50, "durable": len(job.fed), "sent": len(job.fed)}
+    if job.deadlock:
+        events = [*events, {"event": "deadlock", "time": 1, "cycle": list(job.deadlock)}]
+    for channel in job.growing or ():
+        grew = {"channel": channel, "reason": "starvation", "cycle": [], "stalled_ms": 1}
+        events = [*events, {"event": "grow", "time": 1, **grew}]
+    yield {"type": "events", "time": END, "events": events}
+    for sink, saved in seen(None).items():
+        read = {"time": END, "start": END, "sink": sink, "length": len(saved), "crc32": zlib.crc32(saved)}
+        yield {"type": "read", "command": "cat", "offset": 0, "whole": True, **read}
+        yield {"type": "followed", **read}
+
+
+def fault(kind, host, seconds, survivable=True):
+    touched = {"hosts": [host], "store": host == ETCD, "survivable": survivable, "seconds": seconds}
+    return {"type": "fault", "kind": kind, "start": 10, "time": 10 + seconds, **touched}
+
+
+def exited(command, code, time, errors="", start=0.5):
+    how = {"command": command, "code": code, "errors": errors}
+    return {"type": "exit", "job": "feedback", "time": time, "start": start, **how}
+
+
+def recovery(time, paused_ms):
+    return [{"event": "recovery", "time": time, "paused_ms": paused_ms}]
+
+
+def broken(folder, others, still=(0, 0), events=()):
+    members = [{"address": f"{host}:7400", "is_leader": host == LEADER} for host in (WORKER, LEADER)]
+    entries = [
+        {"type": "run", "time": 0, **PLAN},
+        {"type": "members", "time": 1, "workers": members},
+        *others,
+    ]
+    entries += [entry | {"job": job.name} for job in JOBS for entry in job_entries(job, still, events)]
+    (folder / "record.jsonl").write_text("\n".join(map(json.dumps, entries)))
+    history = History(folder)
+    return {each.__name__ for each in promises.PROMISES if not all(found.holds for found in each(history))}
+
+
+BLIP, KILL = fault("kill_store", ETCD, 1, survivable=False), fault("kill", WORKER, 7)
+BLACKOUT = fault("kill_all", WORKER, 7, survivable=False)
+GOOD = {
+    "no fault": ([],),
+    "a killed worker is replaced": ([KILL], (10, 12), recovery(12, 2000)),
+    "the store is down": ([fault("kill_store", ETCD, 13, survivable=False)], (10, 24)),
+    "status exits 1 in a blip": ([BLIP, exited("status", 1, 11)],),
+    "feed cannot begin in a blip": ([BLIP, exited("feed", 1, 11, start=10)],),
+    "why finds no leader": ([KILL, exited("why", 1, 13)],),
+    "an outage is logged": ([BLACKOUT], (10, 18), recovery(18, 8000)),
+}
+COMMANDS = "commands_ride_out_faults"
+BAD = {
+    "a killed worker is not replaced until it restarts": ("lost_workers_are_replaced", [KILL], (10, 17.5)),
+    "nor is one that is soon back": ("lost_workers_are_replaced", [fault("kill", WORKER, 3)], (10, 20)),
+    "no cause is given while one etcd member is paused": (
+        "pauses_are_explained",
+        [fault("pause_etcd", ETCD, 7)],
+        (10, 24),
+    ),
+    "feed exits 1 long after a blip": (COMMANDS, [BLIP, exited("feed", 1, 45)]),
+    "feed gives up in a blip": (COMMANDS, [BLIP, exited("feed", 1, 11)]),
+    "status fails for one etcd member": (COMMANDS, [fault("kill_etcd", ETCD, 3), exited("status", 1, 11)]),
+    "why panics": (COMMANDS, [KILL, exited("why", 101, 13)]),
+    "a thread of why panics": (COMMANDS, [KILL, exited("why", 1, 13, "thread 'x' panicked at")]),
+    "workers fails with no fault": (COMMANDS, [exited("workers", 1, 13)]),
+    "an idle leader's death stops the jobs": ("untouched_jobs_go_on", [fault("kill", LEADER, 7)], (10, 15)),
+    "an idle leader's death rolls them back": (
+        "nothing_is_rolled_back_for_nothing",
+        [fault("kill_leader", LEADER, 7)],
+        (10, 11),
+        recovery(11, 500),
+    ),
+    "an outage is logged short": ("outages_are_logged", [BLACKOUT], (10, 18), recovery(18, 38)),
+}
+
+
+@pytest.mark.parametrize("name", GOOD)
+def test_a_good_record_passes(name, tmp_path):
+    assert broken(tmp_path, *GOOD[name]) == set()
+
+
+@pytest.mark.parametrize("name", BAD)
+def test_a_bad_record_fails(name, tmp_path):
+    promise, *record = BAD[name]
+    assert promise in broken(tmp_path, *record)
