@@ -15,7 +15,7 @@ const PIPELINES: &str = r#"name = "job"
     "numbers{n}" = { kind = "count", rate = 500 }
     "out{n}" = { kind = "sink" }"#;
 
-/// Workers by tother addresses.
+/// Workers by their addresses.
 #[derive(Default)]
 struct Workers(BTreeMap<String, Running>);
 

@@ -15,6 +15,8 @@ const DEADLOCK_LIMIT: Time = 5 * SECOND;
 /// Five seconds, and time for the last inquiry and for the log.
 const STALL_LIMIT: Time = 6 * SECOND;
 const MANY_STALLS: usize = 8;
+/// How much later the event that counts the rest of them may come.
+const FOLD: Time = SECOND;
 
 /// Memory comes and goes, so a starved queue must have had room for this much of its limit.
 const ROOM_FOR: Time = SECOND * 3 / 2;
@@ -63,14 +65,17 @@ impl Checker<'_> {
             let is_overdue = |since: Time| now >= since.max(free_since) + SECOND;
             assert!(!channel.unreported_since.is_some_and(is_overdue), "channel {id} grew in silence");
         }
+        let last_stall_at = self.stalls.values().copied().max();
         for chain in &chains {
             let (sink, fed_at) =
                 (&graph.process(chain[0]).name, picture.processes[chain[0] as usize].moved_at);
-            // Of many stalls at once, the leader logs only the first one by one.
-            let is_folded = self.found_stalls.get(&chain[0]).is_some_and(|&at| at >= fed_at)
-                && self.stalls.len() >= MANY_STALLS;
+            let due_at = picture.still_since(chain).max(silent_since) + STALL_LIMIT;
+            // Of many stalls at once, the leader logs only the first one by one. A later event counts the rest.
+            let is_counted = |found_at| now < due_at + FOLD || last_stall_at.is_some_and(|at| at >= found_at);
+            let is_folded = self.stalls.len() >= MANY_STALLS
+                && self.found_stalls.get(&chain[0]).is_some_and(|&at| at >= fed_at && is_counted(at));
             let is_reported = is_folded || self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
-            let is_overdue = now >= picture.still_since(chain).max(silent_since) + STALL_LIMIT;
+            let is_overdue = now >= due_at;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
             let is_shown = has_stall || calm_since > 0;
             assert!(

@@ -33,16 +33,19 @@ def stops_right(site: Site) -> Findings:
 
 
 def tight_job() -> Job:
-    """Each group has a full queue of over half of a worker's memory."""
+    """Each group has tokens so large that a worker cannot hold two groups."""
     job = Job("tight", SOURCE_SECONDS, rate=20, workers=3)
     job.add_paced("clock", "count", 0)
     before = "clock"
     for group in range(job.workers):
-        job.add(f"eager{group}", "count", group, tokens=10**6, size=64 * KIB)
-        job.add(f"join{group}", "zip", group)
-        job.connect(f"{before}->join{group}.0")
-        job.connect(f"eager{group}->join{group}.1", capacity=66 * KIB * KIB)
-        before = f"join{group}"
+        job.add(f"large{group}", "count", group, tokens=2, rate=1 / SOURCE_SECONDS, size=28 * KIB * KIB)
+        job.add(f"digest{group}", "zip", group)
+        job.add(f"aside{group}", "sink", group)
+        job.add(f"change{group}", "add", group, amount=group)
+        job.connect(
+            f"large{group}->digest{group}", f"digest{group}->aside{group}", f"{before}->change{group}"
+        )
+        before = f"change{group}"
     job.add("out", "sink", 0)
     job.connect(f"{before}->out")
     return job
@@ -57,7 +60,7 @@ def a_job_that_needs_every_worker_resumes(kahn: str, hosts: Hosts, folder: Path)
     for index in range(SMALL_JOBS):
         job = Job(f"small{index}", SOURCE_SECONDS, rate=20, workers=3)
         job.add_paced("clock", "count", 0)
-        job.add("change", "add", 1)
+        job.add("change", "add", 1, amount=index)
         job.add("out", "sink", 2)
         job.connect("clock->change", "change->out")
         small.append(replace(tight, job=job))
