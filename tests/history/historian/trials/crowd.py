@@ -1,4 +1,4 @@
-"""A job on 64 workers, since checkpoints, elections and recoveries take other paths from 16, 32 and 64 on."""
+"""A job on 64 workers, which loses one, its leader, a third and all."""
 
 import json
 import signal
@@ -61,10 +61,10 @@ def wide_job_survives_faults(kahn: str, hosts: Hosts, folder: Path) -> Findings:
     workers = {host: site.worker(host, "64MiB") for host in map(hosts.add, range(1, 1 + WORKERS + SPARES))}
 
     def leader() -> list[Server]:
-        answer = subprocess.run(site.line("workers", "--json"), capture_output=True, check=True).stdout
+        answer = subprocess.run(site.line("workers", "--json"), capture_output=True, check=False).stdout
         return [
             workers[each["address"].split(":")[0]]
-            for each in json.loads(answer)["workers"]
+            for each in json.loads(answer or "{}").get("workers", [])
             if each["is_leader"]
         ]
 
@@ -74,19 +74,30 @@ def wide_job_survives_faults(kahn: str, hosts: Hosts, folder: Path) -> Findings:
     def recoveries() -> int:
         return sum(event["event"] == "recovery" for event in site.events())
 
-    def goes_on(limit: float, what: str, recovered: int) -> Findings:
+    def goes_on(limit: float, what: str, recovered: int, idle_leader: Server | None = None) -> Findings:
         start = time.time()
-        yield Evidence(comes_true(lambda: recoveries() > recovered), f"no recovery was logged after {what}")
+        if idle_leader:
+            yield Evidence(comes_true(lambda: set(leader()) - {idle_leader}), f"nobody led after {what}")
+        else:
+            yield Evidence(
+                comes_true(lambda: recoveries() > recovered), f"no recovery was logged after {what}"
+            )
         saved = site.saved_bytes()
         comes_true(lambda: site.saved_bytes() > saved)
         yield at_most(time.time() - start, limit, f"seconds until it saved again after {what}")
+        if idle_leader:
+            yield Evidence(
+                recoveries() == recovered, f"it was rolled back after {what}, which ran none of it"
+            )
 
     yield Evidence(comes_true(site.saved_bytes), "the job saved nothing")
     for fault, choose in (killed, holders), (killed, leader), (paused, holders), (paused, leader):
         time.sleep(2)
-        recovered = recoveries()
-        with fault(choose()):
-            yield from goes_on(REPLACE_SECONDS, f"its {choose.__name__} was {fault.__name__}", recovered)
+        recovered, (victim,) = recoveries(), choose()
+        is_idle = all(address.split(":")[0] != victim.host for address in site.status()["workers"])
+        with fault([victim]):
+            what = f"its {choose.__name__} was {fault.__name__}"
+            yield from goes_on(REPLACE_SECONDS, what, recovered, victim if is_idle else None)
     for count in WORKERS // 3, WORKERS:
         time.sleep(2)
         recovered = recoveries()
