@@ -1,12 +1,14 @@
 //! Spreading calls over equivalent servers, and failing over between them.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::latency::Latency;
@@ -25,6 +27,11 @@ const GREETING_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Bounds the load that second opinions add to gateways that are all merely slow.
 const MOST_GATEWAYS_AT_ONCE: usize = 6;
+
+/// The same for all calls together. A store that is overloaded makes every call late at once, and goes on working
+/// at those that are abandoned. A second opinion keeps its place this long at most, since its server may be dead too.
+const MOST_SECOND_OPINIONS: usize = 6;
+const LONGEST_PLACE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
@@ -67,6 +74,7 @@ pub struct Endpoints<Server> {
     role: Role,
     greeting: Option<Greeting>,
     standing: Mutex<Standing>,
+    second_opinions: Semaphore,
 }
 
 struct Standing {
@@ -84,6 +92,16 @@ impl Standing {
     }
 }
 
+async fn holding<T>(permit: Option<SemaphorePermit<'_>>, answer: impl Future<Output = T>) -> T {
+    let mut answer = pin!(answer);
+    if let Some(_permit) = permit
+        && let Ok(answer) = timeout(LONGEST_PLACE, &mut answer).await
+    {
+        return answer;
+    }
+    answer.await
+}
+
 impl<Server> Endpoints<Server> {
     pub fn new(servers: Vec<Server>, role: Role) -> Self {
         let standing = Standing {
@@ -93,7 +111,8 @@ impl<Server> Endpoints<Server> {
             backoff: SHORTEST_BACKOFF,
             latencies: HashMap::new(),
         };
-        Self { servers, role, greeting: None, standing: Mutex::new(standing) }
+        let second_opinions = Semaphore::new(MOST_SECOND_OPINIONS);
+        Self { servers, role, greeting: None, standing: Mutex::new(standing), second_opinions }
     }
 
     /// A server that may be dead then costs a call a moment, and never the seconds that its own answer may take.
@@ -113,19 +132,25 @@ impl<Server> Endpoints<Server> {
         let server = |position: usize| order[position % order.len()];
         let is_gateway = self.role == Role::Gateway;
         let attempts = order.len() + usize::from(is_gateway);
-        let (mut asked, mut overdue) = (0, false);
+        let (mut asked, mut overdue, mut may_ask, mut permit) = (0, false, true, None);
         let mut running = FuturesUnordered::new();
         loop {
-            if (asked < attempts || overdue) && (!is_gateway || running.len() < MOST_GATEWAYS_AT_ONCE) {
+            if std::mem::take(&mut may_ask) {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
-                let asked_at = Instant::now();
-                running.push(async move { (position, asked_at, answer.await) });
+                let (asked_at, permit) = (Instant::now(), permit.take());
+                running.push(async move { (position, asked_at, holding(permit, answer).await) });
                 (asked, overdue) = (asked + 1, false);
             }
+            let wants_second_opinion = overdue && running.len() < MOST_GATEWAYS_AT_ONCE;
             let (position, asked_at, answer) = tokio::select! { biased;
                 Some(answered) = running.next() => answered,
                 () = sleep_until(deadline) => break,
-                () = sleep(delay) => {
+                Ok(granted) = self.second_opinions.acquire(), if wants_second_opinion => {
+                    (may_ask, permit) = (true, Some(granted));
+                    continue;
+                }
+                () = sleep(delay), if !wants_second_opinion => {
+                    may_ask = !is_gateway;
                     (overdue, delay) = (true, if is_gateway && asked % 2 == 0 { 2 * delay } else { delay });
                     continue;
                 }
@@ -133,6 +158,7 @@ impl<Server> Endpoints<Server> {
             match answer {
                 Err(error) if error.is_unavailable() && (asked < attempts || !running.is_empty()) => {
                     tracing::debug!(%error, "trying another server");
+                    may_ask = asked < attempts || overdue;
                 }
                 Err(error) if error.is_transient() => {
                     drop(running);

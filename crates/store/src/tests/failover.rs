@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::relay::Behaviour;
@@ -129,6 +130,17 @@ async fn a_store_that_is_slow_throughout_soon_gets_each_call_once() {
         timed_call(&servers, &[20]).await;
         assert_eq!(timed_call(&servers, &[slow]).await.0, 6);
         assert_eq!(timed_call(&servers, &[slow]).await.0, attempts_then);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_are_late_together_add_little_load_and_still_pass_a_dead_server() {
+    for (delays, most_attempts, most_ms) in [([4000, 4000], 106, 4000), ([60_000, 20], 200, 600)] {
+        let servers = Endpoints::new(vec![(); 4], Role::Gateway);
+        timed_call(&servers, &[20]).await;
+        let calls = join_all((0..100).map(|_| timed_call(&servers, &delays))).await;
+        assert!(calls.iter().map(|call| call.0).sum::<usize>() <= most_attempts, "{calls:?}");
+        assert!(calls.iter().all(|call| call.1 <= most_ms), "{calls:?}");
     }
 }
 
