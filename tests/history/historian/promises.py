@@ -260,6 +260,9 @@ def is_excused(history: History, exited: Entry) -> bool:
     # The check itself kills with signal 9.
     if code in (0, -9) or (command, code) == ("wait", 3):
         return True
+    # It asks for the workers until they are up, when there may be no store yet.
+    if command == "workers" and exited["time"] < history.origin:
+        return True
     if code != 1 or command in ("wait", "follow"):
         return False
     recent = exited["time"] - limits.RESUME_SECONDS, exited["time"]
