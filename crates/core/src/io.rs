@@ -135,20 +135,24 @@ pub enum Reply {
 impl Reply {
     /// Cuts a live source's bytes into tokens. The driver does this, so that the node's thread copies nothing.
     pub fn fed(pieces: &[Bytes], token_bytes: u64, is_last: bool) -> Self {
-        let (size, mut batch, mut straddling) = (token_bytes as usize, Batch::default(), Vec::new());
+        let (size, mut batch) = (token_bytes as usize, Batch::default());
+        let (mut straddling, mut lacking) = (Vec::new(), 0);
         for piece in pieces {
-            let (end, rest) = piece.split_at(((size - straddling.len()) % size).min(piece.len()));
-            straddling.extend_from_slice(end);
-            if straddling.len() == size {
-                batch.push_bytes(&straddling);
-                straddling.clear();
+            let (end, rest) = piece.split_at(lacking.min(piece.len()));
+            straddling.extend((lacking > 0).then_some(end));
+            lacking -= end.len();
+            if lacking == 0 && !straddling.is_empty() {
+                batch.push_pieces(&std::mem::take(&mut straddling));
             }
             let mut tokens = rest.chunks_exact(size);
             tokens.by_ref().for_each(|token| batch.push_bytes(token));
-            straddling.extend_from_slice(tokens.remainder());
+            if !tokens.remainder().is_empty() {
+                straddling.push(tokens.remainder());
+                lacking = size - tokens.remainder().len();
+            }
         }
         if is_last && !straddling.is_empty() {
-            batch.push_bytes(&straddling);
+            batch.push_pieces(&std::mem::take(&mut straddling));
         }
         Self::Fed(batch, is_last)
     }
@@ -334,5 +338,20 @@ impl<P> Requests<P> {
             .values()
             .filter(|open| open.is_wanted)
             .map(|open| (&open.purpose, open.since, open.error.as_deref()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_do_not_depend_on_the_pieces_that_they_come_in() {
+        let stream = Vec::from_iter((0..50_000).map(|at| (at % 251) as u8));
+        for (piece, token) in [(7, 8), (100, 8), (3_000, 20_000), (20_000, 20_000), (30_000, 9_000)] {
+            let pieces = Vec::from_iter(stream.chunks(piece).map(Bytes::copy_from_slice));
+            let Reply::Fed(batch, _) = Reply::fed(&pieces, token as u64, true) else { unreachable!() };
+            assert!(batch.tokens().eq(stream.chunks(token)), "{piece}, {token}");
+        }
     }
 }

@@ -5,7 +5,7 @@
 //! ```
 //! let directory = tempfile::tempdir()?;
 //! let disk = kahn_disk::Disk::open(directory.path(), "cluster", None, |_, _| {})?;
-//! let places = disk.append(&[(b"label".to_vec(), "bytes".into())])?;
+//! let places = disk.append(&[kahn_disk::Entry { label: b"label".into(), bytes: "bytes".into(), checksum: None }])?;
 //! assert_eq!(disk.read(places[0])?, "bytes");
 //! # anyhow::Ok(())
 //! ```
@@ -36,6 +36,16 @@ const SEGMENTS_PER_DISK: u64 = 32;
 const SEGMENT_BYTES: (u64, u64) = (1 << 20, 256 << 20);
 const WRITE_BYTES: usize = 2 << 20;
 const EXTENSION: &str = "segment";
+
+/// What is appended.
+pub struct Entry {
+    /// What it is found by, after a restart.
+    pub label: Vec<u8>,
+    /// Long ones that start on a page of memory go to the disk without being copied.
+    pub bytes: Bytes,
+    /// Their CRC-32, if the caller has it already.
+    pub checksum: Option<u32>,
+}
 
 /// Where an entry's bytes are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,7 +123,7 @@ impl Disk {
 
     /// Appends labels with their bytes, and returns once they are durable. After an error, or a crash meanwhile,
     /// any of them may be found later, but none is found damaged.
-    pub fn append(&self, entries: &[(Vec<u8>, Bytes)]) -> Result<Vec<Place>> {
+    pub fn append(&self, entries: &[Entry]) -> Result<Vec<Place>> {
         let files = &mut *self.files.lock().expect("no holder panics");
         let longest = (self.size / SEGMENTS_PER_DISK).clamp(SEGMENT_BYTES.0, SEGMENT_BYTES.1);
         let (number, file, start) = match files.open.take().filter(|(.., end)| *end < longest) {

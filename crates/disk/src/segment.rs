@@ -1,6 +1,7 @@
 //! A segment file: batches, each of which starts on a page and is synced before the next is written.
 //!
-//! A batch is a header and then its entries' bytes. All numbers are little-endian `u32`.
+//! A batch is a header and then its entries' bytes, of which those of 64 KiB or more start on a page.
+//! All numbers are little-endian `u32`.
 //!
 //! | part | holds |
 //! | --- | --- |
@@ -13,14 +14,15 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use rustix::fs::{Advice, fadvise};
 
-use crate::Place;
 use crate::direct::{self, Buffer, PAGE};
+use crate::{Entry, Place};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"kahn");
 const HEADER_BYTES: usize = 12;
+const ALIGNED_BYTES: u32 = 64 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
@@ -52,26 +54,26 @@ impl Segment {
         &self,
         file: &File,
         start: u64,
-        entries: &[(Vec<u8>, Bytes)],
+        entries: &[Entry],
         buffer: &mut Buffer,
     ) -> Result<(Vec<Place>, u64)> {
         let mut list = Vec::new();
-        for (label, bytes) in entries {
+        for Entry { label, bytes, checksum } in entries {
             list.put_slice(
-                [label.len() as u32, bytes.len() as u32, crc32fast::hash(bytes)]
+                [label.len() as u32, bytes.len() as u32, checksum.unwrap_or_else(|| crc32fast::hash(bytes))]
                     .map(u32::to_le_bytes)
                     .as_flattened(),
             );
             list.put_slice(label);
         }
         let header = [MAGIC, list.len() as u32, self.checksum(start, &list)].map(u32::to_le_bytes);
-        let places =
-            self.parse(start, &list).context("the batch is too long")?.into_iter().map(|it| it.place);
-        let parts =
-            [header.as_flattened(), &list].into_iter().chain(entries.iter().map(|(_, bytes)| &bytes[..]));
-        let end = buffer.write(file, start, parts)?;
+        let listed = self.parse(start, &list).context("the batch is too long")?;
+        let places = Vec::from_iter(listed.into_iter().map(|it| it.place));
+        let heading = [(start, header.as_flattened()), (start + HEADER_BYTES as u64, &list)];
+        let bodies = places.iter().zip(entries).map(|(place, entry)| (place.offset.into(), &entry.bytes[..]));
+        let end = buffer.write(file, start, heading.into_iter().chain(bodies))?;
         file.sync_data()?;
-        Ok((places.collect(), end))
+        Ok((places, end))
     }
 
     fn parse(&self, start: u64, mut list: &[u8]) -> Option<Vec<Listed>> {
@@ -79,6 +81,9 @@ impl Segment {
             (u32::try_from(start + (HEADER_BYTES + list.len()) as u64).ok()?, Vec::new());
         while !list.is_empty() {
             let [label, length, checksum] = [(); 3].map(|()| list.try_get_u32_le().ok());
+            if length? >= ALIGNED_BYTES {
+                offset = offset.checked_next_multiple_of(PAGE as u32)?;
+            }
             let (label, place) =
                 (list.split_off(..label? as usize)?, Place { segment: self.number, offset, length: length? });
             entries.push(Listed { label: label.into(), place, checksum: checksum? });

@@ -9,14 +9,19 @@ fn open(path: &Path) -> (Disk, Vec<(u8, Place)>) {
     (disk, found)
 }
 
-fn entry(label: u8) -> (Vec<u8>, Bytes) {
+/// Every other one starts on a page of memory.
+fn entry(label: u8) -> Entry {
     let length = [0, 1, 4084, 5000, 2_500_000][usize::from(label) % 5];
-    (vec![label], (0..length).map(|at| (at % 251) as u8 ^ label).collect())
+    let mut bytes = Vec::with_capacity(length + 2 * direct::PAGE);
+    let start = (bytes.as_ptr() as usize).wrapping_neg() % direct::PAGE + usize::from(label % 2);
+    bytes.resize(start, 0);
+    bytes.extend((0..length).map(|at| (at % 251) as u8 ^ label));
+    Entry { label: vec![label], bytes: Bytes::from(bytes).slice(start..), checksum: None }
 }
 
 fn labels(path: &Path) -> Vec<u8> {
     let (disk, found) = open(path);
-    found.iter().for_each(|&(label, place)| assert!(disk.read(place).unwrap() == entry(label).1));
+    found.iter().for_each(|&(label, place)| assert!(disk.read(place).unwrap() == entry(label).bytes));
     found.into_iter().map(|(label, _)| label).collect()
 }
 

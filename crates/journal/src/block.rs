@@ -34,7 +34,7 @@ impl Rate {
 pub struct Digest {
     /// The block's bytes, gaps included.
     pub length: u32,
-    /// Of the samples and the gaps.
+    /// The CRC-32 of the samples, and then of the gaps' edges.
     pub checksum: u32,
     /// In order.
     pub gaps: Box<[Range<u32>]>,

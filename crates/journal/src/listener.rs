@@ -3,8 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use crate::assembler::{Assembler, Dropped, Held, Moment, Rate};
 use crate::{Block, Content, Station};
+
+/// A block that starts on a page of memory goes to the disk without being copied.
+const PAGE: usize = 4096;
 
 /// What a listener has heard of a station since its last draft.
 #[derive(Debug)]
@@ -64,14 +69,15 @@ fn cut(held: &mut Held, positions: std::ops::Range<u64>, overdue: u64) -> Option
     if !held.is_ready(positions.clone()) {
         return None;
     }
-    let (mut samples, mut gaps) =
-        (Vec::with_capacity((positions.end - positions.start) as usize), Vec::new());
+    let mut samples = Vec::<u8>::with_capacity((positions.end - positions.start) as usize + PAGE);
+    let (skipped, mut gaps) = (samples.as_ptr().addr().wrapping_neg() % PAGE, Vec::new());
+    samples.resize(skipped, 0);
     for run in held.runs(positions.clone(), u64::MAX) {
         let [start, end] =
             [run.positions.start, run.positions.end].map(|edge| (edge - positions.start) as u32);
         gaps.extend(run.samples.is_empty().then_some(start..end));
         run.samples.iter().for_each(|frame| samples.extend_from_slice(frame));
-        samples.resize(end as usize, 0);
+        samples.resize(skipped + end as usize, 0);
     }
-    Some(Content::new(samples.into(), gaps.into()))
+    Some(Content::new(Bytes::from(samples).slice(skipped..), gaps.into()))
 }

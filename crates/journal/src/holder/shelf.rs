@@ -24,6 +24,16 @@ pub struct Label {
     pub(crate) entry: Entry,
 }
 
+impl Label {
+    /// The CRC-32 of the entry's bytes, if the label tells it.
+    pub fn checksum(&self) -> Option<u32> {
+        match &self.entry {
+            Entry::Version(digest) if digest.gaps.is_empty() => Some(digest.checksum),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
     /// The entry's bytes are this version of the block.

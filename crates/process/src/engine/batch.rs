@@ -99,6 +99,18 @@ impl Batch {
         }
     }
 
+    /// Adds one token at the end, which is a copy of these pieces.
+    pub fn push_pieces(&mut self, pieces: &[&[u8]]) {
+        match pieces.iter().map(|piece| piece.len()).sum() {
+            ..PACK_BELOW => self.push_bytes(&pieces.concat()),
+            len => {
+                let mut filling = crate::Filling::new(len);
+                pieces.iter().for_each(|piece| bytes::BufMut::put_slice(&mut filling, piece));
+                self.push(Run::Whole(&filling.finish()));
+            }
+        }
+    }
+
     /// How many tokens it holds.
     pub fn len(&self) -> u64 {
         self.shapes.iter().map(|&(_, count)| u64::from(count)).sum()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use kahn_disk::Disk;
+use kahn_disk::{Disk, Entry};
 use kahn_journal::{Block, Cluster, Epoch, Label, Notice, Place, Reply, Request, Station, World};
 use tokio::task::spawn_blocking;
 
@@ -66,8 +66,12 @@ impl World for Machine {
     }
 
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
-        let entries: Vec<_> =
-            entries.into_iter().map(|(label, bytes)| (encode(&label).into(), bytes)).collect();
+        let entry = |(label, bytes): (Label, _)| Entry {
+            checksum: label.checksum(),
+            label: encode(&label).into(),
+            bytes,
+        };
+        let entries = Vec::from_iter(entries.into_iter().map(entry));
         Ok(self.on_disk(move |disk| disk.append(&entries)).await?.into_iter().map(from_disk).collect())
     }
 
