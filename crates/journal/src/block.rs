@@ -59,11 +59,6 @@ impl Content {
     pub(crate) fn new(samples: Bytes, gaps: Box<[Range<u32>]>) -> Self {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&samples);
-        Self::hashed(samples, hasher, gaps)
-    }
-
-    /// `hasher` has had the samples.
-    pub(crate) fn hashed(samples: Bytes, mut hasher: crc32fast::Hasher, gaps: Box<[Range<u32>]>) -> Self {
         gaps.iter().flat_map(|gap| [gap.start, gap.end]).for_each(|edge| hasher.update(&edge.to_le_bytes()));
         Self { digest: Digest { length: samples.len() as u32, checksum: hasher.finalize(), gaps }, samples }
     }

@@ -39,23 +39,12 @@ pub struct Held {
     last_end: u64,
     journalled: Option<u64>,
     settled: u64,
-    evictions: u64,
 }
 
 impl Held {
     pub(super) fn new(capacity: u64, jitter: u64) -> Self {
         let (frames, senders) = Default::default();
-        Self {
-            frames,
-            senders,
-            bytes: 0,
-            capacity,
-            jitter,
-            last_end: 0,
-            journalled: None,
-            settled: 0,
-            evictions: 0,
-        }
+        Self { frames, senders, bytes: 0, capacity, jitter, last_end: 0, journalled: None, settled: 0 }
     }
 
     /// Keeps a frame, unless it is a repeat or another has a better claim to its time.
@@ -79,7 +68,6 @@ impl Held {
             let rival = old.sender.filter(|&other| other != sender);
             if let Some(other) = rival.filter(|_| old.skew.abs_diff(skew) <= 10 * self.jitter) {
                 let (kept, dropped) = self.senders.choose(other, sender);
-                self.evictions += 1;
                 self.frames.retain(|_, frame| frame.sender != Some(dropped));
                 self.bytes = self.frames.values().map(|frame| cost(&frame.samples)).sum();
                 outcome = Err(Dropped::SecondSender { station, kept, dropped });
@@ -93,7 +81,6 @@ impl Held {
             if position < self.closed() || rank(old) <= rank(&new) {
                 return outcome;
             }
-            self.evictions += 1;
             self.bytes -= self.frames.remove(&position).map_or(0, |old| cost(&old.samples));
         }
         if self.keep(positions.start, new) { outcome } else { Err(Dropped::Full(station)) }
@@ -112,16 +99,10 @@ impl Held {
         self.bytes += cost(&frame.samples);
         self.frames.insert(position, frame);
         let fits = self.bytes <= self.capacity;
-        self.evictions += u64::from(!fits);
         while self.bytes > self.capacity {
             self.bytes -= self.frames.pop_last().map_or(0, |(_, frame)| cost(&frame.samples));
         }
         fits
-    }
-
-    /// Rises whenever a frame goes before it is released.
-    pub(crate) fn evictions(&self) -> u64 {
-        self.evictions
     }
 
     /// The position up to which the journal is known to reach, once that is known.
