@@ -36,6 +36,8 @@ Each seed has 3 to 6 machines and two antennas with 2 or 3 listeners. Frames are
 restart machines, cut power with torn writes, cut links, slow disks, and destroy two machines or give them old disks, some of it just after a seal, a fence or an append. A fifth of the
 seeds have disks that fill, and a fifth harm any number of machines. A job checks that no block changes, that kept blocks can be read again and regain three copies, that no drafted frame is a gap, and that reading goes on.
 
+An early form passed 2,000 seeds. With the faults and checks that were added since, 200 have been run, and pass.
+
 Of the model's 25 planted bugs, 21 apply, as 20 switches. Each is caught within 150 seeds, by a seed that passes without it:
 
 | what the job sees | bugs |
