@@ -25,6 +25,9 @@ ZENITH = "ra = 280.4606, dec = 0"
 FRAME = 1024
 """Bursts are drawn as spectra of this many samples, so four times as fine as a channel and as a beam's value."""
 
+READ_SINKS = "manifest,candidates,verdicts,gains,gain_quality,weights_0,beam_0,visibilities_*"
+"""The dumps are most of what is saved, and `verdicts` tells what they hold."""
+
 Voltages = NDArray[np.complex64]
 
 
@@ -162,11 +165,9 @@ def observe(
     )
     for words in (
         f"observe --array array.toml --workers 1 --threads 2 {flags}",
-        "export observation out --no-sync",
+        f"export observation out --sink {READ_SINKS} --no-sync",
     ):
         subprocess.run([kahn, *words.split(), "--store", "store"], cwd=folder, check=True, timeout=300)
-    for path in [*folder.glob("out/dump_*")]:
-        path.unlink()
     shutil.rmtree(folder / "in")
     shutil.rmtree(folder / "store")
     return Night(folder / "out")
