@@ -90,14 +90,39 @@ mod tests {
         [&length.to_le_bytes()[..], &body].concat()
     }
 
+    /// Sums up values of a type that are made from fixed bytes. They show the name, order and type of its fields.
+    fn shape<T: DeserializeOwned + std::fmt::Debug>() -> u32 {
+        let (mut random, mut sum, mut bytes) =
+            (fastrand::Rng::with_seed(1), crc32fast::Hasher::new(), [0; 400]);
+        for _ in 0..100_000 {
+            let variants = random.u8(2..40);
+            bytes.fill_with(|| if random.u8(..12) == 0 { random.u8(..variants) } else { random.u8(..2) });
+            bytes[..random.usize(..5)].fill_with(|| random.u8(..variants));
+            if let Ok((value, _)) = postcard::take_from_bytes::<T>(&bytes) {
+                sum.update(format!("{value:?}").as_bytes());
+            }
+        }
+        sum.finalize()
+    }
+
+    #[test]
+    fn the_messages_are_those_of_this_protocol() {
+        assert_eq!(
+            (PROTOCOL, shape::<Control>(), shape::<Message>()),
+            (6, 4176874676, 3452380245),
+            "a message has changed: raise PROTOCOL if this one has been released, and note the new sums"
+        );
+        assert_eq!(Control::Committed(7, 9).encode(), &b"\x81\xa9Committed\x92\x07\x09"[..]);
+    }
+
     #[tokio::test]
     async fn garbage_never_panics_or_takes_the_memory_that_it_claims() {
-        let (mut random, mut taken) = (fastrand::Rng::with_seed(1), [0; 3]);
+        let (mut random, mut taken) = (fastrand::Rng::with_seed(1), [0; 2]);
         for _ in 0..100_000 {
             let frame = garbage(&mut random);
             taken[0] += usize::from(read::<(u32, Greeting)>(&mut &frame[..]).await.is_ok());
-            taken[1] += usize::from(read::<Control>(&mut &frame[..]).await.is_ok());
-            taken[2] += usize::from(read::<(RunId, u32, Message)>(&mut &frame[..]).await.is_ok());
+            _ = Control::decode(&frame[4..]);
+            taken[1] += usize::from(read::<(RunId, u32, Message)>(&mut &frame[..]).await.is_ok());
         }
         assert!(taken.iter().all(|taken| (1000..99_000).contains(taken)), "{taken:?}");
     }
