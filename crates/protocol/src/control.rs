@@ -45,7 +45,7 @@ pub enum Control {
     /// To a worker or client: the node that it reached, with this id, does not lead.
     NotLeader(WorkerId),
     /// To a worker: build and restore its part of a run.
-    Prepare(Box<WorkerPlan>),
+    Prepare(#[serde(with = "packed")] Box<WorkerPlan>),
     /// To a worker: something for all its shards of a run.
     Direct(RunId, Directive),
     /// To a worker: what follows from a run's news, up to this number, is in the log.
@@ -73,6 +73,23 @@ impl Control {
     /// Reads what [`Control::encode`] wrote. Fields that this build doesn't know are skipped.
     pub fn decode(bytes: &[u8]) -> Result<Self, rmp_serde::decode::Error> {
         rmp_serde::from_slice(bytes)
+    }
+}
+
+/// A value as postcard within a message. With its fields' names, a plan would take most of a restart to send.
+mod packed {
+    use bytes::Bytes;
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&postcard::to_stdvec(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        postcard::from_bytes(&Bytes::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }
 
