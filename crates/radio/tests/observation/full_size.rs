@@ -122,3 +122,18 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
         }
     }
 }
+
+/// Otherwise a thread cannot write a dump queue again by itself, and every light checkpoint waits for a verdict.
+#[test]
+fn each_gate_shares_a_thread_with_its_antenna() {
+    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
+    for (workers, crossing) in [(32, 1e-9), (400, 8e-9), (950, 8e-9)] {
+        let host = |n: usize| Host { crossing, ..Host::new(1, 2 << 30, 0.6 + (n * 7 % 10) as f64 / 20.0) };
+        let hosts: Vec<_> = (0..workers).map(host).collect();
+        let seats = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
+        let seat = |stage: &str, n: usize| seats[graph.find(&format!("{stage}_{n}")).unwrap() as usize];
+        let is_apart =
+            |&n: &usize| ["raw_fork", "gate"].iter().any(|stage| seat(stage, n) != seat("antenna", n));
+        assert_eq!((0..1200).filter(is_apart).count(), 0, "on {workers} workers");
+    }
+}

@@ -1,0 +1,101 @@
+# Light checkpoints and older snapshots
+
+## Problem
+
+On 400 machines at real time, one `kill -9` put the night 16 s behind. The restart took 3 s, and the rest was replay. A durable
+checkpoint waits for the end of an integration, when the correlators' 1.5 GB of sums are empty, and then up to 6 s for the dump queues
+to drain. Taking them at once instead wrote 28 GB in a short run ([checkpoints.md](checkpoints.md)), and the store is already what is slow.
+
+## Choices
+
+**Two checkpoints at once, from one type.** One series of checkpoints, some of them also put in the store, would be simpler. But
+one that is taken in mid-integration has the 1.5 GB of sums, and nobody knows beforehand when the boundary comes. So a shard has two
+instances of the same state machine. They share markers, pieces and the restore, and differ in what they wait for and who pays for the bytes.
+
+**A light checkpoint is committed to the log.** The leader could just remember it. But a new leader must find it, and a stop must know
+how far the sources had come, or it may end them before tokens that a restored state has already used. So it takes the same survey and
+one append, with only its number and the live sources' offsets. Who holds which part is not in the log: workers say so, and say it again to each leader.
+A dropped part then needs no agreement.
+
+**Unsaved output is in the part.** Otherwise a checkpoint is usable only once the slowest put before it has ended, and some server of
+the store is always slow. Long tokens are shared with the upload, so keeping them costs an entry in the budget and no copy.
+
+**Copies go in pairs.** If ten of 400 workers die, a ring loses some part with its copy about 10 × 9 / 399 = one time in five, and pairs
+half as often. Groups of three would make it 0.15%, and double the bytes, which are the whole cost. Putting all copies on four spares
+gains nothing, as one of those is among the ten just as often. These are sums, not trials.
+
+**Copies use control links.** They outlive runs, as parts must, and the simulator already breaks them. That costs a few more copies
+in memory than the tokens' connections, against about 20 ns a byte for the network on one-core machines.
+
+**Older snapshots are chosen in two passes.** A fork's older snapshot is useless unless its source has one at or before the fork's
+position, because the tokens between the two are gone. A pass down the graph finds how far back each process can go, and a pass
+up takes the latest snapshots that still leave out each backlog. Processes are saved at the same instant, with no markers, so a token
+in flight makes the source go back one snapshot more.
+
+**A durable checkpoint rewinds late.** If it chose older snapshots when it began, everything downstream would be saved at once, and
+the correlators up to 10 s later, which lengthens the replay. So it chooses when the first source says that it is cheap to save.
+
+**Live input.** A light checkpoint's source may be rewound past the point up to which a durable one frees the journal. The durable one
+therefore frees only up to the light one's offsets, and the log drops any light checkpoint that would still need freed input.
+
+## What went wrong
+
+**A job that was behind copied all its queues.** At first the unread input that a process may save simply doubled every 125 ms. While
+60 antennas on 16 workers were catching up, parts were 9 to 26 MB, where they are otherwise 1 MB. At full size that would be the
+corner turn's whole window, 6 GB, just when there is least to spare. Now a thread saves only 1 MiB a second from queues that flow. The price is
+that a checkpoint takes as long as the tokens take through the queues: 2 to 6 s in a run that was 2 s behind.
+
+**The first dump queues had no history.** Snapshots were kept only once a backlog was seen, which is too late for that backlog. The first two
+checkpoints took 1.6 and 2.8 s, and saved up to 14 MB a worker. Now a run starts with a snapshot of everything that can be rewound.
+
+**Moves became too cheap.** With a 1.5 s replay as its price, the balancer moved a job twice in 3 s, the second time on the load of the
+replay itself. A light checkpoint now carries a move only if the balancer had already asked for one.
+
+## Planted bugs
+
+Each was planted alone, and seeds were run from 0 until one failed. Without them, seeds 0 to 29,999 passed.
+
+| bug | seed | how it showed |
+| --- | --- | --- |
+| a light checkpoint skips a queue's first token | 3 | a checkpoint lacks tokens |
+| a rewound reader's writer is not rewound | 20 | the same |
+| a bit of a restored piece is flipped | 21 | the state cannot be restored |
+| unsaved output is left out | 54 | a later checkpoint is ahead of its sink |
+| a light checkpoint is kept whatever the durable one has freed | 209 | the journal is trimmed |
+| a rewound live source reports its present offset | 1,101 | the same |
+| a durable checkpoint rewinds past the one before | 1,911 | a queue's assertion, at the restore |
+| a light checkpoint is committed with no survey | 3,467 | a sink has saved what comes after a stop |
+
+## Measurements
+
+All are single runs of `bench/observation.py --pace 1 --spares 1 --no-balancing`, in the dev profile, on 32 Zen 5 cores that other work
+kept at a load of 110 to 190. Runs at higher loads fell behind with no fault, and are left out. So these show the mechanism, and say little
+about the limits. Runs of one array all saved the same bytes. "Behind" is the worst lag of a saved beam after the fault, and
+"caught up" is when it was back to its usual lag, about 0.2 s.
+
+| antennas, workers | fault | checkpoints | behind, s | caught up after, s |
+| --- | --- | --- | --- | --- |
+| 14, 7 | kill at block 185 | durable only, no older snapshots | 4.45 | 6.0 |
+| 14, 7 | the same | light | 0.36 | 0.4 |
+| 14, 7 | the leader killed, during a long verdict | light | 3.68 | 5.1 |
+| 14, 7 | a worker frozen | light | 3.67 | 4.3 |
+| 30, 16 | kill at block 110 | durable only, no older snapshots | 6.93 | 8.7 |
+| 30, 16 | the same | light, each taking 2.6 s | 4.84 | 6.5 |
+
+- The two rows for 30 antennas ran side by side at raised priority, as did a pair with no fault. That pair used 13.7% of 16 cores with light
+  checkpoints and 13.4% without. Its parts were 2.5 MB, every 2.6 s.
+- With 14 antennas a light checkpoint took a median of 90 to 126 ms, and its largest part was under 2 MB.
+- `bench/skewed_recovery.py --workers 7 --rate 30000 --seconds 16` was at most 0.42 s behind after a kill. On 16 workers, at loads of 300
+  or more, it fell 7 to 8 s behind and had not caught up by its end.
+- What older snapshots gain by themselves was not isolated. The nearest figure is the 2.6 s above, against 0.1 s: that is the wait for
+  a verdict, which is what a dump queue costs when it cannot be rewound. The likely cause is placement. With 30 antennas on 16 workers of unequal
+  speeds, it parts 5 forks from both their antennas and their gates. At full size it parted none, on 32 to 950 workers, and a test now checks that.
+- Parts of 6 MB, separate machines, live input and the cost to an unpaced run were not measured. An unpaced run takes no light
+  checkpoints, and only saves its rewindable processes twice a second.
+
+## Not done
+
+- A rewound writer's replay is not compared by checksum, since its readers had passed the snapshot before they could know to sum.
+- Placement doesn't know that parting a source from its backlog has a price.
+- A durable checkpoint is still taken four times a second for a small job, which makes its light ones mostly redundant.
+- Replaying only what was lost was not built. It is worth trying only if catching up is what misses a target on separate machines.
