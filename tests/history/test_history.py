@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -28,9 +29,13 @@ NEED_LOOP_DEVICES = {
     "released_samples_survive_any_two",
     "disks_outlast_an_old_log",
 }
+# These keep the machine or its disk busy. The others mostly wait for the clock, so a few of them run at once.
+ALONE = {"four_minio_on_disks", "wide_deadlocks_end_in_time", "wide_job_survives_faults"}
+CORES_EACH, MOST_AT_ONCE = 2, 4
 
 
-def check(name, command, folder, *arguments):
+def check(name, folder):
+    """Returns what check.py said, and its exit code."""
     probe = subprocess.run([*ISOLATE, "true"], check=False, capture_output=True, text=True)
     if probe.returncode:
         pytest.skip(f"namespaces can't be made here: {probe.stderr}")
@@ -42,16 +47,29 @@ def check(name, command, folder, *arguments):
         "KAHN": os.environ.get("KAHN", HERE / "../../target/release/kahn"),
         "PATH": f"{os.environ['PATH']}:{SERVICES.resolve()}/programs/bin",
     }
-    line = [sys.executable, HERE / "check.py", command, folder, *arguments]
-    result = subprocess.run(line, env=environment, check=False, timeout=300)
-    assert result.returncode == 0, f"see the verdicts above, and the record in {folder}"
+    words = ["trial", folder, name]
+    if name in RUNS:
+        words = ["local", folder, *RUNS[name].split(), "--seconds", "40", "--rate", "200", "--workers", "4"]
+    line = [sys.executable, HERE / "check.py", *words]
+    return subprocess.run(line, env=environment, check=False, timeout=300, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("name", RUNS)
-def test_promises_hold_under_faults(name, tmp_path):
-    check(name, "local", tmp_path, *RUNS[name].split(), "--seconds", "40", "--rate", "200", "--workers", "4")
+@pytest.fixture(scope="module")
+def checked(request, tmp_path_factory):
+    """The outcome of each check that was chosen, by name."""
+    names = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
+    at_once = min(max(len(os.sched_getaffinity(0)) // CORES_EACH, 1), MOST_AT_ONCE)
+    outcomes = {}
+    for alone in False, True:
+        with ThreadPoolExecutor(1 if alone else at_once) as pool:
+            for name in names:
+                if (name in ALONE) == alone:
+                    outcomes[name] = pool.submit(check, name, tmp_path_factory.mktemp(name))
+    return outcomes
 
 
-@pytest.mark.parametrize("name", TRIALS)
-def test_trial(name, tmp_path):
-    check(name, "trial", tmp_path, name)
+@pytest.mark.parametrize("name", [*RUNS, *TRIALS])
+def test_promises_hold(name, checked):
+    done = checked[name].result()
+    print(done.stdout, done.stderr)
+    assert done.returncode == 0, f"see the verdicts, and the record in {done.args[3]}"

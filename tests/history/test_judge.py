@@ -100,6 +100,7 @@ BAD = {
     "feed exits 1 long after a blip": (COMMANDS, [BLIP, exited("feed", 1, 45)]),
     "feed gives up in a blip": (COMMANDS, [BLIP, exited("feed", 1, 11)]),
     "status fails for one etcd member": (COMMANDS, [fault("kill_etcd", ETCD, 3), exited("status", 1, 11)]),
+    "a worker gives up in a blip": (COMMANDS, [BLIP, exited("worker", 1, 11)]),
     "why panics": (COMMANDS, [KILL, exited("why", 101, 13)]),
     "a thread of why panics": (COMMANDS, [KILL, exited("why", 1, 13, "thread 'x' panicked at")]),
     "workers fails with no fault": (COMMANDS, [exited("workers", 1, 13)]),

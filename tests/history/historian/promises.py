@@ -263,7 +263,7 @@ def is_excused(history: History, exited: Entry) -> bool:
     # It asks for the workers until they are up, when there may be no store yet.
     if command == "workers" and exited["time"] < history.origin:
         return True
-    if code != 1 or command in ("wait", "follow"):
+    if code != 1 or command in ("wait", "follow", "worker"):
         return False
     recent = exited["time"] - limits.RESUME_SECONDS, exited["time"]
     faults = [fault for fault in history.faults if overlap(span_of(fault), recent) > 0]

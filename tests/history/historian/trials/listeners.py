@@ -11,7 +11,8 @@ from dataclasses import replace
 from pathlib import Path
 from random import Random
 
-from ..cluster import WORKER_PORT, Server, await_true
+from .. import memory
+from ..cluster import WORKER_MEMORY, WORKER_PORT, Server, await_true
 from ..disk import Disk
 from ..evidence import Evidence, Findings, at_most
 from ..hosts import CLIENT, Hosts
@@ -72,7 +73,7 @@ class Array:
         self.sent: list[list[bytes]] = [[] for _ in range(STATIONS)]
 
     def worker(self, site: Site, host: str) -> Server:
-        flags = f"--listen {host}:{WORKER_PORT} --threads 1 --memory 256MiB --disk-size 256MiB"
+        flags = f"--listen {host}:{WORKER_PORT} --threads 1 --memory {WORKER_MEMORY} --disk-size 256MiB"
         return site.serve(host, "worker", *flags.split(), "--disk", str(site.folder / host / "kahn"))
 
     def send(self, lossy: range = range(0)) -> None:
@@ -166,7 +167,10 @@ def listeners_lose_no_sky(kahn: str, hosts: Hosts, folder: Path) -> Findings:
         third.start()
         sending.result()
     yield from array.judge(may_be_lost=range(0))
-    yield Evidence(all(worker.process.poll() is None for worker in array.workers), "a worker exited")
+    peaks = [memory.peak_of(worker.process) for worker in array.workers]
+    yield Evidence(
+        all(0 < peak <= WORKER_MEMORY for peak in peaks), f"a worker exited, or passed its cap: {peaks}"
+    )
 
 
 def lose_all_but(array: Array, survivor: int) -> list[Evidence]:

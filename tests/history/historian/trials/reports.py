@@ -76,7 +76,7 @@ def output_is_prompt_or_explained(kahn: str, hosts: Hosts, folder: Path) -> Find
     for number in 1, 2:
         site.worker(hosts.add(number))
     yield site.reaches("running")
-    feeder = Feeder(site)
+    feeder, start = Feeder(site), time.time()
     for token in range(1, tokens + 1):
         time.sleep(dice.random())
         feeder.send(64 * token)
@@ -91,6 +91,9 @@ def output_is_prompt_or_explained(kahn: str, hosts: Hosts, folder: Path) -> Find
     yield Evidence(not stalls(), f"a job that kept moving reported stalls: {stalls()}")
     comes_true(stalls, STALL_SECONDS + UNTOUCHED_SECONDS)
     yield Evidence(stalls()[:1] == [["out", "antenna"]], f"a quiet source was reported as {stalls()}")
+    time.sleep(2)
+    silence, stall = time.time() - start, site.status()["stall"] or {"seconds": 0}
+    yield Evidence(abs(stall["seconds"] - silence) < SAVE_SECONDS, f"after {silence:.1f} s it shows {stall}")
     feeder.send(len(site.job.fed))
     yield feeder.is_acknowledged("after the silence")
     feeder.pipe.close()

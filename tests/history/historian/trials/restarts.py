@@ -137,4 +137,6 @@ def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) ->
         time.sleep(0.5)
         yield from saves_again([site], limit, f"{count} workers were lost")
         yield Evidence(site.ask("cat", "out").stdout.startswith(saved), "saved output changed")
+        replays = [event for event in site.events() if "from its beginning" in str(event)]
+        yield Evidence(bool(replays) == (count > 1), f"after {count} were lost, its replays were {replays}")
     yield from stops_right(site)
