@@ -246,7 +246,10 @@ impl Job {
             RunChange::Stalled(stall) => self.stall = stall.clone(),
             RunChange::WorkerDied => self.deaths += 1,
             RunChange::DropCheckpoint => (self.checkpoint, self.light) = (None, None),
-            RunChange::Light(light) => self.set_light(light.clone()),
+            RunChange::Light(light) => {
+                self.deaths = if light.is_some() { 0 } else { self.deaths };
+                self.set_light(light.clone());
+            }
             RunChange::Paced => self.is_paced = true,
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
             RunChange::Swept(run) => drop(self.strays.remove(run)),

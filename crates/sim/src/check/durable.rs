@@ -108,7 +108,13 @@ impl Checker<'_> {
             RunChange::Stop { state: JobState::Failed, cause: Some(cause), .. } if cause.contains(MISHAP) => {
                 self.tally.add("jobs failed by a panic", 1)
             }
-            RunChange::Stop { state: JobState::Failed, .. } if self.job().deaths >= 5 => {
+            RunChange::Stop { state: JobState::Failed, cause: Some(cause), .. }
+                if cause.contains("killing them") =>
+            {
+                assert!(
+                    self.scenario.traps.len() >= 5,
+                    "a job is blamed for fewer than five faults: {cause}"
+                );
                 self.tally.add("jobs failed as their workers kept dying", 1)
             }
             RunChange::Stop { state, cause, .. } => {

@@ -10,6 +10,7 @@ from .listeners import disks_outlast_an_old_log, listeners_lose_no_sky, released
 from .power import directory_survives_power_cuts
 from .reports import memory_is_used_or_reported, output_is_prompt_or_explained
 from .restarts import (
+    a_job_outlasts_a_wave_of_deaths,
     a_job_that_needs_every_worker_resumes,
     a_quiet_job_outlasts_its_workers,
     damaged_checkpoints_cost_only_time,
@@ -35,6 +36,7 @@ TRIALS = {
         output_is_prompt_or_explained,
         a_job_that_needs_every_worker_resumes,
         a_quiet_job_outlasts_its_workers,
+        a_job_outlasts_a_wave_of_deaths,
         damaged_checkpoints_cost_only_time,
         wide_deadlocks_end_in_time,
         wide_job_survives_faults,

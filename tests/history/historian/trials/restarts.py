@@ -1,5 +1,6 @@
 """Jobs that make a restart hard: they need every worker, have nothing to save, or have lost their checkpoint."""
 
+import subprocess
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -106,6 +107,37 @@ def a_quiet_job_outlasts_its_workers(kahn: str, hosts: Hosts, folder: Path) -> F
         time.sleep(2)
     site.ask("feed", "antenna", stdin=site.job.fed)
     yield site.finishes_right()
+
+
+def a_job_outlasts_a_wave_of_deaths(kahn: str, hosts: Hosts, folder: Path) -> Findings:
+    """All its workers but the leader are killed, so closely that each run loses one before it has saved."""
+    job = Job("chain", SOURCE_SECONDS, rate=2, workers=8)
+    job.add_paced("change0", "count", 0)
+    for group in range(1, job.workers):
+        job.add(f"change{group}", "add", group, amount=group)
+        job.connect(f"change{group - 1}->change{group}")
+    job.add("out", "sink", 0)
+    job.connect(f"change{job.workers - 1}->out")
+    site = Site(kahn, hosts, folder, job)
+    site.submit(job.workers)
+    site.worker(hosts.add(1))
+    comes_true(lambda: subprocess.run(site.line("workers"), capture_output=True, check=False).returncode == 0)
+    others = [site.worker(hosts.add(number)) for number in range(2, job.workers + 1)]
+    for gap in 0.01, 0.02, 0.04, 0.08:
+        spread = comes_true(lambda: len(site.status()["workers"]) == job.workers)
+        yield Evidence(spread, f"the job is not on every worker: {site.status()}")
+        yield from saves_again([site], RESUME_SECONDS, "the workers started")
+        for worker in others:
+            worker.process.kill()
+            time.sleep(gap)
+        yield from saves_again([site], REPLACE_SECONDS, f"kills {gap} s apart")
+        if (status := site.status())["state"] == "failed":
+            yield Evidence(False, f"the job failed: {status['cause']}")
+            return
+        for worker in others:
+            worker.kill()
+            worker.start()
+    yield from stops_right(site)
 
 
 def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) -> Findings:

@@ -36,6 +36,8 @@ pub(super) enum Wait {
     Memory(String),
     /// Another job is being tried for the deaths of workers.
     Probation,
+    /// Workers are dying one after another.
+    Calm,
     /// It is on its workers, and this keeps it from saving.
     HeldUp(String),
     /// It is on its workers, and no longer held up.
@@ -63,6 +65,7 @@ impl fmt::Display for Wait {
             Self::Probation => {
                 write!(f, "its workers keep dying, and another job that they ran is being tried alone")
             }
+            Self::Calm => write!(f, "workers keep dying, so it waits a moment for that to end"),
             Self::HeldUp(cause) => write!(f, "it is held up: {cause}"),
             Self::Starting => write!(f, "its workers are starting it"),
         }

@@ -57,6 +57,9 @@ use crate::worker::awaits_commit;
 /// others like it. After so many, it fails.
 pub(super) const PROBATION_DEATHS: u32 = 2;
 const FATAL_DEATHS: u32 = 5;
+/// Before its last tries, by its deaths, no worker must have died for this long. Otherwise a rack that goes down
+/// over a few seconds would pass for the job's own doing.
+const CALM_BEFORE_TRY: [Time; FATAL_DEATHS as usize] = [0, 0, 0, SECOND, 3 * SECOND];
 /// A store may hang on an old object for minutes. What is left then stays until the job is removed.
 const TIDYING_TIMEOUT: Time = 3 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
@@ -97,6 +100,8 @@ pub(super) struct Job {
     /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
     deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     last_usage: Usage,
+    /// When any worker last died, in one of its runs or not.
+    death_at: Time,
 }
 
 impl Job {
@@ -115,6 +120,7 @@ impl Job {
             audit: None,
             deadlocks: BTreeSet::new(),
             last_usage: Usage::default(),
+            death_at: 0,
         };
         if scope.job.state == JobState::Waiting {
             job.begin(scope);
@@ -242,6 +248,9 @@ impl Job {
     }
 
     pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
+        if loss == Loss::Died {
+            self.death_at = scope.io.now;
+        }
         let is_hit = match &self.state {
             State::Placed(run) => run.roster.links.contains_key(&link),
             State::Adopting(adoption) => adoption.has(link),
@@ -385,6 +394,9 @@ impl Job {
         placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
         let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
         let Some(pieces) = pieces.filter(|_| Placement::has_its_workers(scope, since)) else { return };
+        if scope.io.now < self.death_at + CALM_BEFORE_TRY[scope.job.deaths as usize] {
+            return self.lifecycle.wait(scope, Wait::Calm);
+        }
         let is_on_probation = scope.job.deaths >= PROBATION_DEATHS;
         if is_on_probation && scope.health.probation.is_some() {
             return self.lifecycle.wait(scope, Wait::Probation);
