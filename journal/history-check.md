@@ -324,3 +324,44 @@ same overlap of two calls.
 
 The 226 faults are the sum of two histories. One history of 200 was not tried, for fear of running MinIO's small disks out of inodes: each put of output
 takes two on every disk, and 950 s took 127,000.
+
+## After the leader, the shards and the store were rebuilt
+
+All of this was on one machine of 32 cores, with a load of 90 to 950 from other work, and a build with debug assertions.
+
+### The judge passed bad records
+
+Each is now a record in `test_judge.py`, beside good ones that must pass.
+
+| bad record | why it passed | now |
+| --- | --- | --- |
+| a killed worker is not replaced until it restarts | only the stillness within the fault counted, and six faults in seven are shorter than the 10 s | the whole stall counts. A kill has 6 s, and `lose` lasts 7 s |
+| a silent stall while one etcd member is paused | any fault of the store was an explanation | only one that takes the store down. `lose_etcd` lasts 13 s |
+| `feed` exits 1 long after a blip | the excuse reached back to the command's start | it reaches back 15 s from the exit, and a `feed` that has begun has none |
+| `why` panics | `why` and `workers` could exit with any code at any time | they may exit 1 near a fault. A panic is never excused |
+
+### What it found
+
+**An overloaded MinIO collapsed.** With four servers on loop devices, two runs of three saved next to nothing for 70 s after the last fault, while
+82c55b8 passed. Each server had 700 to 1,280 threads, most of them waiting to rename a file. A late put was made up to six times, where it had been
+three, and MinIO goes on with a put whose client has gone. Overload makes all puts late at once, and the delay learns that only from a put that ends.
+A process now repeats six calls at a time in all. In a unit test, 100 late calls make 106 attempts, and 100 calls still pass a dead server
+within 0.6 s. In the next run the server that was sampled had at most 188 threads. The machine's load differed between these runs, so they show the
+mechanism and are no measurement of the gain.
+
+**A wave of kills failed a healthy job.** A job fails after five runs in a row lose a worker, in case it is what kills them. A recovery
+now takes about 20 ms, so seven workers killed 20 ms apart were five such runs. The simulator had been taught to accept that ending whenever the
+leader's own count said five. The last two tries now wait until no worker has died for 1 s and 3 s, and a light checkpoint resets the count.
+The first three do not wait, so a few deaths cost no more than before. The first guess was that a job with nothing to save would be the victim. It
+was not, since its checkpoints reset the count.
+
+**One trial was out of date.** It waited for a `recovery` after any leader's loss. It now forbids one if the leader ran none of the job.
+
+Live input on the workers' disks passed its three trials at the first try.
+
+### Choices
+
+- **Slow disks** are syncs that `strace` delays. That works on etcd and MinIO, whose system calls no preloaded library sees. Freezing a file system
+  would have left processes that cannot be killed, had the check died meanwhile.
+- **A job that needs every worker** has large tokens. Three stated queues of 66 MiB did not do it on workers of 128 MiB, since they start smaller.
+- **Four checks run at once.** Most of them wait for the clock, and each has its own namespaces.

@@ -85,3 +85,8 @@ The dumps would add about 2 to every row. None of this has been measured on a re
 The leader read the log 40 times a second to find clients' records, and each waiting client 10 to 100 times. They now watch etcd's `last` key. A watch is only a hint that
 ends a wait, and a linearizable read always follows, so one on a member that has fallen silent costs no more than its timeout. etcd keeps a watch open after the client has ended
 its half of the stream, so the unary client needed only to read its reply in pieces.
+
+## Repeats that overloaded the store
+
+Six attempts for each late call drowned a MinIO that was already behind. A process now repeats six calls at a time in all;
+[the history check](history-check.md#what-it-found-1) has the evidence.
