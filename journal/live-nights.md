@@ -88,3 +88,15 @@ Twelve antennas on ten workers, each in a network namespace, both at once and on
 Both saved the same bytes. Both were starved of CPU and fell behind, so only the traffic is a firm difference: a forwarded byte
 crosses two workers' interfaces, where a third datagram crosses one. The forwarded copy also goes to a holder that the map did
 not choose, and two lost machines can be both listeners. Three is the default. Two saves the antennas a third of their traffic.
+
+## Rehearsals with faults
+
+Twelve antennas for 30 s on eight workers, in network namespaces, with two machines cut off and killed at once:
+
+| disks | gaps | saved bytes |
+| --- | --- | --- |
+| 3 GB | none in 224,919 frames | the generators' |
+| 800 MB, which filled | 27% of frames, each placed by an event | the generators', given those gaps |
+
+The beams fell 9 to 10 s further behind in both. In the second, new holders took over within 4 s, and the job was paused again at 7 s.
+Why it lost so long has not been looked into.

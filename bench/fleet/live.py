@@ -9,6 +9,7 @@ from collections import defaultdict
 from cluster import Json
 
 FRAME_BYTES = 8000
+TENTH_BYTES = 500_000
 
 
 def array_file(antennas: int) -> str:
@@ -41,11 +42,13 @@ def gaps(events: list[Json]) -> dict[str, list[list[int]]]:
 
 def unplaced_bytes(status: Json, events: list[Json]) -> int:
     """How much of what the holders count as lost no event has given the place of."""
-    known = gaps(events)
-    return sum(
-        max(0, source["gap_bytes"] - sum(end - start for start, end in known.get(name, [])))
-        for name, source in status["live_sources"].items()
-    )
+    known, unplaced = gaps(events), 0
+    for name, source in status["live_sources"].items():
+        ranges = known.get(name, [])
+        # Holders count to the end of the last tenth of a second, though the job ends within it.
+        beyond = -source["durable"] % TENTH_BYTES if ranges and ranges[-1][1] == source["durable"] else 0
+        unplaced += max(0, source["gap_bytes"] - beyond - sum(end - start for start, end in ranges))
+    return unplaced
 
 
 def report_gaps(status: Json, events: list[Json]) -> None:

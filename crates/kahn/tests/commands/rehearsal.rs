@@ -1,6 +1,7 @@
 //! Whole live nights: the map, the senders, and the same bytes as the generators'.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::time::SystemTime;
 
 use rustix::process::Signal;
@@ -24,11 +25,11 @@ antennas = [
 ]
 "#;
 
-fn cluster(workers: usize) -> (Scene, Vec<Running>) {
+fn cluster(workers: usize) -> (Scene, Vec<(SocketAddr, Running)>) {
     let scene = crate::scene("");
     scene.expect(0, "init");
-    let start = |n| scene.start(&format!("worker --threads 1 --listen {} --disk disk-{n}", free_address()));
-    let running = (0..workers).map(start).collect();
+    let start = |(n, at)| (at, scene.start(&format!("worker --threads 1 --listen {at} --disk disk-{n}")));
+    let running = (0..workers).map(|n| (n, free_address())).map(start).collect();
     let up = || {
         Some(serde_json::from_slice::<Value>(&scene.command("workers --json").output().ok()?.stdout).ok()?["workers"].as_array()?.len())
     };
@@ -114,5 +115,21 @@ fn a_night_of_an_array_file_is_one_command() {
         scene.expect(0, &format!("wait {name}"));
         let source = &scene.status(name)["live_sources"]["antenna_1"];
         assert_eq!((&source["durable"], &source["gap_bytes"]), (&json!(2 << 19), &json!(0)));
+    }
+}
+
+#[test]
+fn first_stages_run_on_the_owner_and_then_on_the_next_listener() {
+    let (scene, mut workers) = cluster(5);
+    fs::write(scene.path("array.toml"), ARRAY).unwrap();
+    let listeners = json(&scene, "map --array array.toml --json")["routes"]["0"]["listeners"].clone();
+    scene.expect(0, "observe --array array.toml --submit --no-balancing");
+    for rank in 0..2 {
+        eventually("the stage to be on its listener", || {
+            let why = scene.command("why observation raw_fork_0 --json").output().unwrap().stdout;
+            (serde_json::from_slice::<Value>(&why).ok()?["waits"][0]["worker"] == listeners[rank])
+                .then_some(())
+        });
+        workers.retain(|(address, _)| listeners[rank] != address.to_string());
     }
 }
