@@ -97,13 +97,19 @@ fn four_hundred_workers_ride_out_slow_paths_slow_keys_and_their_leaders() {
 
 #[test]
 fn a_job_that_needs_every_worker_gets_them_as_soon_as_a_cut_heals() {
-    let small = Pipelines::light(3, 60);
+    let small = Pipelines::light(3, 70);
     let jobs =
         [Pipelines { token_bytes: 1 << 20, tokens_a_second: 1, ..small }, small, small, small, small, small];
     let waits = (0..4).map(|seed| {
-        drill(seed, 3, 6500 << 10, &jobs, &[after(3, Fault::Pair, 25), after(35, Fault::Crash, 2)])
+        drill(seed, 3, 6500 << 10, &jobs, &[after(3, Fault::Pair, 45), after(60, Fault::Crash, 2)])
     });
     assert!(waits.fold(Tally::default(), Tally::merge).count("waits for workers") > 0);
+}
+
+#[test]
+fn slow_keys_cost_no_recovery() {
+    let tally = drill(1, 8, AMPLE_MEMORY, &[Pipelines::light(6, 60)], &[after(3, Fault::SlowKeys, 50)]);
+    assert_eq!(tally.count("recoveries"), 0, "{tally}");
 }
 
 #[test]

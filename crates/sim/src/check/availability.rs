@@ -69,7 +69,8 @@ impl Availability {
         match event {
             EventKind::Failure { cause, fatal: false } => {
                 let is_for_memory = cause.contains("memory") || cause.contains("fit");
-                assert!(is_for_memory || now < self.excused_until, "a run is lost for nothing: {cause}");
+                let is_excused = now < self.excused_until && self.adoption_due.is_none();
+                assert!(is_for_memory || is_excused, "a run is lost for nothing: {cause}");
                 tally.add("turns given up for memory", cause.contains("its queues need").into());
             }
             EventKind::Recovery { paused_ms, .. } => {
