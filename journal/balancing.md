@@ -158,3 +158,30 @@ On 400 one-core machines a recovery placed by measured costs ran at a third of t
 workers. The model prices a byte between workers as on loopback, and there it cost over ten times that. Firings are timed by the clock, so
 the machines that sent most probably also looked slow. A rule against placements that send a quarter more was written, but never tried there. So
 from 64 workers up loads are not measured at all, as in the runs that held the pace, and the rule only guards a recovery's choice.
+
+## One rule at every size
+
+That switch left a large job at the mercy of one slow machine, so a142a3e removed it, and answered its causes one by one.
+
+| cause of the harm | now |
+| --- | --- |
+| a byte was priced as on loopback | its price is the median machine's time outside firings, over its bytes |
+| noisy speeds reshuffled everything | a spare takes a slow worker's share, or a few clusters move; a fresh placement must be 8% better again |
+| a recovery placed afresh by costs from a mostly idle run | it stays put, and learns nothing |
+| nothing noticed a bad move | the pace is compared with the one before, and the move is undone if it lost a tenth |
+
+In the simulator, half-busy workers run 30 s of paced pipelines, and one falls to a quarter of its speed after 5 s. With 16 or 70 workers,
+with or without spares, the job ends within 32 s after one or two moves. With no balancing it takes over 50 s. The second move comes
+because pipelines that lag on the slow worker look lighter than they are. A first version made three, from windows in which most
+processes had fired once or not at all; a window must now have six firings of those that took most of its time.
+
+`bench/slow_worker.py` does the like with real workers. It was only run on a machine with a load of 40 to 95 on 32 cores, where every
+worker was often short of its core. Work did move off the slowed one of 16, with and without spares, but only after 28 to 31 s, and the job
+had not caught up when the runs ended. It showed two mistakes. A window that waits for a checkpoint grows, and hides a later
+slowdown, so slow machines are looked for in windows of 2 s. And a slow machine holds up the very checkpoint that the move waits
+for, so the move may now go back to the last one.
+
+**On 400 real machines that version did harm.** It moved 11 s into a cold start, when a worker seemed to have a fifth of its speed.
+The move opened cold paths of its own, so it was judged harmful and undone at 38 s. That raised the next move's price sixteenfold, and
+three machines that were 85 to 91% busy, against a median of 50 to 60%, were never relieved. c4953d9 judges nothing until the pace is
+steady, keeps the warm-up out of trials, replaces all of the busiest slower workers in one move, and lets the price wear off.

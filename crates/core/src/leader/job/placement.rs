@@ -403,8 +403,8 @@ impl Placement {
                 tracing::debug!("{} is placed on workers of speeds {:.2?}", scope.name, speeds());
                 Ok(Plans::new(&chosen, planned))
             }
-            Err(Unfit(why)) if is_shared => wait(Wait::Memory(why)),
             Err(Unfit(why)) if is_short_handed => wait(Wait::TooFewWorkers(chosen.len(), why)),
+            Err(Unfit(why)) if is_shared => wait(Wait::Memory(why)),
             Err(Unfit(why)) => Err(Refusal::Unfit(why)),
         }
     }
