@@ -81,6 +81,6 @@ worker peaks at 45 MiB. A command reads only the archive of the job that it name
 | a slow key gets a worker blamed | a run is lost for nothing | the drill of slow keys; none of 3,000 seeds |
 | a refused worker is taken back after a time | more than one recovery | the drill of a revoked key |
 | a new leader ends every run | a run is lost for nothing | the drill of 400 workers |
-| a suspect is banned | BAN | the drill of a job that needs every worker |
+| a suspect is banned | a job lacks workers that are well | the drill of a job that needs every worker |
 
 Seeds are those of the commit that was tried, near c4953d9.

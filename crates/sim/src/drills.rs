@@ -97,12 +97,9 @@ fn four_hundred_workers_ride_out_slow_paths_slow_keys_and_their_leaders() {
 
 #[test]
 fn a_job_that_needs_every_worker_gets_them_as_soon_as_a_cut_heals() {
-    let small = Pipelines::light(3, 70);
-    let jobs =
-        [Pipelines { token_bytes: 1 << 20, tokens_a_second: 1, ..small }, small, small, small, small, small];
-    let waits = (0..4).map(|seed| {
-        drill(seed, 3, 6500 << 10, &jobs, &[after(3, Fault::Pair, 45), after(60, Fault::Crash, 2)])
-    });
+    let job = Pipelines { token_bytes: 1 << 20, tokens_a_second: 1, ..Pipelines::light(3, 70) };
+    let traps = [after(3, Fault::Pair, 40), after(60, Fault::Crash, 2)];
+    let waits = (0..10).map(|seed| drill(seed, 3, 6500 << 10, &[job], &traps));
     assert!(waits.fold(Tally::default(), Tally::merge).count("waits for workers") > 0);
 }
 

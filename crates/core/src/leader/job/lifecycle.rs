@@ -44,6 +44,17 @@ pub(super) enum Wait {
     Starting,
 }
 
+impl Wait {
+    /// The figures in a reason change with every try, which is no news.
+    fn is_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::TooFewWorkers(known, _), Self::TooFewWorkers(workers, _)) => known == workers,
+            (Self::Memory(_), Self::Memory(_)) => true,
+            _ => self.to_string() == other.to_string(),
+        }
+    }
+}
+
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -131,7 +142,7 @@ impl Lifecycle {
     /// Logs a wait, unless the log has it.
     pub fn wait(&mut self, scope: &mut Scope, wait: Wait) {
         let cause = wait.to_string();
-        if self.waits_for().is_none_or(|known| known.to_string() != cause) {
+        if self.waits_for().is_none_or(|known| !known.is_like(&wait)) {
             scope.commit(RunChange::Hold(cause.clone()));
             // What holds a run up has had an event of its own, which names a process.
             if !matches!(wait, Wait::HeldUp(_) | Wait::Starting) {
