@@ -1,5 +1,7 @@
 //! A binary with faulty kinds of its own. This program is both the test and that binary, so it has no harness.
 
+#[path = "own_kinds/heaps.rs"]
+mod heaps;
 #[path = "own_kinds/isolation.rs"]
 mod isolation;
 #[path = "own_kinds/mistakes.rs"]
@@ -222,6 +224,7 @@ fn main() -> ExitCode {
         isolation::register(&mut registry);
         registry.add::<Faulty>();
         registry.add::<Timetable>();
+        heaps::register(&mut registry);
         mistakes::register(&mut registry);
         if std::env::var_os(DOOMED).is_some() {
             start_doomed_thread();
@@ -248,6 +251,19 @@ fn main() -> ExitCode {
         test("a_large_unrestorable_state_fails", || {
             mistakes::fails_at_a_checkpoint("LargeSkippedField", "cannot be restored")
         }),
+        test(
+            "a_heap_past_its_declaration_fails_under_the_cap",
+            heaps::a_heap_past_its_declaration_fails_under_the_cap,
+        ),
+        test("one_firing_cannot_pass_the_cap", heaps::one_firing_cannot_pass_the_cap),
+        test(
+            "memory_handed_to_another_thread_is_no_mistake",
+            heaps::memory_handed_to_another_thread_is_no_mistake,
+        ),
+        test(
+            "a_large_state_is_saved_and_restored_under_the_cap",
+            heaps::a_large_state_is_saved_and_restored_under_the_cap,
+        ),
         test("scratch_space_is_no_mistake", mistakes::scratch_space_is_no_mistake),
         test("a_process_is_told_how_it_starts", mistakes::a_process_is_told_how_it_starts),
         test("a_relative_path_is_the_submitters", mistakes::a_relative_path_is_the_submitters),

@@ -18,6 +18,8 @@ use bytemuck::Pod;
 use bytes::BufMut;
 use bytes::buf::UninitSlice;
 
+use crate::engine::heap::uncounted;
+
 const LINE_BYTES: usize = 64;
 /// Longer bytes live apart from their header, so that a power of two fills its allocation exactly.
 const APART_FROM: usize = 1024;
@@ -89,6 +91,7 @@ impl Buffer {
         let (layout, offset) = layout(len);
         let spare = if len <= LINE_BYTES && !is_zeroed { Spares::take() } else { None };
         let block = spare.unwrap_or_else(|| {
+            let _uncounted = uncounted();
             // SAFETY: the layout is never empty.
             let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
             NonNull::new(block).unwrap_or_else(|| handle_alloc_error(layout))
@@ -96,6 +99,7 @@ impl Buffer {
         // SAFETY: the block has `offset + len` bytes.
         let header = Header { owners: AtomicUsize::new(1), len, bytes: unsafe { block.add(offset) } };
         if offset == 0 {
+            let _uncounted = uncounted();
             return Self(NonNull::from(Box::leak(Box::new(header))));
         }
         // SAFETY: the block is aligned for a header, and has room for one before the bytes.
@@ -114,6 +118,7 @@ impl Buffer {
                 return;
             }
             let (layout, offset) = layout(len);
+            let _uncounted = uncounted();
             if offset == 0 {
                 drop(Box::from_raw(header.as_ptr()));
             }

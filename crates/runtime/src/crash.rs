@@ -20,11 +20,14 @@ const SIGNALS: [(c_int, &str); 5] = [
     (libc::SIGABRT, "an abort, as when an allocation fails"),
 ];
 const EXIT: c_int = -1;
+const UNDECLARED_MEMORY: c_int = -2;
 /// Time to tell the leader, or to write the log if this worker leads. It is well under what counts as silence.
 const HOLD: Duration = Duration::from_secs(1);
 
 thread_local! {
     static CURRENT: Cell<Option<(RunId, ProcessId)>> = const { Cell::new(None) };
+    /// The last process that was refused memory on this thread.
+    static REFUSED: Cell<Option<(RunId, ProcessId)>> = const { Cell::new(None) };
 }
 
 static RUN: AtomicU64 = AtomicU64::new(0);
@@ -38,10 +41,19 @@ pub(crate) fn enter(process: Option<(RunId, ProcessId)>) {
     CURRENT.set(process);
 }
 
+/// Notes why the current process is about to abort.
+pub(crate) fn note_refused_allocation() {
+    REFUSED.set(CURRENT.get());
+}
+
 /// The process that has just crashed, and what it did.
 pub(crate) fn take() -> Option<(RunId, ProcessId, String)> {
     let cause = Some(CAUSE.swap(0, SeqCst)).filter(|&cause| cause != 0)?;
-    let how = SIGNALS.iter().find(|(signal, _)| *signal == cause).map_or("a call of `exit`", |(_, how)| how);
+    let how = match SIGNALS.iter().find(|(signal, _)| *signal == cause) {
+        Some((_, how)) => how,
+        None if cause == EXIT => "a call of `exit`",
+        None => "an allocation past `--memory`: it takes more memory than it declared",
+    };
     Some((RUN.load(SeqCst), PROCESS.load(SeqCst), format!("it ended its worker with {how}")))
 }
 
@@ -63,7 +75,8 @@ fn hold(cause: c_int) {
     if let Some((run, process)) = CURRENT.take() {
         RUN.store(run, SeqCst);
         PROCESS.store(process, SeqCst);
-        CAUSE.store(cause, SeqCst);
+        let was_refused = cause == libc::SIGABRT && REFUSED.get() == Some((run, process));
+        CAUSE.store(if was_refused { UNDECLARED_MEMORY } else { cause }, SeqCst);
         std::thread::sleep(HOLD);
     }
 }

@@ -129,6 +129,7 @@ impl Shard {
     ) -> Self {
         let processes = Processes::new(&plan, run::QUANTUM);
         let channels = Channels::new(&plan, registry);
+        let budget = account.budget().clone();
         let mut shard = Shard {
             seat: plan.seat,
             phase: Phase::Restoring(Box::default()),
@@ -138,8 +139,8 @@ impl Shard {
             is_paced: false,
             closing: vec![],
             agenda: Agenda::new(processes.len()),
-            staging: Staging::new(account.budget().clone()),
-            older: Older::new(&plan, &processes, &channels, account.budget().clone()),
+            staging: Staging::new(budget.clone()),
+            older: Older::new(&plan, &processes, &channels, budget.clone()),
             capacity: Capacity::new(&plan, account),
             snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
@@ -150,7 +151,7 @@ impl Shard {
         };
         for (index, process) in shard.processes.indexes().zip(&plan.processes) {
             entering(process.id);
-            if let Err(error) = shard.processes.open(index, process, registry) {
+            if let Err(error) = shard.processes.open(index, process, registry, &budget) {
                 shard.fail(index, &error);
                 break;
             }
@@ -324,6 +325,11 @@ impl Shard {
     }
 
     fn keep_house(&mut self) {
+        for process in self.processes.indexes() {
+            if let Err(error) = self.processes.review_heap(process, false) {
+                return self.fail(process, &error);
+            }
+        }
         for queue in self.capacity.review(
             self.now,
             self.agenda.idle_time(self.now),

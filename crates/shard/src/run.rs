@@ -185,7 +185,7 @@ impl Shard {
             {
                 continue;
             }
-            let older = self.snapshots.of(home).older_state(process);
+            let older = self.with_snapshots(home, |snapshots, cx| snapshots.ready_state(cx, process));
             match older.map_or_else(|| self.processes.save(process).map(Into::into), Ok) {
                 Ok(state) => self.with_snapshots(home, |snapshots, cx| snapshots.record(cx, process, state)),
                 Err(error) => return self.fail(process, &error),

@@ -205,6 +205,7 @@ impl Planner<'_> {
                 stage: self.stages[id as usize],
                 params: serde_json::to_string(&process.params).expect("parameters are JSON"),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
+                heap_bytes: process.state_bytes + process.table_bytes + process.scratch_bytes,
                 inputs,
                 outputs,
             });

@@ -5,6 +5,7 @@ mod sample;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use kahn_process::engine::heap::Heap;
 use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue};
 use kahn_process::{KindEntry, Params, Result, Start, is_defined};
 
@@ -19,17 +20,18 @@ pub(crate) const UNRESTORABLE: &str = "its state cannot be restored from what it
 
 /// Makes a process for a worker. Unless its kind is trusted, it fails at its first checkpoint if its state
 /// cannot be restored, or if a [`Trial`](crate::Trial) on its first tokens shows that a restore would change
-/// its output.
-pub fn instantiate_checked(kind: &KindEntry, params: Params) -> Result<Box<dyn Process>> {
-    let process = (kind.instantiate)(&params)?;
-    Ok(match kind.is_trusted {
-        true => process,
-        false => Box::new(Checked { process, sample: Sample::new(kind, params), has_restored_large: false }),
-    })
+/// its output. What it allocates is then counted in `heap`, without the trial's share.
+pub fn instantiate_checked(kind: &KindEntry, params: Params, mut heap: Heap) -> Result<Box<dyn Process>> {
+    if kind.is_trusted {
+        return (kind.instantiate)(&params);
+    }
+    let process = heap.measure(|| (kind.instantiate)(&params))?;
+    Ok(Box::new(Checked { process, heap, sample: Sample::new(kind, params), has_restored_large: false }))
 }
 
 struct Checked {
     process: Box<dyn Process>,
+    heap: Heap,
     /// Gone once there is no more to learn from it.
     sample: Option<Sample>,
     has_restored_large: bool,
@@ -42,10 +44,13 @@ impl Checked {
         ports: &mut Ports,
         work: impl FnOnce(&mut dyn Process, &mut [Queue], &mut Ports) -> T,
     ) -> T {
-        let Some(sample) = &mut self.sample else { return work(&mut *self.process, queues, ports) };
+        let work = |queues: &mut [Queue], ports: &mut Ports| {
+            self.heap.measure(|| work(&mut *self.process, queues, ports))
+        };
+        let Some(sample) = &mut self.sample else { return work(queues, ports) };
         sample.copy_tokens(queues, ports);
         let began = Instant::now();
-        let outcome = work(&mut *self.process, queues, ports);
+        let outcome = work(queues, ports);
         sample.busy += began.elapsed();
         sample.note_progress(queues, ports);
         outcome
@@ -55,14 +60,14 @@ impl Checked {
 impl Process for Checked {
     fn open(&mut self) -> Result<()> {
         let began = Instant::now();
-        let has_own_open = is_defined(|| self.process.open())?;
+        let has_own_open = self.heap.measure(|| is_defined(|| self.process.open()))?;
         self.sample.iter_mut().for_each(|sample| sample.opening = has_own_open.then(|| began.elapsed()));
         Ok(())
     }
 
     fn start(&mut self, start: Start) -> Result<()> {
         self.sample.take_if(|_| start != Start::Fresh);
-        self.process.start(start)
+        self.heap.measure(|| self.process.start(start))
     }
 
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
@@ -74,7 +79,7 @@ impl Process for Checked {
     }
 
     fn edit(&mut self, token: &mut [u8]) {
-        self.process.edit(token);
+        self.heap.measure(|| self.process.edit(token));
     }
 
     fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked> {
@@ -83,7 +88,7 @@ impl Process for Checked {
 
     fn fire(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<()> {
         let began = Instant::now();
-        self.process.fire(queues, ports)?;
+        self.heap.measure(|| self.process.fire(queues, ports))?;
         self.sample.iter_mut().for_each(|sample| sample.busy += began.elapsed());
         Ok(())
     }
@@ -98,19 +103,19 @@ impl Process for Checked {
 
     fn sync(&mut self) -> Result<()> {
         // A kind with a `sync` writes outside the store, where a trial would do harm.
-        let writes_outside = is_defined(|| self.process.sync())?;
+        let writes_outside = self.heap.measure(|| is_defined(|| self.process.sync()))?;
         if let Some(sample) = self.sample.take().filter(|_| !writes_outside) {
             self.sample = sample.try_out()?;
         }
         Ok(())
     }
 
-    fn save(&mut self) -> Result<Vec<u8>> {
-        let saved = self.process.save()?;
+    fn save_within(&mut self, declared: u64) -> Result<Vec<u8>> {
+        let saved = self.process.save_within(declared)?;
         if saved.len() <= SMALL_STATE_BYTES {
             self.process.can_restore(&saved).context(UNRESTORABLE)?;
         } else if !std::mem::replace(&mut self.has_restored_large, true) {
-            self.process.restore(&saved).context(UNRESTORABLE)?;
+            self.restore(&saved).context(UNRESTORABLE)?;
         }
         Ok(saved)
     }
@@ -120,6 +125,10 @@ impl Process for Checked {
     }
 
     fn restore(&mut self, saved: &[u8]) -> Result<()> {
-        self.process.restore(saved)
+        self.heap.measure_unlimited(|| self.process.restore(saved))
+    }
+
+    fn heap_bytes(&self) -> u64 {
+        self.heap.bytes()
     }
 }

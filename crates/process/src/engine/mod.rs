@@ -1,6 +1,7 @@
 //! What an executor needs to run processes. Kinds do not use this module.
 
 mod batch;
+pub mod heap;
 mod ports;
 mod process;
 mod queue;

@@ -76,13 +76,23 @@ pub trait Process: Send {
     fn sync(&mut self) -> Result<()>;
 
     /// Serializes the state.
-    fn save(&mut self) -> Result<Vec<u8>>;
+    fn save(&mut self) -> Result<Vec<u8>> {
+        self.save_within(u64::MAX)
+    }
+
+    /// As [`Process::save`], but a state that is larger than was `declared` fails before it is copied.
+    fn save_within(&mut self, declared: u64) -> Result<Vec<u8>>;
 
     /// Checks that a saved state can be read back, which briefly takes the memory of another state.
     fn can_restore(&self, saved: &[u8]) -> Result<()>;
 
     /// Replaces the state with a saved one.
     fn restore(&mut self, saved: &[u8]) -> Result<()>;
+
+    /// The bytes of its [heap](super::heap::Heap), if that is measured.
+    fn heap_bytes(&self) -> u64 {
+        0
+    }
 }
 
 thread_local! {
@@ -228,9 +238,10 @@ impl<K: Kind> Process for Instance<K> {
         self.kind.sync(&self.state)
     }
 
-    fn save(&mut self) -> Result<Vec<u8>> {
+    fn save_within(&mut self, declared: u64) -> Result<Vec<u8>> {
         // Sized first: a vector that doubles would briefly take three times a large state.
         let size = postcard::serialize_with_flavor(&self.state, postcard::ser_flavors::Size::default())?;
+        anyhow::ensure!(size as u64 <= declared, "its state takes {size} bytes, but it declared {declared}");
         Ok(postcard::to_extend(&self.state, Vec::with_capacity(size))?)
     }
 

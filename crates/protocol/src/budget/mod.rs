@@ -5,16 +5,19 @@
 //! also *overdraw* the budget, by as much as the worker is measured to have unused.
 
 mod account;
+mod excess;
 mod staging;
 #[cfg(test)]
 mod tests;
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::account::Account;
+pub use self::excess::Excess;
 pub use self::staging::Staged;
 use self::staging::Staging;
 
@@ -63,7 +66,12 @@ pub struct Budget {
     /// How much more may be reserved past the limit.
     allowance: AtomicU64,
     is_exhausted: AtomicBool,
+    /// The part of `reserved` that processes hold beyond their declarations.
+    undeclared: AtomicU64,
+    /// What the program takes, outside the budget.
+    program: u64,
     resident: AtomicU64,
+    gauge: OnceLock<fn()>,
     staging: Staging,
 }
 
@@ -72,7 +80,8 @@ impl Budget {
     pub fn for_worker(memory: u64, threads: u32) -> Self {
         let allocator_slack = (memory / 16).max(4 * MIB);
         let staging = memory / 40;
-        Self::new(memory.saturating_sub(program_bytes(threads) + allocator_slack + staging), staging)
+        let program = program_bytes(threads);
+        Self { program, ..Self::new(memory.saturating_sub(program + allocator_slack + staging), staging) }
     }
 
     /// A budget with exactly these limits.
@@ -137,9 +146,18 @@ impl Budget {
         self.is_exhausted.load(SeqCst) && self.is_overdrawn()
     }
 
-    /// Records the worker's resident size, which only operators look at.
+    /// Records the worker's resident size.
     pub fn note_resident(&self, bytes: u64) {
         self.resident.store(bytes, SeqCst);
+    }
+
+    /// Sets the function that gives free memory back and then records the resident size.
+    pub fn set_gauge(&self, gauge: fn()) {
+        _ = self.gauge.set(gauge);
+    }
+
+    fn measure_resident(&self) {
+        self.gauge.get().inspect(|gauge| gauge());
     }
 
     /// The resident size that was last recorded.

@@ -92,6 +92,8 @@ pub struct ProcessPlan {
     pub params: String,
     /// The most that its serialized state may take.
     pub state_bytes: u64,
+    /// All the memory that it declared.
+    pub heap_bytes: u64,
     /// Indexes of ends, by port.
     pub inputs: Vec<u32>,
     /// Indexes of ends, by port.

@@ -4,7 +4,9 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_void;
 
+use kahn_process::engine::heap;
 use libmimalloc_sys as mi;
+use rustix::mm::{Advice, madvise};
 
 /// A thread reports what it allocates in lumps of this size, to keep off a shared counter.
 const LUMP_BYTES: usize = 64 << 10;
@@ -12,6 +14,8 @@ const LUMP_BYTES: usize = 64 << 10;
 const WORD: usize = size_of::<usize>();
 /// Up to this size mimalloc looks for an aligned block by itself.
 const SMALL_BYTES: usize = 1024;
+/// A longer block that grows is moved this much at a time.
+const MOVE_BYTES: usize = 1 << 20;
 
 struct Allocator;
 
@@ -23,12 +27,38 @@ thread_local! {
     static UNTIL_REPORT: Cell<usize> = const { Cell::new(0) };
 }
 
+/// Counts a new block that replaces `freed` bytes. Returns whether it may be allocated.
 #[inline]
-fn count(bytes: usize) {
+fn admit(bytes: usize, freed: usize) -> bool {
+    let growth = bytes as i64 - freed as i64;
+    heap::count(growth);
     let left = UNTIL_REPORT.get().checked_sub(bytes);
     UNTIL_REPORT.set(left.unwrap_or(LUMP_BYTES));
-    if left.is_none() {
-        super::before_allocating((LUMP_BYTES + bytes) as u64);
+    let is_admitted = left.is_some() || super::before_allocating((LUMP_BYTES + bytes) as u64);
+    if !is_admitted {
+        heap::count(-growth);
+    }
+    is_admitted
+}
+
+/// Copies a block, and gives its pages back as it goes, so that a vector that doubles is never resident twice.
+///
+/// # Safety
+/// Both are `len` bytes long and apart, and `from` is not read again.
+unsafe fn move_bytes(from: *mut u8, to: *mut u8, len: usize) {
+    let page = rustix::param::page_size();
+    let mut done = 0;
+    while done < len {
+        let end = len.min((from.addr() + done + MOVE_BYTES) / page * page - from.addr());
+        let whole = (from.addr() + done).next_multiple_of(page) - from.addr();
+        // SAFETY: all of this lies within the blocks, and only whole pages that have been copied are dropped.
+        unsafe {
+            to.add(done).copy_from_nonoverlapping(from.add(done), end - done);
+            if whole + page <= end {
+                _ = madvise(from.add(whole).cast(), (end - whole) / page * page, Advice::LinuxDontNeed);
+            }
+        }
+        done = end;
     }
 }
 
@@ -40,7 +70,9 @@ fn allocate(
     plain: unsafe extern "C" fn(usize) -> *mut c_void,
     aligned: unsafe extern "C" fn(usize, usize) -> *mut c_void,
 ) -> *mut u8 {
-    count(layout.size());
+    if !admit(layout.size(), 0) {
+        return std::ptr::null_mut();
+    }
     // SAFETY: mimalloc takes any size and any power of two, and the block that is freed is its own.
     unsafe {
         if layout.align() <= WORD || layout.size() > SMALL_BYTES {
@@ -54,7 +86,7 @@ fn allocate(
     }
 }
 
-// SAFETY: every block comes from mimalloc, with the size and alignment asked for. `count` neither
+// SAFETY: every block comes from mimalloc, with the size and alignment asked for. `admit` neither
 // allocates nor unwinds.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -68,16 +100,29 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        heap::count(-(layout.size() as i64));
         // SAFETY: the caller gives a live block of this allocator's.
         unsafe { mi::mi_free(block.cast()) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        count(size);
-        // SAFETY: as for `dealloc`.
-        unsafe { mi::mi_realloc_aligned(block.cast(), size, layout.align()).cast() }
+        if !admit(size, layout.size()) {
+            return std::ptr::null_mut();
+        }
+        // SAFETY: as for `dealloc`. A block that is moved is shorter than the new one, and is then freed.
+        unsafe {
+            if layout.size() <= 2 * MOVE_BYTES || size <= mi::mi_usable_size(block.cast()) {
+                return mi::mi_realloc_aligned(block.cast(), size, layout.align()).cast();
+            }
+            let grown = mi::mi_malloc_aligned(size, layout.align()).cast::<u8>();
+            if !grown.is_null() {
+                move_bytes(block, grown, layout.size());
+                mi::mi_free(block.cast());
+            }
+            grown
+        }
     }
 }
 
@@ -99,6 +144,16 @@ pub(super) fn collect(all: bool) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_vector_keeps_its_bytes_as_it_grows() {
+        let mut words = Vec::new();
+        for len in [300_001, 700_003, 3_000_000] {
+            words.reserve_exact(len - words.len());
+            words.extend(words.len()..len);
+            assert!(words.iter().copied().eq(0..len));
+        }
+    }
 
     #[test]
     fn blocks_are_aligned_and_tokens_are_not_padded() {

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
+use kahn_process::engine::heap;
 use kahn_protocol::budget::{Budget, Claim};
 use rustix::mm::{Advice, madvise};
 use rustix::thread::disable_transparent_huge_pages;
@@ -165,18 +166,33 @@ fn with_gauge(act: impl FnOnce(&mut Gauge)) {
     }
 }
 
+/// Returns false if a process that is far past its declaration would take the worker over its cap.
 #[cold]
-fn before_allocating(bytes: u64) {
+fn before_allocating(bytes: u64) -> bool {
     // The allocator's first pages would be huge, and stay resident however little of them is used.
     static FIRST: Once = Once::new();
     FIRST.call_once(|| _ = disable_transparent_huge_pages(true));
+    let mut fits = true;
     if ALLOCATED.fetch_add(bytes, Relaxed) + bytes > LOOK_AT.load(Relaxed) {
-        with_gauge(|gauge| _ = gauge.look(bytes));
+        with_gauge(|gauge| {
+            fits = gauge
+                .look(bytes)
+                .is_none_or(|resident| resident + bytes <= gauge.ceiling.midpoint(gauge.memory));
+        });
     }
+    let is_refused = !fits && heap::is_past_limit();
+    if is_refused {
+        crate::crash::note_refused_allocation();
+    }
+    !is_refused
 }
 
 pub(crate) fn configure(memory: u64, budget: Arc<Budget>) {
     allocator::keep_free_memory();
+    budget.set_gauge(|| {
+        collect(true);
+        with_gauge(|gauge| _ = gauge.look(0));
+    });
     match Gauge::open(memory, budget) {
         Some(gauge) => _ = GAUGE.set(Mutex::new(gauge)),
         None => tracing::warn!("/proc/self cannot be read, so the resident size may pass --memory"),

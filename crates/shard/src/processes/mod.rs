@@ -10,6 +10,7 @@ use std::ops::Index;
 use index_vec::IndexVec;
 use kahn_network::ProcessId;
 use kahn_process::engine::{self, Ending, InputPort, OutputPort, Ports};
+use kahn_protocol::budget::Excess;
 use kahn_protocol::load::ProcessLoad;
 use kahn_protocol::plan::{Beyond, ShardPlan};
 use kahn_protocol::time::Time;
@@ -56,7 +57,10 @@ pub(crate) struct Process {
     pub firing_time: Time,
     /// `None` during a long firing, and once it has been closed.
     instance: Option<Box<dyn engine::Process>>,
-    state_bytes: u64,
+    /// The most that its serialized state may take.
+    pub state_bytes: u64,
+    /// For a user's kind, while it is open.
+    excess: Option<Box<Excess>>,
     /// Outputs that its last firing overfilled, the first on top.
     overfull: Vec<QueueIndex>,
     /// Outputs whose readers still read.
@@ -151,6 +155,7 @@ impl Processes {
                 firing_time,
                 instance: None,
                 state_bytes: plan.state_bytes,
+                excess: None,
                 overfull: vec![],
                 open_outputs: plan.outputs.len(),
             }

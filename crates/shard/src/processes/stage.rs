@@ -1,10 +1,13 @@
 //! Every call of a kind's code. Such a call may block or panic, so only the shard's own thread makes it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use kahn_process::engine::heap::Heap;
 use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
 use kahn_process::{Registry, Start};
+use kahn_protocol::budget::{Budget, Excess};
 use kahn_protocol::plan::ProcessPlan;
 use kahn_protocol::time::Time;
 
@@ -40,15 +43,45 @@ impl Firing {
 }
 
 impl Processes {
-    pub fn open(&mut self, index: ProcessIndex, plan: &ProcessPlan, registry: &Registry) -> Result<()> {
+    pub fn open(
+        &mut self,
+        index: ProcessIndex,
+        plan: &ProcessPlan,
+        registry: &Registry,
+        budget: &Arc<Budget>,
+    ) -> Result<()> {
         let kind =
             registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
         self.all[index].instance = Some(guarded(|| {
-            let mut instance = kahn_network::instantiate_checked(kind, serde_json::from_str(&plan.params)?)?;
+            let (params, heap) =
+                (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
+            let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
             instance.open()?;
             Ok(instance)
         })?);
-        Ok(())
+        self.all[index].excess = (!kind.is_trusted).then(|| Box::new(Excess::new(budget, plan.heap_bytes)));
+        self.review_heap(index, true)
+    }
+
+    /// Charges a process for what it holds beyond its declaration. Memory can be touched long after it is allocated,
+    /// so now and then this is done even if its heap has not grown.
+    #[inline]
+    pub fn review_heap(&mut self, index: ProcessIndex, only_if_grown: bool) -> Result<()> {
+        let process = &mut self.all[index];
+        let (Some(excess), Some(instance)) = (&mut process.excess, &process.instance) else { return Ok(()) };
+        let count = instance.heap_bytes();
+        if only_if_grown && !excess.has_grown(count) {
+            return Ok(());
+        }
+        let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
+        excess.review(count).map_err(|held| {
+            anyhow!(
+                "it holds {:.1} MiB of memory, but declared {:.1} MiB, and its worker has no room for more. Raise \
+                 its `state_bytes` or `table_bytes`",
+                mib(held),
+                mib(excess.declared())
+            )
+        })
     }
 
     pub fn restore(&mut self, index: ProcessIndex, state: &[u8]) -> Result<()> {
@@ -102,7 +135,7 @@ impl Processes {
         firing.result?;
         process.ports.take_writes(queues, &mut firing.ports, &firing.queues);
         self.count_firings(firing.process, 1, took);
-        Ok(())
+        self.review_heap(firing.process, true)
     }
 
     /// Tries the next firing twice. A sink is left out, since it may write outside the store.
@@ -125,19 +158,19 @@ impl Processes {
         if !self.all[index].is_open() {
             return Ok(vec![]);
         }
-        let state = self.call(index, |instance, _| instance.sync().and_then(|()| instance.save()))?;
-        let (bytes, declared) = (state.len() as u64, self.all[index].state_bytes);
-        ensure!(bytes <= declared, "its state takes {bytes} bytes, but it declared {declared}");
-        Ok(state)
+        let declared = self.all[index].state_bytes;
+        self.call(index, |instance, _| instance.sync().and_then(|()| instance.save_within(declared)))
     }
 
     /// Syncs a process that will never fire again, and drops it.
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
+        self.all[index].excess = None;
         self.all[index].instance.take().map_or(Ok(()), |mut instance| guarded(move || instance.sync()))
     }
 
     /// Drops a process that has nothing to sync, because it ended in an earlier run or this run has stopped.
     pub fn discard(&mut self, index: ProcessIndex) {
+        self.all[index].excess = None;
         let instance = self.all[index].instance.take();
         _ = guarded(move || {
             drop(instance);
@@ -153,7 +186,8 @@ impl Processes {
     ) -> Result<T> {
         let process = &mut self.all[index];
         let instance = process.instance.as_deref_mut().expect("the process is open, and in the shard");
-        guarded(|| call(instance, &mut process.ports))
+        let outcome = guarded(|| call(instance, &mut process.ports))?;
+        self.review_heap(index, true).map(|()| outcome)
     }
 }
 

@@ -119,9 +119,23 @@ impl Snapshots {
         }
     }
 
-    /// The state that a process gives, if that is an older one.
-    pub fn older_state(&self, index: ProcessIndex) -> Option<Bytes> {
-        self.processes[index].older.as_ref().map(|snapshot| snapshot.state.clone())
+    /// The state that a process gives, if it need not be serialized: an older one, or none for a light checkpoint
+    /// that is given up.
+    pub fn ready_state(&mut self, cx: &mut Context, index: ProcessIndex) -> Option<Bytes> {
+        if let Some(older) = &self.processes[index].older {
+            return Some(older.state.clone());
+        }
+        // Memory is reserved for one copy of a state, and a durable checkpoint's may still be on its way.
+        let budget = cx.capacity.budget();
+        let lacks_room =
+            budget.staged() > budget.staging_limit() && cx.processes[index].state_bytes > budget.room();
+        if self.home == Home::Light
+            && lacks_room
+            && !std::mem::replace(&mut self.checkpoint.lacks_piece, true)
+        {
+            self.report_spoiled(cx);
+        }
+        (self.home == Home::Light && self.checkpoint.lacks_piece).then(Bytes::new)
     }
 
     /// Whether there is room for a snapshot that is due. If not, the process waits for [`Snapshots::resume`].

@@ -7,6 +7,7 @@ use super::sizes::largest_page;
 use super::{Cursor, PAGE_BYTES, Queue, RELOCATE_UP_TO, RUN_HEADER_BYTES, Segment};
 use crate::Buffer;
 use crate::engine::Run;
+use crate::engine::heap::uncounted;
 
 #[inline(always)]
 fn run_header(page: &[u8], at: usize) -> (usize, usize) {
@@ -55,6 +56,7 @@ impl Queue {
         if is_page && to.pushed == to.head {
             let Some(Segment::Page { mut bytes, last_run }) = self.pop_segment() else { unreachable!() };
             bytes[RUN_HEADER_BYTES..].chunks_exact_mut(len).for_each(edit);
+            let _uncounted = uncounted();
             to.segments.push_back(Segment::Page { bytes, last_run });
             to.pushed += count;
             to.written_weight += count * to.weigh(len);
@@ -78,6 +80,7 @@ impl Queue {
             self.front = Cursor { segment: self.front.segment + 1, run: 0, passed: 0 };
         }
         for _ in 0..std::mem::take(&mut self.front.segment) {
+            let _uncounted = uncounted();
             self.pop_segment();
         }
         self.shrink_if_sparse();
@@ -93,6 +96,7 @@ impl Queue {
     #[inline(always)]
     pub(super) fn shrink_if_sparse(&mut self) {
         if self.segments.capacity() > 64 && self.segments.capacity() > 4 * self.segments.len() {
+            let _uncounted = uncounted();
             self.segments.shrink_to(2 * self.segments.len());
         }
     }
@@ -127,6 +131,7 @@ impl Queue {
 
     #[inline(always)]
     pub(super) fn push_whole(&mut self, buffer: Buffer) {
+        let _uncounted = uncounted();
         if let Some(Segment::Page { bytes, .. }) = self.segments.back_mut() {
             bytes.shrink_to_fit();
             self.page_bytes = 64;
@@ -161,6 +166,7 @@ impl Queue {
 
     #[inline(never)]
     fn pack_in_new_runs(&mut self, len: usize, mut count: usize, mut tokens: &[u8]) {
+        let _uncounted = uncounted();
         while count > 0 {
             let room = |bytes: &Vec<u8>| bytes.capacity() - bytes.len();
             let has_room = matches!(self.segments.back(), Some(Segment::Page { bytes, .. })

@@ -1,0 +1,143 @@
+//! Stages that hold much memory, declared or not.
+
+use std::collections::HashMap;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::{env, fs, thread};
+
+use kahn::Registry;
+use kahn::prelude::*;
+
+use crate::scene::{Running, Scene, eventually};
+use crate::{IN, OUT};
+
+const MIB: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+enum Habit {
+    /// It counts so many new keys in each firing.
+    Keys(u64),
+    /// It keeps a vector of so many MiB.
+    Cube(usize),
+    /// It hands a MiB to a thread of its own in each firing.
+    HandsOver,
+}
+
+/// Passes its tokens on.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Hungry {
+    habit: Habit,
+    state_mib: usize,
+    #[serde(skip)]
+    helper: Option<SyncSender<Vec<u8>>>,
+}
+
+impl Kind for Hungry {
+    const NAME: &str = "hungry";
+    type State = (HashMap<u64, Vec<u64>>, Vec<f32>);
+    type Input = Token<u64>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(IN);
+        declare.output(OUT, Size::Exactly(8));
+        declare.state_bytes = self.state_mib * MIB;
+        Ok(())
+    }
+
+    fn read(&self, _: &Self::State, reads: &mut Reads) -> Read<Token<u64>> {
+        reads.read(IN)
+    }
+
+    fn fire(&mut self, (keys, cube): &mut Self::State, token: Token<u64>, writes: &mut Writes) -> Result<()> {
+        match self.habit {
+            Habit::Keys(each) => {
+                (0..each).for_each(|key| _ = keys.insert(token[0] * each + key, vec![1; 16]))
+            }
+            Habit::Cube(mib) => cube.resize(mib * MIB / 4, 0.5),
+            Habit::HandsOver => {
+                let helper = self.helper.get_or_insert_with(|| {
+                    let (sender, receiver) = sync_channel(1);
+                    thread::spawn(|| receiver.into_iter().for_each(drop));
+                    sender
+                });
+                helper.send(vec![1; MIB])?;
+            }
+        }
+        writes.write(OUT, token);
+        Ok(())
+    }
+}
+
+pub fn register(registry: &mut Registry) {
+    registry.add::<Hungry>();
+}
+
+/// A job on one worker of 128 MiB.
+fn submitted(source: &str, habit: &str, state_mib: usize) -> (Scene, Running) {
+    let network = format!(
+        r#"name = "job"
+        channels = [{{ from = "numbers", to = "culprit" }}, {{ from = "culprit", to = "out" }}]
+        [processes]
+        numbers = {{ kind = "count", {source} }}
+        culprit = {{ kind = "hungry", habit = {habit}, state_mib = {state_mib} }}
+        out = {{ kind = "sink" }}"#
+    );
+    let scene = Scene::new(env::current_exe().unwrap(), &network);
+    let worker = start_worker(&scene);
+    scene.expect(0, "submit network.toml --workers 1");
+    (scene, worker)
+}
+
+fn start_worker(scene: &Scene) -> Running {
+    scene.start("worker --threads 1 --memory 128MiB")
+}
+
+/// `None` once it has exited.
+fn peak_mib(worker: &Running) -> Option<usize> {
+    Some(counter(worker, "status", "VmHWM")? >> 10)
+}
+
+fn counter(worker: &Running, file: &str, name: &str) -> Option<usize> {
+    let text = fs::read_to_string(format!("/proc/{}/{file}", worker.id().as_raw_nonzero())).ok()?;
+    text.lines().find(|line| line.starts_with(name))?.split_whitespace().nth(1)?.parse().ok()
+}
+
+#[track_caller]
+fn assert_under_cap(worker: &Running) {
+    let peak = peak_mib(worker).expect("the worker lives on");
+    assert!(peak < 128, "it reached {peak} MiB");
+}
+
+pub fn a_heap_past_its_declaration_fails_under_the_cap() {
+    let (scene, worker) = submitted("tokens = 8000000", "{ Keys = 1 }", 16);
+    scene.expect(1, "wait job").complains_of(&["`culprit`", "it holds", "declared 16"]);
+    assert_under_cap(&worker);
+}
+
+pub fn one_firing_cannot_pass_the_cap() {
+    for habit in ["{ Cube = 300 }", "{ Keys = 8000000 }"] {
+        let (scene, worker) = submitted("tokens = 10", habit, 1);
+        let mut peak = 0;
+        eventually("the worker's end", || peak_mib(&worker).map(|now| peak = now).is_none().then_some(()));
+        assert!(peak < 128, "it reached {peak} MiB");
+        scene.expect(1, "wait job").complains_of(&["`culprit`", "more memory than it declared"]);
+    }
+}
+
+pub fn memory_handed_to_another_thread_is_no_mistake() {
+    let (scene, worker) = submitted("tokens = 2000", "'HandsOver'", 0);
+    scene.expect(0, "wait job");
+    assert_under_cap(&worker);
+}
+
+/// The state and one copy only just fit. The vector doubles its way up as it is read back, and ends with spare capacity.
+pub fn a_large_state_is_saved_and_restored_under_the_cap() {
+    let (scene, worker) = submitted("rate = 100", "{ Cube = 50 }", 50);
+    eventually("a checkpoint", || (counter(&worker, "io", "wchar")? > 50 * MIB).then_some(()));
+    let saved = scene.await_saved("job", "out", scene.await_saved("job", "out", 8) + 8 * 200);
+    assert_under_cap(&worker);
+    drop(worker);
+    let worker = start_worker(&scene);
+    scene.await_saved("job", "out", saved + 8 * 800);
+    assert!(counter(&worker, "io", "rchar") > Some(50 * MIB), "it restored the state");
+    assert_under_cap(&worker);
+}
