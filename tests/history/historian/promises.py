@@ -246,7 +246,14 @@ def outages_are_logged(history: History) -> Findings:
             fault, span = history.faults[index], history.until_next(index)
             resumed = fault["time"] + 0.5 < end < span[1]
             goes_on = any(start > end for start, _ in history.gaps(job))
-            if fault["kind"] == "kill_all" and resumed and goes_on and history.dates_are_right(span):
+            had_begun = history.workers_of(job, fault["start"])
+            if (
+                fault["kind"] == "kill_all"
+                and had_begun
+                and resumed
+                and goes_on
+                and history.dates_are_right(span)
+            ):
                 logged = sum(event["paused_ms"] for event in history.recoveries(job, span)) / 1000
                 least = fault.get("seconds", 0)
                 what = f"{job.name} logged {logged:.2f} s for an outage of {least} s at {history.at(span[0])}"
