@@ -87,11 +87,26 @@ about the limits. Runs of one array all saved the same bytes. "Behind" is the wo
 - With 14 antennas a light checkpoint took a median of 90 to 126 ms, and its largest part was under 2 MB.
 - `bench/skewed_recovery.py --workers 7 --rate 30000 --seconds 16` was at most 0.42 s behind after a kill. On 16 workers, at loads of 300
   or more, it fell 7 to 8 s behind and had not caught up by its end.
-- What older snapshots gain by themselves was not isolated. The nearest figure is the 2.6 s above, against 0.1 s: that is the wait for
-  a verdict, which is what a dump queue costs when it cannot be rewound. The likely cause is placement. With 30 antennas on 16 workers of unequal
+- **Older snapshots by themselves:** without them, the second row's light checkpoints took a median of 2.7 s, which is the wait for a
+  verdict, against 0.09 s. It was 0.89 s behind after the kill, at a lower load.
+- The 2.6 s with 30 antennas is that same wait, and the likely cause is placement. With 30 antennas on 16 workers of unequal
   speeds, it parts 5 forks from both their antennas and their gates. At full size it parted none, on 32 to 950 workers, and a test now checks that.
-- Parts of 6 MB, separate machines, live input and the cost to an unpaced run were not measured. An unpaced run takes no light
+- With 400 antennas on 7 workers at a pace of 0.06, parts of 56 and 88 MB took 1.6 and 2.0 s.
+- Live input and the cost to an unpaced run were not measured. An unpaced run takes no light
   checkpoints, and only saves its rewindable processes twice a second.
+
+### On 400 one-core machines
+
+At full size and real time the job ran at about the speed of the sky, 4 s behind, on machines that were full. Light checkpoints took 3.3 to
+9.9 s, and their largest parts were 9 to 24 MB. Restarts from them took 2.4 to 3.7 s.
+
+- The time is what a marker takes to pass 4 s of queued blocks. It shrinks only when the job catches up.
+- The usual largest part, 12.6 MB, is the size of two correlators' sums. One of 24 MB fits the same two with an integration of unsaved
+  visibilities. That is arithmetic: the parts were not opened.
+- They ran back to back, since the period assumed 32 MiB/s of copying was cheap. It now follows the measured price of a byte, so
+  that the largest part costs its worker a tenth of its time, or a twentieth while the job is behind. At 10 ns a byte, 12.6 MB gives 2.5 or 5 s.
+  That rule has not been run on those machines.
+- A job used to count as paced once a source had waited for the clock, which one that starts behind never does. Now its kinds are asked.
 
 ## Not done
 

@@ -85,7 +85,7 @@ pub enum Notice {
     Spoiled(u64),
     /// The same, for a light checkpoint.
     LightSpoiled(u64),
-    /// One of its sources waits for the clock.
+    /// One of its sources follows the clock.
     Paced,
     /// The answer to [`Directive::ReportLoad`].
     Load(Load),

@@ -104,8 +104,6 @@ pub struct Shard {
     is_auditing: bool,
     /// [`Alarm::Consumed`] is set.
     is_consumed_due: bool,
-    /// One of its sources has waited for the clock.
-    is_paced: bool,
     processes: Processes,
     /// Processes that will never fire again, and that the shard's own thread has yet to sync.
     closing: Vec<(ProcessIndex, Ending)>,
@@ -136,7 +134,6 @@ impl Shard {
             now: 0,
             is_auditing: plan.audit,
             is_consumed_due: false,
-            is_paced: false,
             closing: vec![],
             agenda: Agenda::new(processes.len()),
             staging: Staging::new(budget.clone()),

@@ -135,6 +135,7 @@ impl Shard {
             entering(self.processes[process].id);
             self.processes.discard(process);
         }
+        let mut is_paced = false;
         for process in self.processes.indexes() {
             entering(self.processes[process].id);
             let start = if resumed.contains(&process) { Start::Restored } else { Start::Fresh };
@@ -143,6 +144,10 @@ impl Shard {
             {
                 return self.fail(process, &error);
             }
+            is_paced = is_paced || self.processes.is_paced(process);
+        }
+        if is_paced {
+            self.outbox.notify(Notice::Paced);
         }
         self.phase = Phase::Ready { over };
         self.outbox.reports.push(Report::Ready);
@@ -320,9 +325,6 @@ impl Shard {
             Some(Blocked::Until(due)) => {
                 let delay = u64::try_from(due.saturating_sub(self.job_age()).as_nanos()).unwrap_or(Time::MAX);
                 self.block(process, Wait::Timer);
-                if !std::mem::replace(&mut self.is_paced, true) {
-                    self.outbox.notify(Notice::Paced);
-                }
                 // Fast paced sources are woken for several tokens at a time.
                 self.alarms.set(self.now.saturating_add(delay.max(MILLISECOND / 2)), Alarm::Due(process));
             }

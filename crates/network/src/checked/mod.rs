@@ -97,6 +97,10 @@ impl Process for Checked {
         self.process.is_repeatable(queues, ports)
     }
 
+    fn is_paced(&self) -> bool {
+        self.process.is_paced()
+    }
+
     fn is_cheap_to_save(&self) -> bool {
         self.process.is_cheap_to_save()
     }

@@ -69,6 +69,9 @@ pub trait Process: Send {
     /// whether both tries wrote the same tokens.
     fn is_repeatable(&mut self, queues: &mut [Queue], ports: &mut Ports) -> Result<bool>;
 
+    /// Whether [`Kind::due`] gives a time.
+    fn is_paced(&self) -> bool;
+
     /// Calls [`Kind::is_cheap_to_save`].
     fn is_cheap_to_save(&self) -> bool;
 
@@ -228,6 +231,10 @@ impl<K: Kind> Process for Instance<K> {
                 .collect())
         };
         Ok(attempt()? == attempt()?)
+    }
+
+    fn is_paced(&self) -> bool {
+        self.kind.due(&self.state).is_some()
     }
 
     fn is_cheap_to_save(&self) -> bool {

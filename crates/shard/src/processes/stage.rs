@@ -148,6 +148,10 @@ impl Processes {
         Ok(())
     }
 
+    pub fn is_paced(&mut self, index: ProcessIndex) -> bool {
+        self.all[index].is_open() && self.call(index, |instance, _| Ok(instance.is_paced())).unwrap_or(false)
+    }
+
     pub fn is_cheap_to_save(&mut self, index: ProcessIndex) -> bool {
         !self.all[index].is_open()
             || self.call(index, |instance, _| Ok(instance.is_cheap_to_save())).unwrap_or(true)

@@ -20,8 +20,10 @@ use crate::leader::scope::Scope;
 const SHORTEST_PERIOD: Time = SECOND;
 const USUAL_PERIOD: Time = 2 * SECOND;
 const SMALL_PART_BYTES: u64 = 2 << 20;
-/// No worker copies more than this, on average.
-const BYTES_PER_SECOND: u64 = 32 << 20;
+/// The part of its time that the worker with the largest part spends on copies. A job that is behind gets half.
+const CPU_SHARE: f64 = 0.1;
+/// The CPU seconds that a byte of a copy takes at each end, even if the network is free.
+const LEAST_SECONDS_PER_BYTE: f64 = 1.5e-9;
 /// Saving a process takes a few microseconds, which must stay a small part of any job.
 const PERIOD_PER_PROCESS: Time = 100 * MICROSECOND;
 /// A checkpoint that takes this long is given up, as its first snapshots have grown old.
@@ -105,14 +107,14 @@ impl Lights {
         Some(LightCheckpoint { run, wave: self.number, after: self.after, fed })
     }
 
-    pub fn note_committed(&mut self, now: Time) {
+    /// `crossing` is what a byte costs at each end of a connection, in CPU seconds.
+    pub fn note_committed(&mut self, now: Time, crossing: Option<f64>) {
         let State::Committing(bytes) = self.state else { panic!("only a complete checkpoint is committed") };
         tracing::debug!(
             "a light checkpoint took {} ms, with parts up to {bytes} bytes",
             (now - self.began) / MILLISECOND
         );
-        let for_bytes = USUAL_PERIOD.max(bytes * 1000 / BYTES_PER_SECOND * MILLISECOND);
-        let period = self.least_period.max(if bytes > SMALL_PART_BYTES { for_bytes } else { 0 });
+        let period = self.least_period.max(period_for(bytes, crossing, now - self.began));
         (self.state, self.rest_after_failure) = (State::Resting(self.began + period), SHORTEST_PERIOD / 2);
     }
 
@@ -125,6 +127,16 @@ impl Lights {
             Directive::AbandonLight(number)
         })
     }
+}
+
+/// How long after one checkpoint began the next may, given its largest part and how long it took.
+fn period_for(bytes: u64, crossing: Option<f64>, took: Time) -> Time {
+    // Markers are slow only if they wait behind full queues.
+    let share = if took > USUAL_PERIOD { CPU_SHARE / 2.0 } else { CPU_SHARE };
+    // The worker sends its own part, and receives its partner's.
+    let cost = 2.0 * bytes as f64 * crossing.unwrap_or(0.0).max(LEAST_SECONDS_PER_BYTE);
+    let least = if bytes > SMALL_PART_BYTES { USUAL_PERIOD } else { SHORTEST_PERIOD };
+    least.max((cost / share * SECOND as f64) as Time)
 }
 
 /// Has a durable checkpoint keep the live input that a later light one would read again.
@@ -204,4 +216,18 @@ pub(in crate::leader) fn is_part_needed<'a>(jobs: impl Iterator<Item = &'a Job>)
         committed.extend(job.light.as_ref().map(|light| (light.run, light.wave)));
     }
     move |id| runs.contains(&id.run) || committed.contains(&(id.run, id.wave))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checkpoints_are_spaced_by_what_their_copies_cost() {
+        let seconds = |bytes, crossing, took| (period_for(bytes, crossing, took) as f64 / 1e8).round() / 10.0;
+        assert_eq!(seconds(1 << 20, None, 0), 1.0);
+        assert_eq!(seconds(50_000_000, None, 0), 2.0);
+        assert_eq!(seconds(12_000_000, Some(10e-9), SECOND), 2.4);
+        assert_eq!(seconds(12_000_000, Some(10e-9), 4 * SECOND), 4.8);
+    }
 }

@@ -314,7 +314,7 @@ impl Job {
                 self.make_move(scope, planned);
             }
             (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
-                run.lights.note_committed(scope.io.now);
+                run.lights.note_committed(scope.io.now, placement.costs.crossing());
                 let (roster, replay) = (&run.roster, scope.io.now - run.lights.began);
                 let Some(Whole { pieces, .. }) = &Whole::find(scope, roster.layout.seats.len()) else {
                     return;
