@@ -185,3 +185,9 @@ for, so the move may now go back to the last one.
 The move opened cold paths of its own, so it was judged harmful and undone at 38 s. That raised the next move's price sixteenfold, and
 three machines that were 85 to 91% busy, against a median of 50 to 60%, were never relieved. c4953d9 judges nothing until the pace is
 steady, keeps the warm-up out of trials, replaces all of the busiest slower workers in one move, and lets the price wear off.
+
+A second run there found the full machines, but spread their packers to others, which then filled. A paced job that was 4 to 8 s
+behind moved twice in 80 s, and ended 26 s behind. So spreading must now beat spares by 30%, and a paced job's replay is priced at the
+checkpoint's whole age. On one machine with 70 workers and a load over 100, noise drew five moves in a minute, and the slowed worker
+kept its share because the spares had been used up on others. The slowest now get the best spares first, and a worker that was replaced may
+itself replace a slower one. None of this has been tried on separate machines.

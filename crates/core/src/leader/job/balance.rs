@@ -122,9 +122,10 @@ impl Balance {
         self.gauge.latest().processes.iter().map(|load| load.queued)
     }
 
-    /// The time that a move loses, at the pace that follows it.
+    /// The time that a move loses. A job that follows a clock falls behind by all that it replays.
     fn price(&self, replay: Time, gain: f64) -> f64 {
-        self.start_time as f64 + replay as f64 * (1.0 - gain)
+        let is_paced = self.gauge.recent().is_late().is_some();
+        self.start_time as f64 + replay as f64 * if is_paced { 1.0 } else { 1.0 - gain }
     }
 
     /// Whether the imbalance will have paid for a move by then.
@@ -278,11 +279,15 @@ impl Balance {
             self.resigned.1 = 0;
             return None;
         }
-        // What little has been done since it slowed doesn't count, or waiting would only raise the price.
-        let (Some(_), Verdict::Uneven { since, .. }) = (slow.filter(|_| slow == before), self.verdict) else {
+        let (Some(_), Verdict::Uneven { since, evenness, .. }) =
+            (slow.filter(|_| slow == before), self.verdict)
+        else {
             return None;
         };
-        self.consider(scope, roster, placement, pieces, since.saturating_sub(self.restorable_at?))
+        // What was done since it slowed is soon done again.
+        let slowed_at = since.max(self.restorable_at?);
+        let replay = slowed_at - self.restorable_at? + ((now - slowed_at) as f64 * evenness / 2.0) as Time;
+        self.consider(scope, roster, placement, pieces, replay)
     }
 
     fn consider(

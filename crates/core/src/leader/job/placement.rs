@@ -32,6 +32,8 @@ const STAYING_ALLOWANCE: f64 = 1.15;
 pub(super) const LEAST_GAIN: f64 = 0.08;
 /// A worker with this part of the busiest one's load would soon hold the job up in its place.
 const NEARLY_AS_BUSY: f64 = 0.75;
+/// What spreading the processes must save, where spares could take the slow workers' places instead.
+const GAIN_OVER_SPARES: f64 = 0.3;
 /// A job that could not be placed is tried again this often, and whenever workers or memory come.
 const RETRY: Time = SECOND;
 /// If most of a job's workers go at once, they get this long to come back.
@@ -215,23 +217,26 @@ impl Placement {
         let speed = |member: &Member| self.costs.speed(member.contact().id, now);
         let taken: BTreeSet<Link> = chosen.iter().map(|&(link, _)| link).collect();
         let mut spares = candidates;
-        spares.retain(|(link, member)| !taken.contains(link) && speed(member) >= 1.0);
+        spares.retain(|(link, _)| !taken.contains(link));
         // The leader and its standby go only where a worker is far too slow.
         let leads = |&(link, member): &(Link, &Member)| {
             link == Link::Own || scope.members.standby() == Some(member.contact())
         };
-        spares.sort_by_key(|spare| (leads(spare), spare.0 == Link::Own));
-        let mut loads: Vec<(usize, f64)> = window.loads().collect();
-        loads.sort_by(|one, other| other.1.total_cmp(&one.1));
-        let (least, mut spares) =
-            (loads.first().map_or(0.0, |(_, most)| most * NEARLY_AS_BUSY), spares.into_iter().peekable());
-        for (worker, _) in loads.into_iter().take_while(|(_, load)| *load >= least) {
-            let member = chosen[worker].1;
-            let is_listener = self.has_antennas && !member.profile.listening.stations.is_empty();
-            let is_better = |spare: &(Link, &Member)| {
-                !is_listener && speed(member) < if leads(spare) { SLOW } else { 1.0 }
-            };
-            if let Some(spare) = spares.next_if(is_better) {
+        let worth = |spare: &(Link, &Member)| {
+            speed(spare.1).min(1.0) * if leads(spare) { SLOW } else { 1.0 - LEAST_GAIN }
+        };
+        spares.sort_by(|one, other| {
+            worth(other).total_cmp(&worth(one)).then((one.0 == Link::Own).cmp(&(other.0 == Link::Own)))
+        });
+        let most = window.busiest().map_or(0.0, |(_, load)| load);
+        let busy = window.loads().filter(|(_, load)| *load >= most * NEARLY_AS_BUSY);
+        let mut busy = Vec::from_iter(BTreeSet::from_iter(busy.map(|(worker, _)| worker)));
+        busy.retain(|&worker| !self.has_antennas || chosen[worker].1.profile.listening.stations.is_empty());
+        busy.sort_by(|&one, &other| speed(chosen[one].1).total_cmp(&speed(chosen[other].1)));
+        for (worker, spare) in busy.into_iter().zip(spares) {
+            if speed(chosen[worker].1) < worth(&spare)
+                && spare.1.profile.threads == chosen[worker].1.profile.threads
+            {
                 chosen[worker] = spare;
             }
         }
@@ -264,7 +269,9 @@ impl Placement {
             .enumerate()
             .for_each(|(index, bytes)| *bytes += window.process(index).queued / 2 * 3);
         let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
-        let same = can_succeed(present, graph, &workers, &hosts).then(|| present.seats.clone());
+        let has_spares = workers.len() == present.workers.len() && workers != present.workers;
+        let same =
+            (has_spares && is_on_holders(graph, &present.seats, &hosts)).then(|| present.seats.clone());
         let others = chosen.iter().all(is_roomy).then(|| {
             [
                 rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),
@@ -279,9 +286,12 @@ impl Placement {
         let old_hosts: Vec<_> = self.machines(scope, present).into_iter().map(old_host).collect();
         let before = bottleneck(graph, &present.seats, &old_hosts);
         let mut best = (before, None);
-        for seats in same.into_iter().chain(others.into_iter().flatten().flatten()) {
+        // The model knows less of what spreading costs than of a share that has been seen to run.
+        let spreading_gain = if same.is_some() { GAIN_OVER_SPARES } else { LEAST_GAIN };
+        let others = others.into_iter().flatten().flatten().map(|seats| (seats, spreading_gain));
+        for (seats, gain) in same.map(|seats| (seats, LEAST_GAIN)).into_iter().chain(others) {
             let time = bottleneck(graph, &seats, &hosts);
-            if time <= best.0 * (1.0 - LEAST_GAIN) {
+            if time <= best.0 * (1.0 - gain) {
                 best = (time, Some(seats));
             }
         }
