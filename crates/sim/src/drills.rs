@@ -136,3 +136,11 @@ fn a_slow_machine_is_relieved_or_replaced_at_every_size() {
         assert!(matches!(seconds, [(..=32, 1..=2), (50.., 0)]), "{workers} and {spares}: {seconds:?}");
     }
 }
+
+#[test]
+fn a_leader_that_is_a_spare_is_replaced_within_two_seconds() {
+    let traps = [after(8, Fault::LeaderCrash, 1), after(20, Fault::LeaderCrash, 1)];
+    let runs = (0..10).map(|seed| drill(seed, 7, AMPLE_MEMORY, &[Pipelines::light(4, 45)], &traps));
+    let tally = runs.fold(Tally::default(), Tally::merge);
+    assert!(tally.count("leaders replaced within 2 s") >= 5, "{tally}");
+}

@@ -30,7 +30,6 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "older snapshots: durable",
         "older snapshots: light",
         "runs adopted",
-        "leaders replaced within 2 s",
         "outages measured",
         "replays for a lost checkpoint",
         "drains completed",
