@@ -26,7 +26,7 @@ def array_file(antennas: int) -> str:
 
 def gaps(events: list[Json]) -> dict[str, list[list[int]]]:
     """Each source's lost ranges of bytes, in order. Two owners may have told of the same one."""
-    told = defaultdict(list)
+    told: defaultdict[str, list[list[int]]] = defaultdict(list)
     for event in events:
         for source, ranges in event.get("ranges", {}).items():
             told[source] += ranges

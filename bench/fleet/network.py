@@ -8,9 +8,12 @@ import socket
 import time
 
 from fleet.keep import machine_usage
-from fleet.live import addresses
 
 PORT = 7300
+
+
+def addresses(hosts: str) -> list[str]:
+    return [socket.gethostbyname(host) for host in hosts.split(",")]
 
 
 def main() -> None:
