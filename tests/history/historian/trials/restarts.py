@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 
 from .. import workload
+from ..cluster import Server
 from ..evidence import Evidence, Findings, at_most
 from ..hosts import Hosts
 from ..limits import REPLACE_SECONDS, RESUME_SECONDS, UNTOUCHED_SECONDS
@@ -24,6 +25,12 @@ def saves_again(sites: list[Site], limit: float, when: str) -> Findings:
     start, before = time.time(), [site.saved_bytes() for site in sites]
     comes_true(lambda: all(site.saved_bytes() > saved for site, saved in zip(sites, before, strict=True)))
     yield at_most(time.time() - start, limit, f"seconds until the jobs saved again after {when}")
+
+
+def start_leader(site: Site) -> Server:
+    worker = site.worker(site.hosts.add(1))
+    comes_true(lambda: subprocess.run(site.line("workers"), capture_output=True, check=False).returncode == 0)
+    return worker
 
 
 def stops_right(site: Site) -> Findings:
@@ -120,8 +127,7 @@ def a_job_outlasts_a_wave_of_deaths(kahn: str, hosts: Hosts, folder: Path) -> Fi
     job.connect(f"change{job.workers - 1}->out")
     site = Site(kahn, hosts, folder, job)
     site.submit(job.workers)
-    site.worker(hosts.add(1))
-    comes_true(lambda: subprocess.run(site.line("workers"), capture_output=True, check=False).returncode == 0)
+    start_leader(site)
     others = [site.worker(hosts.add(number)) for number in range(2, job.workers + 1)]
     for gap in 0.01, 0.02, 0.04, 0.08:
         spread = comes_true(lambda: len(site.status()["workers"]) == job.workers)
@@ -141,12 +147,12 @@ def a_job_outlasts_a_wave_of_deaths(kahn: str, hosts: Hosts, folder: Path) -> Fi
 
 
 def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) -> Findings:
-    """First the workers still have a light checkpoint. Then all are lost, and the job must replay."""
+    """First the leader dies, and the next must find the light checkpoint. Then all are lost, and the job must replay."""
     job = Job("skewed", SOURCE_SECONDS, rate=200, workers=3)
     workload.skewed(job, Random(10))
     site = Site(kahn, hosts, folder, job)
     site.submit(3)
-    workers = [site.worker(hosts.add(number)) for number in (1, 2, 3, 4)]
+    workers = [start_leader(site), *(site.worker(hosts.add(number)) for number in (2, 3))]
 
     def checkpoints() -> list[Path]:
         return [path for path in site.store.rglob("checkpoints/*") if path.is_file()]
@@ -155,8 +161,7 @@ def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) ->
         yield from saves_again([site], RESUME_SECONDS, "the workers started")
         time.sleep(3)
         yield Evidence(comes_true(checkpoints), "there is no checkpoint to damage")
-        used = [address.split(":")[0] for address in site.status()["workers"]]
-        victims = sorted(workers, key=lambda worker: worker.host not in used)[:count]
+        victims = workers[:count]
         with paused(workers):
             for path in checkpoints():
                 if path.stat().st_size:
