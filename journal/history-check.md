@@ -355,13 +355,20 @@ leader's own count said five. The last two tries now wait until no worker has di
 The first three do not wait, so a few deaths cost no more than before. The first guess was that a job with nothing to save would be the victim. It
 was not, since its checkpoints reset the count.
 
+**A new leader threw away a whole light checkpoint.** It reads the durable checkpoint's manifest while it loads the graph, and took a damaged one for
+the loss of both. A live job would have failed. The damage now counts only once the job's workers are back and no light checkpoint is found.
+
 **One trial was out of date.** It waited for a `recovery` after any leader's loss. It now forbids one if the leader ran none of the job.
 
-Live input on the workers' disks passed its three trials at the first try.
+Live input on the workers' disks passed its three trials at the first try. One later missed its 15 s, while the machine's disk
+stood still for half a minute. So did seeds 101 and 102, of 240 s and 61 faults in all. No byte was wrong in any run.
+
+Seed 104, of 200 s and 43 faults on a directory, held every promise. Seed 103, on four MinIO servers with loop devices, gave right bytes and broke the
+time limits: at a load of 250 to 470, MinIO took over 4 s for most of `curl`'s puts in its second half. How much of that was kahn's own calls is not known.
 
 ### Choices
 
 - **Slow disks** are syncs that `strace` delays. That works on etcd and MinIO, whose system calls no preloaded library sees. Freezing a file system
   would have left processes that cannot be killed, had the check died meanwhile.
 - **A job that needs every worker** has large tokens. Three stated queues of 66 MiB did not do it on workers of 128 MiB, since they start smaller.
-- **Four checks run at once.** Most of them wait for the clock, and each has its own namespaces.
+- **Four checks run at once.** Most of them wait for the clock, and each has its own namespaces. The whole suite took 354 s, at a load of 100 to 140.

@@ -25,6 +25,8 @@ pub(super) struct Manifests {
     /// Where the processes were when a checkpoint that was read had been taken.
     pub layout: Option<Layout>,
     reads: Reads,
+    /// Why the checkpoint cannot be read. That matters only if there is no light one.
+    pub damage: Option<String>,
     merges: Requests<Checkpoint>,
 }
 
@@ -34,19 +36,19 @@ impl Manifests {
     }
 
     pub fn cancel(&mut self, io: &mut Io) {
-        if !self.reads.is_done() {
+        if self.pieces().is_none() {
             self.forget(io);
         }
         self.merges.cancel(io, |_| true);
     }
 
     pub fn forget(&mut self, io: &mut Io) {
-        self.known = Default::default();
+        (self.known, self.damage) = Default::default();
         self.reads.cancel(io);
     }
 
     pub fn pieces(&self) -> Option<&[PieceEntry]> {
-        self.reads.is_done().then_some(&self.known.1)
+        (self.reads.is_done() && self.damage.is_none()).then_some(&self.known.1)
     }
 
     pub fn advance(&mut self, io: &mut Io) -> Option<Wait> {

@@ -231,7 +231,7 @@ impl Job {
             self.cleanup.take_answer(scope, ticket, result);
         } else if self.manifests.owns(ticket) {
             if let Err(error) = self.manifests.take_answer(scope, ticket, result) {
-                self.lose_checkpoint(scope, &format!("{error:#}"));
+                self.manifests.damage = Some(format!("{error:#}"));
             }
         } else {
             match self.loader.take_answer(scope, ticket, result) {
@@ -390,6 +390,12 @@ impl Job {
             return self.wait(scope, wait, since);
         }
         let Some(placement) = &mut self.placement else { return };
+        if light.is_none()
+            && Placement::has_its_workers(scope, since)
+            && let Some(damage) = self.manifests.damage.clone()
+        {
+            return self.lose_checkpoint(scope, &damage);
+        }
         let light_layout = || light.as_ref()?.layout(scope.job);
         placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
         let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
