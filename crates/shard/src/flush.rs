@@ -30,9 +30,11 @@ const WAIT_PER_DESTINATION: Time = 2 * MILLISECOND;
 const LONGEST_WAIT: Time = 500 * MILLISECOND;
 /// A destination is in use if a message has waited for it in the last such period.
 const COUNT_PERIOD: Time = SECOND;
-/// After a vain wait a channel waits no more for this many times as long, and twice that after each further one.
+/// After a harmful wait a channel waits no more for this many times as long, and twice that after each further one.
 const BACKOFF: Time = 8;
 const MOST_DOUBLINGS: u32 = 8;
+/// So many good waits are remembered, and each excuses a harmful one.
+const MOST_TRUST: u32 = 8;
 
 /// How soon a channel's message must leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +73,11 @@ struct Sender {
     gap: Time,
     /// How long it waits even in an idle shard.
     wait: Time,
-    vain_waits: u32,
+    /// When its last wait ended, if nothing came in half of that wait's length.
+    vain_until: Option<Time>,
+    /// Good waits, less harmful ones.
+    trust: u32,
+    backoffs: u32,
     retry_at: Time,
 }
 
@@ -80,6 +86,9 @@ impl Sender {
         let gap = self.sent_at.replace(now).map_or(longest_wait, |before| (now - before).min(longest_wait));
         if gap > 0 {
             self.gap = gap.max(self.gap * 3 / 4);
+        }
+        if let Some(ended) = self.vain_until.take() {
+            self.judge_vain_wait(now, now - ended);
         }
         if self.held_since.is_none() {
             self.held_since = Some(now);
@@ -90,23 +99,36 @@ impl Sender {
         }
     }
 
-    /// A wait was vain if nothing came in half of its length.
+    /// A wait did harm if the next token came soon after its end, as if it had been waiting for that. A stream that
+    /// runs in fits and starts has such waits too, but more good ones.
+    fn judge_vain_wait(&mut self, now: Time, silence: Time) {
+        let is_harmful = 2 * silence < self.wait;
+        if self.trust > 0 {
+            self.trust -= u32::from(is_harmful);
+        } else {
+            self.retry_at = now + self.backoff();
+            (self.wait, self.backoffs) = (0, MOST_DOUBLINGS.min(self.backoffs + u32::from(is_harmful)));
+        }
+    }
+
     fn note_flush(&mut self, now: Time) {
         (self.last_message, self.weight) = (None, 0);
         let (Some(since), Some(sent_at), 1..) = (self.held_since.take(), self.sent_at, self.wait) else {
             return;
         };
         let ended = now.min(since + self.wait);
-        let backoff = (self.wait * BACKOFF) << self.vain_waits;
         if 2 * ended.saturating_sub(sent_at) > self.wait {
-            self.retry_at = now + backoff;
-            (self.wait, self.vain_waits) = (0, MOST_DOUBLINGS.min(self.vain_waits + 1));
+            self.vain_until = Some(now);
         } else if 2 * (ended - since) > self.wait {
-            self.wait *= 2;
-            if now >= self.retry_at + backoff {
-                self.vain_waits = 0;
+            if now >= self.retry_at + self.backoff() {
+                self.backoffs = 0;
             }
+            (self.wait, self.trust) = (2 * self.wait, MOST_TRUST.min(self.trust + 1));
         }
+    }
+
+    fn backoff(&self) -> Time {
+        (self.wait * BACKOFF) << self.backoffs
     }
 }
 
@@ -270,7 +292,7 @@ impl Flush {
 
 #[cfg(test)]
 mod tests {
-    use kahn_protocol::time::MICROSECOND;
+    use kahn_protocol::time::{MICROSECOND, scramble};
 
     use super::*;
 
@@ -329,6 +351,17 @@ mod tests {
         assert!(rig.writes < 600 * 256 / 4, "{} writes", rig.writes);
         rig.idle_until(rig.now + LONGEST_WAIT);
         assert!(!rig.holds_any());
+    }
+
+    #[test]
+    fn so_does_one_that_runs_in_fits_and_starts() {
+        let mut rig = Rig::new(256);
+        for block in 0..2000 {
+            rig.send_to_all(13 << 10);
+            let pause = [3000, 600, 400, 300, 300].get(scramble(block) as usize % 40).unwrap_or(&40);
+            rig.idle_until(rig.now + pause * MILLISECOND);
+        }
+        assert!(rig.writes < 2000 * 256 / 4, "{} writes", rig.writes / 256);
     }
 
     #[test]
