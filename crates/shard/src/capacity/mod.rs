@@ -5,6 +5,8 @@
 mod growth;
 mod slack;
 
+use std::collections::BTreeMap;
+
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
 use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
@@ -12,7 +14,7 @@ use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use self::growth::{Need, Room};
-use self::slack::Meter;
+use self::slack::{Meter, Rank};
 use crate::channels::{Channels, Far};
 use crate::index::QueueIndex;
 use crate::message::Report;
@@ -24,8 +26,6 @@ const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
-/// A tight queue keeps its share while that is no more than this many times the slack that it could use.
-const KEPT_SLACKS: u64 = 4;
 
 /// The memory behind one queue's share, and the share's history.
 #[derive(Default)]
@@ -295,7 +295,7 @@ impl Capacity {
     ) -> Vec<QueueIndex> {
         let (elapsed, idle) =
             self.reviewed.replace((now, idle)).map_or((SECOND, idle), |last| (now - last.0, idle - last.1));
-        let (mut raised, mut wishes) = (vec![], vec![]);
+        let (mut raised, mut wishes) = (vec![], BTreeMap::<Rank, Vec<_>>::new());
         for index in channels.indexes() {
             self.retire_if_over(channels, index);
             if self.restore_base(channels, index) {
@@ -304,19 +304,24 @@ impl Capacity {
             let (peak, grant) = (channels.take_peak(index), &mut self.grants[index]);
             grant.meter.read(channels.queue(index).written_weight(), elapsed);
             grant.peak = grant.peak.max(peak);
-            if let Some(wish) = slack::wish(index, channels, processes, grant.meter, grant.slack)
+            if let Some((rank, wish)) = slack::wish(index, channels, processes, grant.meter, grant.slack)
                 && grant.stated == 0
                 && slack::is_underused(idle, elapsed)
             {
                 grant.was_tight = true;
-                wishes.push((index, wish));
+                wishes.entry(rank).or_default().push((index, wish));
             }
             self.decay(now, channels, index);
         }
-        // Half is left for the worker's other shards, and for the next review.
-        slack::share_out(&mut wishes, self.budget().room_for(Claim::Unclaimed) / 2);
-        wishes.retain(|&(index, more)| self.add_slack(channels, index, more));
-        raised.extend(wishes.into_iter().map(|(index, _)| index));
+        for (rank, mut wishes) in wishes {
+            let budget = self.budget();
+            slack::share_out(
+                &mut wishes,
+                rank.room(budget.room_for(Claim::Unclaimed), discretionary(budget.limit())),
+            );
+            wishes.retain(|&(index, more)| self.add_slack(channels, index, more));
+            raised.extend(wishes.into_iter().map(|(index, _)| index));
+        }
         raised
     }
 
@@ -334,15 +339,12 @@ impl Capacity {
         is_added
     }
 
-    /// Tokens in flight wait in the writer's memory for its socket. A window never shrinks, so some of the
-    /// discretionary part is left for queues.
+    /// Tokens in flight wait in the writer's memory for its socket.
     fn widen_window(&mut self, channels: &mut Channels, index: QueueIndex, more: u64) {
-        let (end, budget) = (&channels[index], self.budget());
+        let end = &channels[index];
         let window = end.window().expect("the reader has given credit");
         let cost = end.footprint.memory(window + more) - end.footprint.memory(window);
-        if budget.room_for(Claim::Unclaimed) > discretionary(budget.limit()) / 4
-            && self.account.try_claim(cost, Claim::Unclaimed)
-        {
+        if self.account.try_claim(cost, Claim::Unclaimed) {
             self.account.note_granted(0, cost);
             channels.raise_window(index, window + more);
         }
@@ -355,7 +357,8 @@ impl Capacity {
         let mut share = end.share;
         if now >= grant.reviewed_at + (DECAY_PERIOD << grant.regrowths.min(10)) {
             let is_moving = matches!(end.far, Far::Reader(_)) || end.moved_at + SECOND > now;
-            let is_useful = grant.was_tight && share <= KEPT_SLACKS * grant.meter.useful_slack();
+            let is_useful =
+                grant.was_tight && share <= grant.meter.useful_share(end.footprint.sizes.heaviest());
             if grant.peak <= share / 4 {
                 share = grant.base.max(2 * grant.peak);
             } else if is_moving && !is_useful && grant.peak + end.footprint.sizes.heaviest() > share {

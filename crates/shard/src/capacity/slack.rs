@@ -15,10 +15,36 @@ use crate::processes::{Processes, Wait};
 
 /// A queue gets room for no more than this much of its traffic, which covers a lap on the slowest network tried.
 const HORIZON: Time = 3 * SECOND;
+/// A branch gets room for up to so many of those, or so many tokens if that is more.
+const BRANCH_HORIZONS: u64 = 4;
+const BRANCH_TOKENS: u64 = 128;
 /// In one review a share is multiplied by no more than this.
 const STEEPEST_RISE: u64 = 4;
 /// A thread that is idle for less than this part of its time is itself what limits the job.
 const IDLE_PART: Time = 10;
+
+/// Who gets slack first. When one queue holds a job back, those around it fill up and ask too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    /// It follows a fork, where a cycle that lacks room comes to a stop.
+    Branch,
+    Other,
+    /// A window never shrinks.
+    Window,
+}
+
+impl Rank {
+    /// What it may take now of what is `left` of the discretionary part. Half of that stays for the worker's other
+    /// shards, and for the next review.
+    pub fn room(self, left: u64, discretionary: u64) -> u64 {
+        let for_others = match self {
+            Self::Branch => 0,
+            Self::Other => discretionary / 2,
+            Self::Window => discretionary / 4 * 3,
+        };
+        left.saturating_sub(for_others) / 2
+    }
+}
 
 /// The traffic through one queue.
 #[derive(Clone, Copy, Default)]
@@ -36,9 +62,10 @@ impl Meter {
         self.in_horizon = (in_horizon as u64).max(self.in_horizon / 4 * 3);
     }
 
-    /// The most slack that the queue could use.
-    pub fn useful_slack(self) -> u64 {
-        self.in_horizon
+    /// The largest share that a fork's branch could use. Part of it holds the backlog that the other branch needs,
+    /// which is unknown, and a queue with no more than that has almost no traffic to go by.
+    pub fn useful_share(self, token: u64) -> u64 {
+        (BRANCH_HORIZONS * self.in_horizon).max(BRANCH_TOKENS * token)
     }
 
     /// How much more to give a tight queue that has `slack` in its `share`.
@@ -54,11 +81,11 @@ pub(super) fn wish(
     processes: &Processes,
     meter: Meter,
     slack: u64,
-) -> Option<u64> {
+) -> Option<(Rank, u64)> {
     if matches!(channels[index].far, Far::Reader(_)) {
         let (is_short, end) = (channels.take_short_of_window(index), &channels[index]);
         let window = end.window().filter(|&window| is_short && end.far_share() >= window)?;
-        return Some(meter.in_horizon.saturating_sub(window).min(window));
+        return Some((Rank::Window, meter.in_horizon.saturating_sub(window).min(window)));
     }
     let end = &channels[index];
     let Wait::Read(awaited) = processes[end.reader.filter(|_| !end.closed)?].wait else { return None };
@@ -67,11 +94,16 @@ pub(super) fn wish(
         Far::Writer(_) => 2 * channels.queue(index).weight() > end.share,
         _ => channels.is_overfull(index),
     };
-    let rise = meter.rise(end.share, slack, end.footprint.sizes.heaviest());
+    let token = end.footprint.sizes.heaviest();
+    let rise = meter.rise(end.share, slack, token);
     if end.on_cycle && is_full && awaited != index {
-        return Some(rise);
+        let is_branch = end.writer.is_some_and(|writer| processes[writer].ports.outputs.len() > 1);
+        let doubling = meter.useful_share(token).saturating_sub(end.share).min(end.share);
+        return Some(if is_branch { (Rank::Branch, rise.max(doubling)) } else { (Rank::Other, rise) });
     }
-    end.window().filter(|&window| window > end.share).map(|window| rise.min(window - end.share))
+    end.window()
+        .filter(|&window| window > end.share)
+        .map(|window| (Rank::Other, rise.min(window - end.share)))
 }
 
 /// Whether a thread had time to spare.
