@@ -13,19 +13,20 @@
 //!
 //! To the rest of the protocol a held message is already on its way, over a slow network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use index_vec::IndexVec;
 use kahn_network::placement::Seat;
 use kahn_protocol::plan::Place;
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
+use kahn_protocol::usage::StageId;
 
 use crate::index::QueueIndex;
 use crate::message::{ChannelMessage, Message};
 
 const ENOUGH_BYTES: u64 = 256 << 10;
-/// The longest wait is this much for each destination in use. So however many there are, a shard makes about one
-/// small write in this time.
+/// A channel's longest wait is this much for each destination in use that its like have. So however many there are,
+/// they make about one small write in this time, and a light channel beside a corner turn adds little to a lap.
 const WAIT_PER_DESTINATION: Time = 2 * MILLISECOND;
 const LONGEST_WAIT: Time = 500 * MILLISECOND;
 /// A destination is in use if a message has waited for it in the last such period.
@@ -62,6 +63,8 @@ struct Destination {
 #[derive(Default)]
 struct Sender {
     destination: usize,
+    /// The longest wait, if all the destinations of channels between the same two stages are in use.
+    longest_wait: Time,
     /// The index of its last held message.
     last_message: Option<usize>,
     /// The weight of its held tokens.
@@ -148,8 +151,8 @@ pub(crate) struct Flush {
 }
 
 impl Flush {
-    /// Takes the far end of each queue that has one.
-    pub fn new(seat: Seat, far_ends: impl Iterator<Item = Option<Place>>) -> Self {
+    /// Takes the far end of each queue that has one, and the stages that it joins.
+    pub fn new(seat: Seat, far_ends: impl Iterator<Item = Option<(Place, (StageId, StageId))>>) -> Self {
         let mut flush = Self {
             seat,
             destinations: vec![],
@@ -161,10 +164,18 @@ impl Flush {
             longest_wait: WAIT_PER_DESTINATION,
             counted_at: 0,
         };
-        for far in far_ends {
-            let destination = far.map_or(0, |far| flush.destination(far.seat));
-            flush.senders.push(Sender { destination, ..Sender::default() });
+        let routes: Vec<_> =
+            far_ends.map(|end| end.map(|(far, stages)| (stages, flush.destination(far.seat)))).collect();
+        let mut widths = BTreeMap::<_, Time>::new();
+        for (stages, _) in BTreeSet::from_iter(routes.iter().flatten()) {
+            *widths.entry(stages).or_default() += 1;
         }
+        let sender = |(stages, destination): &(_, usize)| Sender {
+            destination: *destination,
+            longest_wait: widths[stages] * WAIT_PER_DESTINATION,
+            ..Sender::default()
+        };
+        flush.senders = routes.iter().map(|route| route.as_ref().map(sender).unwrap_or_default()).collect();
         flush
     }
 
@@ -228,12 +239,13 @@ impl Flush {
             Urgency::Now => self.hurry(queue),
             Urgency::Never => {}
             Urgency::Soon => {
-                sender.note_send(now, self.longest_wait);
+                let longest_wait = sender.longest_wait.min(self.longest_wait);
+                sender.note_send(now, longest_wait);
                 let destination = &mut self.destinations[index];
                 destination.is_in_use = true;
                 destination.leaves_when_idle |= sender.wait == 0;
                 self.any_leaves_when_idle |= sender.wait == 0;
-                let wait = if sender.wait == 0 { self.longest_wait } else { sender.wait };
+                let wait = if sender.wait == 0 { longest_wait } else { sender.wait };
                 self.set_due(index, now + wait);
             }
         }
@@ -309,7 +321,7 @@ mod tests {
 
     impl Rig {
         fn new(workers: usize) -> Self {
-            let flush = Flush::new(Seat::default(), (0..workers).map(|worker| Some(place(worker))));
+            let flush = Flush::new(Seat::default(), (0..workers).map(|worker| Some((place(worker), (0, 1)))));
             Self { flush, now: SECOND, writes: 0 }
         }
 
@@ -362,6 +374,18 @@ mod tests {
             rig.idle_until(rig.now + pause * MILLISECOND);
         }
         assert!(rig.writes < 2000 * 256 / 4, "{} writes", rig.writes / 256);
+    }
+
+    #[test]
+    fn a_light_channel_beside_a_corner_turn_does_not_wait() {
+        let ends = (0..257).map(|worker| Some((place(worker), (0, worker as StageId / 256))));
+        let mut rig = Rig { flush: Flush::new(Seat::default(), ends), now: SECOND, writes: 0 };
+        for _ in 0..100 {
+            rig.send_to_all(8);
+            assert!(rig.flush.destinations[256].messages.is_empty());
+            rig.idle_until(rig.now + 105 * MILLISECOND);
+        }
+        assert!(rig.writes < 100 * 257 / 3, "{} writes", rig.writes);
     }
 
     #[test]

@@ -141,7 +141,10 @@ impl Shard {
             capacity: Capacity::new(&plan, account),
             snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
-            outbox: Outbox::new(Flush::new(plan.seat, channels.iter().map(|(end, _)| end.far_place()))),
+            outbox: Outbox::new(Flush::new(
+                plan.seat,
+                channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
+            )),
             channels,
             processes,
             alarms: Alarms::default(),
