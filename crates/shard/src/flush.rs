@@ -27,8 +27,8 @@ use crate::message::{ChannelMessage, Message};
 const ENOUGH_BYTES: u64 = 256 << 10;
 /// A channel's longest wait is this much for each destination in use that its like have. So however many there are,
 /// they make about one small write in this time, and a light channel beside a corner turn adds little to a lap.
-const WAIT_PER_DESTINATION: Time = 2 * MILLISECOND;
-const LONGEST_WAIT: Time = 500 * MILLISECOND;
+const WAIT_PER_DESTINATION: Time = 4 * MILLISECOND;
+const LONGEST_WAIT: Time = SECOND;
 /// A destination is in use if a message has waited for it in the last such period.
 const COUNT_PERIOD: Time = SECOND;
 /// After a harmful wait a channel waits no more for this many times as long, and twice that after each further one.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::fit::DoesNotFit;
 pub use self::holders::{Listening, is_on_holders, station_of};
 use self::spread::{Link, Task, clusters_for, improve, spread};
-use crate::{ChannelId, Graph, GraphChannel};
+use crate::{ChannelId, Graph, GraphChannel, GraphProcess};
 
 /// What a worker offers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +66,13 @@ impl Crossing {
         Self { seconds_per_token: 60e-9, seconds_per_byte: 2.0 * mean }
     }
 
+    /// What a wide process costs its worker however little it sends, since each far worker gets writes of its own.
+    fn writes(self, process: &GraphProcess, hosts: &[Host]) -> f64 {
+        let wide = [&process.inputs, &process.outputs].into_iter().filter(|ports| ports.len() >= WIDE);
+        let peers: usize = wide.map(|ports| ports.len().min(hosts.len() / 2)).sum();
+        peers as f64 * PEER_BYTES_PER_SECOND * self.seconds_per_byte / 2.0
+    }
+
     /// For both ends together.
     fn work(self, channel: &GraphChannel) -> f64 {
         let tokens = channel.traffic / channel.sizes.heaviest() as f64;
@@ -78,6 +85,9 @@ const BETWEEN_THREADS: Crossing = Crossing { seconds_per_token: 40e-9, seconds_p
 
 /// A process with this many inputs, or outputs, is taken to have their other ends on all workers alike.
 const WIDE: usize = 40;
+
+/// The writes to one worker cost as much as sending it this much more.
+const PEER_BYTES_PER_SECOND: f64 = 60e3;
 
 /// Filling all of the memory counts as this part of the total cost, so that it settles ties.
 const MEMORY_WEIGHT: f64 = 0.02;
@@ -132,7 +142,7 @@ fn place_from(
     kept.resize(tasks.len(), None);
     let has_antennas = holders::pin(graph, hosts, &mut tasks, &mut kept);
     for (worker, work) in holders::loads(hosts).enumerate().filter(|(_, work)| *work > 0.0) {
-        tasks.push(Task { work, sockets: 0.0, kind: "", rank: 0, pinned: Some(worker) });
+        tasks.push(Task { work, sockets: 0.0, writes: 0.0, kind: "", rank: 0, pinned: Some(worker) });
     }
     // Groups are dealt afresh, since they must stay evenly spread.
     let mut staying = tasks.clone();
@@ -162,6 +172,13 @@ pub fn bottleneck(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
     let mut add = |seat: Seat, work: f64| loads[seat.worker as usize][seat.thread as usize] += work;
     graph.processes.iter().zip(seats).for_each(|(process, &seat)| add(seat, process.cost));
     let between_workers = Crossing::between_workers(hosts);
+    let mut wide_kinds = BTreeSet::new();
+    for (process, &seat) in graph.processes.iter().zip(seats) {
+        let writes = between_workers.writes(process, hosts);
+        if writes > 0.0 && wide_kinds.insert((seat, &process.kind)) {
+            add(seat, writes);
+        }
+    }
     for (channel, waking) in graph.channels.iter().zip(loops::waking_work(graph)) {
         let ends = [channel.writer, channel.reader].map(|process| seats[process as usize]);
         if ends[0] != ends[1] {
@@ -188,7 +205,14 @@ fn tasks_of<'a>(graph: &'a Graph, memory: &[u64], hosts: &[Host]) -> Vec<Task<'a
     let tasks = processes.map(|((process, &bytes), rank)| {
         let sockets = sockets(&process.inputs) + sockets(&process.outputs);
         let work = process.cost.max(least_cost) + sockets + bytes as f64 * cost_of_byte;
-        Task { work, sockets, kind: &process.kind, rank, pinned: None }
+        Task {
+            work,
+            sockets,
+            writes: crossing.writes(process, hosts),
+            kind: &process.kind,
+            rank,
+            pinned: None,
+        }
     });
     tasks.collect()
 }
@@ -240,7 +264,7 @@ fn choose_threads(
     let mut local_index = Vec::with_capacity(tasks.len());
     for (task, &worker) in tasks.iter().zip(workers) {
         local_index.push(local_tasks[worker].len());
-        local_tasks[worker].push(Task { pinned: None, sockets: 0.0, ..*task });
+        local_tasks[worker].push(Task { pinned: None, sockets: 0.0, writes: 0.0, ..*task });
     }
     let mut local_links = vec![Vec::new(); hosts.len()];
     for (channel, &waking) in graph.channels.iter().zip(waking) {

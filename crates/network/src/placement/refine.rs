@@ -1,7 +1,7 @@
 //! Improving a placement by moving work off the busiest bin, one step at a time.
 //!
 //! A step moves one unit, swaps two, or swaps all that two bins hold. Loads are exact here: a bin pays half of every
-//! link that leaves it.
+//! link that leaves it, and for the writes of each wide kind that it holds.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ struct Unit {
     is_pinned: bool,
     /// Its work if all its links to other units are cut.
     work: f64,
+    /// The writes of its widest task, and a number for that task's kind.
+    writes: (f64, usize),
     links: Vec<(usize, f64)>,
     /// The work of those that stay in its bin.
     inside: f64,
@@ -36,6 +38,8 @@ struct Search<'a> {
     units: Vec<Unit>,
     members: Vec<Vec<usize>>,
     loads: Vec<f64>,
+    /// By bin: how many units it holds of each wide kind.
+    wide: Vec<BTreeMap<usize, usize>>,
     speeds: &'a [f64],
     effort: usize,
 }
@@ -53,6 +57,7 @@ pub(super) fn refine(
         cluster.line.iter().for_each(|bead| cluster_of[bead.task] = Some(index));
     }
     let (mut numbers, mut units) = (BTreeMap::new(), Vec::<Unit>::new());
+    let mut kinds = BTreeMap::new();
     let mut unit_of = Vec::with_capacity(tasks.len());
     for ((task, cluster), &bin) in tasks.iter().zip(cluster_of).zip(&*bin_of) {
         let unit = *numbers.entry((cluster, bin)).or_insert_with(|| {
@@ -60,6 +65,10 @@ pub(super) fn refine(
             units.len() - 1
         });
         units[unit].work += task.work - task.sockets;
+        if task.writes > units[unit].writes.0 {
+            let next = kinds.len();
+            units[unit].writes = (task.writes, *kinds.entry(task.kind).or_insert(next));
+        }
         unit_of.push(unit);
     }
     for link in links.iter().filter(|link| unit_of[link.from] != unit_of[link.to]) {
@@ -79,7 +88,8 @@ impl<'a> Search<'a> {
     fn new(units: Vec<Unit>, speeds: &'a [f64]) -> Self {
         let mut members = vec![vec![]; speeds.len()];
         units.iter().enumerate().for_each(|(index, unit)| members[unit.bin].push(index));
-        let mut search = Self { units, members, loads: vec![0.0; speeds.len()], speeds, effort: 0 };
+        let (loads, wide) = (vec![0.0; speeds.len()], vec![BTreeMap::new(); speeds.len()]);
+        let mut search = Self { units, members, loads, wide, speeds, effort: 0 };
         (0..speeds.len()).for_each(|bin| search.weigh(bin));
         search
     }
@@ -95,13 +105,34 @@ impl<'a> Search<'a> {
     /// Sums a bin's load again, after its members have changed.
     fn weigh(&mut self, bin: usize) {
         self.loads[bin] = 0.0;
+        self.wide[bin].clear();
         for &index in &self.members[bin] {
             let links = &self.units[index].links;
             self.effort += links.len();
             let inside = links.iter().filter(|link| self.units[link.0].bin == bin).map(|link| link.1).sum();
             self.units[index].inside = inside;
-            self.loads[bin] += (self.units[index].work - inside / 2.0).max(0.0);
+            self.loads[bin] +=
+                (self.units[index].work - inside / 2.0).max(0.0) + self.added_writes(index, bin);
+            if let (writes, kind) = self.units[index].writes
+                && writes > 0.0
+            {
+                *self.wide[bin].entry(kind).or_default() += 1;
+            }
         }
+    }
+
+    fn added_writes(&self, unit: usize, bin: usize) -> f64 {
+        let (writes, kind) = self.units[unit].writes;
+        if writes > 0.0 && !self.wide[bin].contains_key(&kind) { writes } else { 0.0 }
+    }
+
+    /// What a unit's bin saves in writes if it leaves, and `coming` takes its place.
+    fn saved_writes(&self, unit: usize, coming: Option<usize>) -> f64 {
+        let Unit { bin, writes: (writes, kind), .. } = self.units[unit];
+        let is_replaced = coming.is_some_and(
+            |coming| matches!(self.units[coming].writes, (writes, like) if writes > 0.0 && like == kind),
+        );
+        if writes > 0.0 && self.wide[bin][&kind] == 1 && !is_replaced { writes } else { 0.0 }
     }
 
     /// Takes the step that leaves both of its bins least busy, if there is one that helps.
@@ -124,12 +155,16 @@ impl<'a> Search<'a> {
                 with_unit[other] += work;
             }
             let left = self.loads[from] - (unit.work - unit.inside);
-            let taken = |to: usize| self.loads[to] + unit.work - with_bin[to];
+            let taken = |to: usize| self.loads[to] + unit.work - with_bin[to] + self.added_writes(index, to);
+            let alone = left - self.saved_writes(index, None);
             (0..self.loads.len())
-                .for_each(|to| consider(Step::Move { unit: index, to }, left, to, taken(to)));
+                .for_each(|to| consider(Step::Move { unit: index, to }, alone, to, taken(to)));
             for (swapped, other) in self.units.iter().enumerate().filter(|(_, other)| !other.is_pinned) {
-                let gained = other.work - with_from[swapped] + with_unit[swapped];
-                let lost = other.work - other.inside - with_unit[swapped];
+                let gained =
+                    other.work - with_from[swapped] + with_unit[swapped] + self.added_writes(swapped, from)
+                        - self.saved_writes(index, Some(swapped));
+                let lost =
+                    other.work - other.inside - with_unit[swapped] + self.saved_writes(swapped, Some(index));
                 consider(Step::Swap(index, swapped), left + gained, other.bin, taken(other.bin) - lost);
             }
             self.effort += self.units.len() + self.loads.len();

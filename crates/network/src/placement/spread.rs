@@ -21,6 +21,8 @@ pub(super) struct Task<'a> {
     pub(super) work: f64,
     /// The part of `work` that is for links which are bound to be cut.
     pub(super) sockets: f64,
+    /// The work of writing to all the workers that it reaches, which tasks of one kind share in a bin.
+    pub(super) writes: f64,
     pub(super) kind: &'a str,
     /// Its place in an order that follows the stream.
     pub(super) rank: usize,
