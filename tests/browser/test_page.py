@@ -45,11 +45,12 @@ def test_an_observation_and_its_recovery(scene, page):
 
     workers[2].kill()
     expect(page.locator("#episodes .recovery")).to_have_count(1)
+    expect(page.locator("#episodes li:has(.recovery)")).to_contain_text(re.compile(r"127.0.0.1:\d+"))
     expect(page.locator("#worker-map i")).to_have_count(2)
     expect(page.locator("#timeline rect.recovery")).to_have_count(1)
     # `instrument` is stopped, as its sink has ended. That must not look like a deadlock.
     expect(stage(page, "antenna_*")).to_contain_text(SOME_RATE)
-    assert not page.locator("#alerts .bad").count()
+    expect(page.locator("#alerts")).not_to_contain_text("deadlock")
     assert all(request.method == "GET" and request.url.startswith(address) for request in requests)
 
 
@@ -82,7 +83,7 @@ def test_a_deadlock_of_one_part_is_shown_while_the_rest_runs(scene, page):
     scene.submit("part", processes, [("clock", "times"), ("split.0", "split"), ("split.1", "starved")])
     worker = scene.worker()
     page.goto(scene.watch())
-    expect(page.locator("#alerts")).to_contain_text("A deadlock has stopped 1 sink")
+    expect(page.locator("#alerts")).to_contain_text("stalled: a deadlock has stopped 1 of 2 sinks")
     expect(page.locator(".cycle .hop text")).to_have_text(["split"])
     expect(page.locator("#state")).to_have_text("running")
 
@@ -95,20 +96,27 @@ def test_a_lack_of_memory_shows_the_queue_that_cannot_grow(scene, page):
     processes |= {"split": {"kind": "fork"}, "join": {"kind": "zip"}, "out": {"kind": "sink"}}
     channels = [("numbers", "split"), ("split.0", "join.0"), ("split.1", "late"), ("late", "join.1")]
     scene.submit("greedy", processes, [*channels, ("join", "out")])
-    scene.worker()
+    worker = scene.worker()
     page.goto(scene.watch())
     expect(page.locator("#state")).to_have_text("out of memory")
     expect(page.locator(".cycle .hop.full text")).to_have_text("split")
-    expect(page.locator(".chain")).to_contain_text("waits for room in split.0->join.0")
+    expect(page.locator(".chain")).to_contain_text("waits for room in split.0->join.0, which is full with")
+
+    # Submitted again, it waits for a worker, and the old cycle is no longer what stops it.
+    worker.kill()
+    scene.submit("greedy", processes, [*channels, ("join", "out")])
+    expect(page.locator("#waits")).to_be_hidden()
 
 
 def test_a_growth_shows_the_deadlock_that_it_broke(scene, page):
     assert scene.run("run", scene.examples / "uneven.toml", "--workers=2").returncode == 0
     page.goto(scene.watch())
-    expect(page.locator("#state")).to_have_text("finished")
+    expect(page.locator("#verdict")).to_have_text("finished")
     page.locator("#episodes li").last.click()
     expect(page.locator("#waits-title")).to_contain_text("Deadlock broken")
     expect(page.locator(".cycle .arrow.full")).to_have_count(1)
+    largest = re.search(r" to ([\d.]+ \w*B)", page.locator("#episodes li").last.inner_text())[1]
+    expect(page.locator("#waits-body td").nth(2)).to_have_text(largest)
 
 
 def test_many_stalls_are_one_line_and_a_process_says_what_it_waits_on(scene, page):
@@ -166,9 +174,9 @@ def test_the_token_is_asked_for(scene, page):
         expect(page.locator("#alerts")).to_have_text("That is not the token.")
     page.get_by_label("Token").fill(TOKEN)
     page.keyboard.press("Enter")
-    expect(page.locator("#state")).to_have_text("waiting")
+    expect(page.locator("#verdict")).to_have_text("waiting")
     page.reload()
-    expect(page.locator("#state")).to_have_text("waiting")
+    expect(page.locator("#verdict")).to_have_text("waiting")
     assert TOKEN not in page.url and not page.context.cookies()
 
 
@@ -177,7 +185,8 @@ def test_jobs_can_be_switched_and_their_names_stay_text(scene, page):
         scene.submit(name, {"numbers": {"kind": "count"}, "out": {"kind": "sink"}}, [("numbers", "out")])
     page.goto(scene.watch() + "?job=<img src=x>")
     expect(page.locator("#alerts")).to_contain_text("no job `<img src=x>`")
-    page.get_by_label("Job").select_option("nuit-étoilée")
+    page.locator("#job-name").click()
+    page.get_by_role("button", name="nuit-étoilée").click()
     expect(page).to_have_title("waiting · nuit-étoilée · kahn")
 
 

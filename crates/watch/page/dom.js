@@ -10,7 +10,11 @@ function build(element, { style, onclick, ...attributes }, children) {
   if (onclick) {
     element.tabIndex = 0;
     element.onclick = onclick;
-    element.onkeydown = (event) => event.key === "Enter" && onclick();
+    element.onkeydown = (event) => {
+      if (event.key !== "Enter" && event.key !== " ") return;
+      event.preventDefault();
+      onclick();
+    };
   }
   element.append(...present(children));
   return element;

@@ -25,7 +25,7 @@ export function showGraph(job, { selected, waits, onSelect }) {
       {
         class: waits?.sort ?? "stall",
         viewBox: `0 0 ${width} ${height}`,
-        style: { "max-width": `${width}px`, "min-width": `${0.7 * width}px` },
+        style: { "--width": `${width}px` },
       },
       job.links.map((link, index) => line(job, link, links[index], fastest)),
       job.stages.map(stageBox),

@@ -2,8 +2,10 @@
 
 import { NeedsToken, ask, hasToken, keepToken } from "./api.js";
 import { byId, html, show } from "./dom.js";
-import { clock, counted, duration, sum, words } from "./format.js";
+import { clock, counted, duration, moment, sum, words } from "./format.js";
 import { showGraph } from "./graph.js";
+import { showJobs } from "./jobs.js";
+import { showLosses } from "./losses.js";
 import { showHeaviest, showStage } from "./stage.js";
 import { showTiles } from "./tiles.js";
 import { showTimeline } from "./timeline.js";
@@ -11,14 +13,18 @@ import { ofEvent, ofWhy, showWaits } from "./waits.js";
 import { showWorkers } from "./workers.js";
 
 const POLL_MS = 2000;
-const RECENT_STALL_SECONDS = 60;
+const LEVELS = { healthy: "good", finished: "note", waiting: "warning", catching_up: "warning" };
+const FAILURES = ["deadlocked", "out_of_memory", "failed"];
 
 let view = null;
 let timer = null;
+// When the page was opened, by the server's clock, and the job that it stays on unless the address names one.
+let openedAt = null;
+let firstJob = null;
 // What is open on the page: a `stage`, and the `waits` of an `episode` or of a process.
 let chosen = {};
 
-const wantedJob = () => new URLSearchParams(location.search).get("job");
+const wantedJob = () => new URLSearchParams(location.search).get("job") ?? firstJob;
 
 async function poll() {
   clearTimeout(timer);
@@ -28,6 +34,8 @@ async function poll() {
     if (job !== wantedJob()) return;
     if (answer.job?.name !== view?.job?.name) chosen = {};
     view = answer;
+    openedAt ??= view.cluster.time;
+    firstJob = view.cluster.jobs.some(({ name }) => name === firstJob) ? firstJob : view.job?.name;
     showLogin(false);
     document.body.classList.remove("stale");
     showAlerts();
@@ -51,14 +59,13 @@ function showLogin(isNeeded) {
 }
 
 const alert = (level, text) => html("p", { class: level }, text);
+const level = (job) => LEVELS[job.verdict.health] ?? "bad";
 
 function showAlerts() {
   const { cluster, job, trouble } = view;
   const isLive = job && job.stopped_at == null;
-  const isRecentStall = ({ sort, last }) => sort === "stall" && last > cluster.time - RECENT_STALL_SECONDS;
-  const stall = job?.state === "running" && job.history.episodes.findLast(isRecentStall);
-  const stuck = isLive ? sum(job.stages.map((stage) => stage.stuck)) : 0;
-  const level = ["waiting", "cancelled"].includes(job?.state) ? "warning" : "bad";
+  const hasJustFailed = ({ name, state, stopped_at }) =>
+    name !== job?.name && FAILURES.includes(state) && stopped_at > openedAt;
   show(
     "alerts",
     cluster.store_trouble && alert("bad", `The store cannot be read: ${cluster.store_trouble}`),
@@ -67,9 +74,11 @@ function showAlerts() {
       : null,
     trouble && alert("bad", trouble),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
-    job?.cause && alert(level, `The job is ${words(job.state)}: ${job.cause}`),
-    stuck > 0 && alert("bad", `A deadlock has stopped ${counted(stuck, "sink")}; the rest go on.`),
-    stall && alert("warning", `Stall at ${clock(stall.last)}: ${stall.subject}`),
+    job?.verdict.reasons.length > 0 &&
+      alert(level(job), `${words(job.verdict.health)}: ${job.verdict.reasons.join("; ")}`),
+    cluster.jobs
+      .filter(hasJustFailed)
+      .map(({ name, state }) => alert("bad", `Another job has stopped: ${name} (${words(state)})`)),
   );
 }
 
@@ -77,6 +86,7 @@ function draw() {
   const { cluster, job } = view;
   showHeader(cluster, job);
   showTiles(cluster, job);
+  showLosses(job);
   showWorkers(cluster, job?.name);
   showStage(job, chosen.stage);
   showHeaviest(job);
@@ -88,26 +98,31 @@ function draw() {
 }
 
 function showHeader(cluster, job) {
-  const option = ({ name, state }) =>
-    html("option", { value: name }, name === job?.name ? name : `${name} (${words(state)})`);
-  show("jobs", cluster.jobs.map(option));
-  Object.assign(byId("jobs"), { hidden: !cluster.jobs.length, value: job?.name });
-  show("state", job && html("b", { class: `pill ${job.state}` }, words(job.state)));
+  showJobs(cluster.jobs, job?.name, openJob);
+  show("verdict", job && html("b", { class: `pill ${level(job)}` }, words(job.verdict.health)));
+  show("state", job && job.state !== job.verdict.health && words(job.state));
   const facts = job && [
     counted(sum(job.stages.map((stage) => stage.processes)), "process", "processes"),
     counted(sum(job.links.map((link) => link.channels)), "channel"),
-    job.origin && `started at ${clock(job.origin)}`,
+    job.origin && `started ${moment(job.origin)}`,
     job.origin &&
       `${job.stopped_at ? "ran" : "up"} ${duration((job.stopped_at ?? cluster.time) - job.origin)}`,
   ];
   show("facts", facts?.filter(Boolean).join(" · "));
-  show("updated", `as of ${clock(cluster.time)}`);
-  document.title = job ? `${words(job.state)} · ${job.name} · kahn` : "kahn";
+  show("updated", `as of ${moment(cluster.time)}`);
+  document.title = job ? `${words(job.verdict.health)} · ${job.name} · kahn` : "kahn";
 }
 
 function choose(choice) {
   Object.assign(chosen, choice);
   draw();
+}
+
+function openJob(job) {
+  history.pushState(null, "", `?${new URLSearchParams({ job })}`);
+  byId("jobs").open = false;
+  byId("job-name").focus();
+  poll();
 }
 
 function openStage(stage) {
@@ -126,13 +141,14 @@ async function openEpisode({ id }) {
   byId("waits").scrollIntoView({ block: "nearest" });
 }
 
-// A cycle that has stopped the job, or a part of it, is shown unasked, once.
+// A cycle that has stopped the job, or a part of it, is shown unasked, once, and for as long as it holds.
 function openDeadlock() {
   const isFatal = ({ sort }) => sort === "deadlock" || (sort === "out_of_memory" && sort === view.job.state);
   const episode = view.job?.history.episodes.findLast(isFatal);
-  if (!episode || episode.id === chosen.shownUnasked) return;
-  chosen.shownUnasked = episode.id;
-  openEpisode(episode);
+  if (episode?.id === chosen.shownUnasked) return;
+  if (chosen.episode != null && chosen.episode === chosen.shownUnasked) choose({ episode: null, waits: null });
+  chosen.shownUnasked = episode?.id;
+  if (episode) openEpisode(episode);
 }
 
 function onSubmit(id, act) {
@@ -153,10 +169,7 @@ onSubmit("why", () => {
     ask("why", { job: view.job.name, process }).then((answer) => ofWhy(process, answer)),
   );
 });
-byId("jobs").onchange = ({ target }) => {
-  history.pushState(null, "", `?${new URLSearchParams({ job: target.value })}`);
-  poll();
-};
+byId("job-search").oninput = draw;
 byId("measure").onchange = draw;
 byId("stage-close").onclick = () => choose({ stage: null });
 byId("waits-close").onclick = () => choose({ episode: null, waits: null });

@@ -11,10 +11,13 @@ export function showTiles(cluster, job) {
   const isRunning = job?.stages.some((stage) => stage.cores != null);
   const sources = job?.stages.filter((stage) => stage.is_source) ?? [];
   const queues = job?.links.flatMap((link) => link.usage ?? []) ?? [];
+  const input = isRunning ? trend.at(-1)?.source_rate : null;
+  const isSilent = input === 0 && job.fed?.ended === false;
   show(
     "tiles",
     tile("Input", {
-      value: rate(isRunning ? trend.at(-1)?.source_rate : null),
+      value: isSilent ? "no input" : rate(input),
+      level: levelOf(isSilent && job.fed.durable > 0, false),
       note:
         sources.length > 0 &&
         `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}${band(job.band)}`,
@@ -24,7 +27,9 @@ export function showTiles(cluster, job) {
     tile("Disk left", disk(cluster.disks)),
     tile("Queued", {
       value: bytes(queues.length ? sum(queues.map((usage) => usage.queued_bytes)) : null),
-      note: queues.length ? `in queues of ${bytes(sum(queues.map((usage) => usage.capacity_bytes)))}` : "",
+      note:
+        queues.length > 0 &&
+        `in queues of ${bytes(sum(queues.map((usage) => usage.capacity_bytes)))}${slack(job.slack_bytes)}`,
       spark: spark(trend, "queued_bytes"),
     }),
     tile("Fullest worker", memory(cluster.workers)),
@@ -48,10 +53,12 @@ const tile = (label, { value, note, level, spark }) =>
 const band = (band) =>
   band ? `: ${band.sample_rate / 1e6} MS/s at ${band.centre_frequency / 1e6} MHz, ${band.sideband} sideband` : "";
 
+const slack = (slackBytes) => (slackBytes ? `, ${bytes(slackBytes)} of it slack` : "");
+
 const levelOf = (isBad, isWorrying) => (isBad ? "bad" : isWorrying ? "warning" : null);
 
 function lag(job, isRunning) {
-  const { lag_seconds, unread_seconds, unread_bytes, fed } = job ?? {};
+  const { lag_seconds, unread_seconds, unread_bytes } = job ?? {};
   const known = [lag_seconds, unread_seconds].filter((seconds) => seconds != null);
   const seconds = known.length ? Math.max(...known) : null;
   const level = levelOf(seconds > 60, seconds > 10);
@@ -62,9 +69,8 @@ function lag(job, isRunning) {
       note: seconds != null ? "behind the clock" : isRunning ? "no paced source" : "",
     };
   }
-  const gaps = fed.gap_bytes ? `, ${percent(fed.gap_bytes / fed.durable)} gaps` : "";
-  if (seconds == null) return { value: bytes(unread_bytes), note: `of live input unread${gaps}` };
-  return { value: duration(seconds), level, note: `${bytes(unread_bytes)} unread${gaps}` };
+  if (seconds == null) return { value: bytes(unread_bytes), note: "of live input unread" };
+  return { value: duration(seconds), level, note: `${bytes(unread_bytes)} unread` };
 }
 
 function disk(disks) {
@@ -73,7 +79,7 @@ function disk(disks) {
   const left = seconds_left ?? Infinity;
   return {
     value: seconds_left == null ? bytes(free_bytes) : duration(seconds_left),
-    note: `${seconds_left == null ? "no input" : `${bytes(free_bytes)} free`}, ${up} of ${up + down} up`,
+    note: `${seconds_left == null ? "" : `${bytes(free_bytes)} `}free, ${up} of ${up + down} up`,
     level: levelOf(left < 60 || up === 0, left < 300 || down > 0),
   };
 }

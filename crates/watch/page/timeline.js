@@ -1,15 +1,16 @@
 // The job's events: a lane for each sort across the night, and a list in which like events are one line.
 
-import { html, show, svg, tip } from "./dom.js";
-import { bytes, clock, counted, duration, number, sum, words } from "./format.js";
+import { byId, html, show, svg, tip } from "./dom.js";
+import { bytes, clock, counted, duration, number, sum, time, words } from "./format.js";
 
 const LANES = [
   ["growths", ["grow"]],
   ["stalls, gaps", ["stall", "gap"]],
   ["recoveries", ["recovery"]],
-  ["deadlocks", ["deadlock", "out_of_memory"]],
+  ["moves, resumes", ["move", "resume"]],
+  ["failures", ["deadlock", "out_of_memory", "failure"]],
 ];
-const [WIDTH, LEFT, LANE] = [520, 116, 20];
+const [LEAST_WIDTH, LEFT, LANE] = [300, 130, 20];
 
 export function showTimeline(job, now, { selected, onSelect }) {
   const episodes = job.history.episodes.toSorted((left, right) => right.last - left.last);
@@ -38,16 +39,17 @@ export function showTimeline(job, now, { selected, onSelect }) {
 function particulars({ sort, worst_ms, largest_bytes }) {
   if (sort === "grow")
     return ` to ${bytes(largest_bytes)}${worst_ms ? `, stalled ${duration(worst_ms / 1000)}` : ""}`;
-  return sort === "recovery" ? `, paused ${duration(worst_ms / 1000)}` : "";
+  return ["recovery", "move"].includes(sort) ? `, paused ${duration(worst_ms / 1000)}` : "";
 }
 
 function lanes(job, now) {
   const { bins, bin_exponent, totals } = job.history;
+  const fullWidth = Math.max(byId("timeline").clientWidth, LEAST_WIDTH);
   const binSeconds = 2 ** bin_exponent;
   const seconds = Object.keys(bins).map(Number);
   const start = Math.min(job.origin ?? now, ...seconds);
   const end = Math.max(job.stopped_at ?? now, start + 10, ...seconds.map((second) => second + binSeconds));
-  const place = (time) => LEFT + ((WIDTH - LEFT - 3) * (time - start)) / (end - start);
+  const place = (second) => LEFT + ((fullWidth - LEFT - 3) * (second - start)) / (end - start);
   const lane = ([label, sorts], index) => {
     const floor = (index + 1) * LANE - 3;
     const total = (counts) => sum(sorts.map((sort) => counts[sort] ?? 0));
@@ -64,18 +66,18 @@ function lanes(job, now) {
       {},
       svg("text", { y: floor - 2 }, label),
       svg("text", { class: "count", x: LEFT - 8, y: floor - 2, "text-anchor": "end" }, number(total(totals))),
-      svg("line", { x1: LEFT, x2: WIDTH, y1: floor, y2: floor }),
+      svg("line", { x1: LEFT, x2: fullWidth, y1: floor, y2: floor }),
       counts.map(mark),
     );
   };
   const base = LANES.length * LANE + 10;
   const tick = (anchor, index) => {
-    const time = start + ((end - start) * index) / 2;
-    return svg("text", { x: place(time), y: base, "text-anchor": anchor }, clock(time));
+    const second = start + ((end - start) * index) / 2;
+    return svg("text", { x: place(second), y: base, "text-anchor": anchor }, time(second));
   };
   return svg(
     "svg",
-    { viewBox: `0 0 ${WIDTH} ${base + 4}` },
+    { viewBox: `0 0 ${fullWidth} ${base + 4}` },
     LANES.map(lane),
     ["start", "middle", "end"].map(tick),
   );

@@ -1,6 +1,6 @@
 // Who waits on whom: a deadlock as its cycle, and a stall as its chain.
 
-import { byId, html, show, svg, tip } from "./dom.js";
+import { byId, html, show, svg, table, tip } from "./dom.js";
 import { bytes, clipped, clock, counted, duration, number } from "./format.js";
 
 const MOST_DRAWN = 18;
@@ -8,13 +8,13 @@ const [WIDTH, LEFT, RIGHT, ROW, ARC] = [520, 90, 430, 40, 22];
 const [HALF_BOX_WIDTH, HALF_BOX_HEIGHT] = [84, 11];
 
 // An event, in the form that `showWaits` takes.
-export function ofEvent({ event, stages }) {
+export function ofEvent({ event, grown, stages }) {
   const names = event.cycle ?? event.chain ?? [];
-  const grown = event.channel?.split(".")[0];
+  const writer = event.channel?.split(".")[0];
   const hops = names.map((process, index) => ({
     ...event.waits?.[index],
     process,
-    isGrown: process === grown,
+    isGrown: process === writer,
   }));
   const [title, text] = {
     deadlock: () => ["Deadlock", "Each waits for a token from the next, so no larger queue would help."],
@@ -23,6 +23,8 @@ export function ofEvent({ event, stages }) {
     gap: () => ["Gap", `${bytes(event.gap_bytes)} lost: ${event.cause}`],
     move: () => ["Move", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     recovery: () => ["Recovery", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
+    failure: () => ["Failure", event.cause],
+    resume: () => ["Resumed", `After ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     grow: () => [
       { deadlock: "Deadlock broken", starvation: "Starvation ended", predicted: "Deadlock forestalled" }[
         event.reason
@@ -31,7 +33,10 @@ export function ofEvent({ event, stages }) {
     ],
   }[event.event]();
   const isCycle = "cycle" in event && event.reason !== "starvation" && !isOpen(event.waits);
-  return { title: `${title} at ${clock(event.time)}`, text, hops, isCycle, stages, sort: event.event };
+  const growths = Object.entries(grown)
+    .sort(([, left], [, right]) => right[1] - left[1])
+    .map(([channel, capacities]) => [channel, ...capacities.map(bytes)]);
+  return { title: `${title} at ${clock(event.time)}`, text, growths, hops, isCycle, stages, sort: event.event };
 }
 
 // A job may run out of memory on a starved chain, whose last wait is not on its first process.
@@ -48,7 +53,7 @@ export const ofWhy = (process, { why, stages }) => ({
 export function showWaits(waits) {
   byId("waits").hidden = !waits;
   if (!waits) return;
-  const { title, text, hops = [], isCycle, sort } = waits;
+  const { title, text, growths = [], hops = [], isCycle, sort } = waits;
   const start = isCycle ? Math.max(hops.findIndex(isFull), 0) : 0;
   const drawn = abridged([...hops.slice(start), ...hops.slice(0, start)]);
   const described = drawn.filter((hop) => hop.channel || !isCycle);
@@ -56,7 +61,8 @@ export function showWaits(waits) {
   show("waits-title", title);
   show(
     "waits-body",
-    isCycle ? [words, ring(drawn, hops.length, sort)] : null,
+    growths.length > 0 && table(["Largest growths of this line", "From", "To"], growths),
+    isCycle ? [words, html("div", { class: "whole" }, ring(drawn, hops.length, sort))] : null,
     html("ol", { class: "chain" }, described.map(sentence)),
     isCycle ? null : words,
   );
@@ -85,7 +91,7 @@ function abridged(hops) {
 function sentence({ process, skipped, channel, full, position, worker, waited_ms }, index, hops) {
   if (skipped) return html("li", { class: "muted" }, `${number(skipped.length)} more`);
   const wait = full
-    ? ` waits for room in ${channel}, which holds ${bytes(full.fill)} of ${bytes(full.capacity)}`
+    ? ` waits for room in ${channel}, which is full with ${bytes(full.fill)}`
     : channel
       ? ` waits for token ${number(position)} of ${channel}`
       : index + 1 < hops.length && " waits on";

@@ -11,6 +11,7 @@ use serde::Serialize;
 const LONGEST_GAP_SECONDS: f64 = 30.0;
 /// So many of each sort are kept, so that growths never push out a recovery.
 const MOST_EPISODES: usize = 40;
+const MOST_GROWN: usize = 12;
 const MOST_BINS: usize = 240;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -22,11 +23,16 @@ pub enum Sort {
     Deadlock,
     OutOfMemory,
     Gap,
+    Move,
+    Failure,
+    Resume,
 }
 
 impl Sort {
-    pub const ALL: [Self; 6] =
-        [Self::Grow, Self::Stall, Self::Recovery, Self::Deadlock, Self::OutOfMemory, Self::Gap];
+    pub const ALL: [Self; 9] = {
+        use Sort::*;
+        [Grow, Stall, Recovery, Deadlock, OutOfMemory, Gap, Move, Failure, Resume]
+    };
 }
 
 /// Like events that came close together.
@@ -48,6 +54,9 @@ pub struct Episode {
     /// The event with the longest stall, or else the first.
     #[serde(skip)]
     pub example: Arc<Event>,
+    /// The queues that grew the largest: by channel, from what capacity to what.
+    #[serde(skip)]
+    pub grown: BTreeMap<String, [u64; 2]>,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -58,6 +67,8 @@ pub struct History {
     bins: BTreeMap<u64, BTreeMap<Sort, u64>>,
     /// A bin lasts 2 to this power seconds.
     bin_exponent: u32,
+    /// When each live source first had a gap.
+    first_gaps: BTreeMap<String, f64>,
     #[serde(skip)]
     events: u64,
 }
@@ -65,7 +76,10 @@ pub struct History {
 impl History {
     pub fn add(&mut self, event: &Event) {
         self.events += 1;
-        let Some(new) = Episode::of(self.events - 1, event) else { return };
+        let new = Episode::of(self.events - 1, event);
+        if let EventKind::Gap { sources, .. } = &event.kind {
+            sources.iter().for_each(|source| _ = self.first_gaps.entry(source.clone()).or_insert(event.time));
+        }
         *self.totals.entry(new.sort).or_default() += 1;
         self.count(event.time as u64, new.sort, 1);
         while self.bins.len() > MOST_BINS {
@@ -94,13 +108,14 @@ impl History {
 }
 
 impl Episode {
-    /// `None` for the start of a recovery and the end of a stall, which have their episodes.
-    fn of(id: u64, event: &Event) -> Option<Self> {
+    fn of(id: u64, event: &Event) -> Self {
+        let mut grown = BTreeMap::new();
         let stages = |cycle: &[String]| {
             Vec::from_iter(cycle.iter().map(|name| stage_of(name)).collect::<BTreeSet<_>>()).join(", ")
         };
         let (sort, subject, worst_ms, largest_bytes) = match &event.kind {
-            EventKind::Grow { channel, to, stalled_ms, .. } => {
+            EventKind::Grow { channel, from, to, stalled_ms, .. } => {
+                grown.insert(channel.clone(), [*from, *to]);
                 let ends = channel.split("->").map(|end| stage_of(end.split('.').next().unwrap_or(end)));
                 (Sort::Grow, Vec::from_iter(ends).join(" → "), *stalled_ms, *to)
             }
@@ -108,19 +123,26 @@ impl Episode {
                 let without_sink = cause.split_once("` waits: ").map_or(&**cause, |(_, rest)| rest);
                 (Sort::Stall, without_sink.into(), 0.0, 0)
             }
-            EventKind::Recovery { cause, paused_ms, .. } | EventKind::Move { cause, paused_ms } => {
-                (Sort::Recovery, cause.clone(), *paused_ms, 0)
+            EventKind::Recovery { cause, paused_ms, lost } => {
+                let unnamed =
+                    Vec::from_iter(lost.iter().map(String::as_str).filter(|lost| !cause.contains(lost)));
+                let lost =
+                    if unnamed.is_empty() { String::new() } else { format!("; lost {}", unnamed.join(", ")) };
+                (Sort::Recovery, format!("{cause}{lost}"), *paused_ms, 0)
             }
+            EventKind::Move { cause, paused_ms } => (Sort::Move, cause.clone(), *paused_ms, 0),
             EventKind::Gap { sources, cause, .. } if sources.is_empty() => (Sort::Gap, cause.clone(), 0.0, 0),
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
-            EventKind::Failure { .. } | EventKind::Resume { .. } => return None,
+            EventKind::Failure { cause, .. } => (Sort::Failure, cause.clone(), 0.0, 0),
+            EventKind::Resume { cause, paused_ms } => (Sort::Resume, cause.clone(), *paused_ms, 0),
             EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
             EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),
         };
         // Each recovery names its own workers.
-        let likeness = if sort == Sort::Recovery { id.to_string() } else { stage_of(&subject) };
+        let likeness =
+            if matches!(sort, Sort::Recovery | Sort::Move) { id.to_string() } else { stage_of(&subject) };
         let (first, last, example) = (event.time, event.time, Arc::new(event.clone()));
-        Some(Self { id, sort, subject, first, last, count: 1, worst_ms, largest_bytes, likeness, example })
+        Self { id, sort, subject, first, last, count: 1, worst_ms, largest_bytes, likeness, example, grown }
     }
 
     fn goes_on_with(&self, new: &Self) -> bool {
@@ -130,6 +152,14 @@ impl Episode {
     fn absorb(&mut self, new: Self) {
         (self.last, self.count) = (new.last, self.count + 1);
         self.largest_bytes = self.largest_bytes.max(new.largest_bytes);
+        for (channel, [from, to]) in new.grown {
+            self.grown.entry(channel).or_insert([from, to])[1] = to;
+        }
+        if self.grown.len() > MOST_GROWN
+            && let Some((smallest, _)) = self.grown.iter().min_by_key(|(_, [_, to])| *to)
+        {
+            self.grown.remove(&smallest.clone());
+        }
         if new.worst_ms > self.worst_ms {
             (self.worst_ms, self.example) = (new.worst_ms, new.example);
         }

@@ -15,10 +15,10 @@ use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
 
-use crate::Lag;
 use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
+use crate::{Lag, Loss, Sample, Trend, Verdict};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -29,6 +29,7 @@ const HISTORY_PATIENCE: Duration = Duration::from_millis(300);
 pub struct JobView {
     pub name: String,
     state: JobState,
+    pub verdict: Verdict,
     cause: Option<String>,
     origin: Option<f64>,
     stopped_at: Option<f64>,
@@ -40,6 +41,9 @@ pub struct JobView {
     unread_seconds: Option<f64>,
     /// The sums over its live sources.
     pub fed: Option<Progress>,
+    pub losses: Vec<Loss>,
+    /// The capacity that queues have for speed, apart from what they have grown to.
+    slack_bytes: Option<u64>,
     saved_bytes: u64,
     save_rate: Option<f64>,
     pub stages: Vec<StageView>,
@@ -83,19 +87,13 @@ struct Moment {
     queued_bytes: u64,
 }
 
-/// What the store and the journal hold.
-#[derive(Default)]
-struct Durable {
-    /// By stage.
-    saved: Vec<Option<u64>>,
-    fed: u64,
-}
-
 pub struct JobWatch {
     outline: Arc<Outline>,
     run: RunId,
     usage: Window<Usage>,
-    durable: Window<Durable>,
+    /// By stage.
+    saved: Window<Vec<Option<u64>>>,
+    samples: Window<Sample>,
     trend: VecDeque<Moment>,
     history: Rc<RefCell<History>>,
     cursor: Cursor,
@@ -116,8 +114,8 @@ pub struct Reading<'a> {
 impl JobWatch {
     pub async fn new(client: &Client, job: &Job) -> Result<Self> {
         let outline = Arc::new(Outline::of(&client.network(job).await?)?);
-        let (usage, durable, trend, history, cursor) = Default::default();
-        Ok(Self { outline, run: job.run, usage, durable, trend, history, cursor, reading: None })
+        let (usage, saved, samples, trend, history, cursor) = Default::default();
+        Ok(Self { outline, run: job.run, usage, saved, samples, trend, history, cursor, reading: None })
     }
 
     /// Reads the new events. What is missed is read the next time.
@@ -148,6 +146,10 @@ impl JobWatch {
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
             self.usage = Window::default();
         }
+        // What was lost in a pause says nothing of whether the job is now gaining.
+        if usage.is_some() && self.usage.earlier().is_none() {
+            self.samples = Window::default();
+        }
         if let Some(usage) = usage {
             self.usage.push_from_zero(usage.mean_nanoseconds() as f64 / 1e9, usage.clone());
         }
@@ -155,10 +157,14 @@ impl JobWatch {
         for (&id, sink) in &job.sinks {
             *saved[self.outline.stage_of[id as usize]].get_or_insert(0) += sink.position.bytes;
         }
-        self.durable.push(time, Durable { saved: saved.clone(), fed: fed.map_or(0, |fed| fed.durable) });
+        self.saved.push(time, saved.clone());
 
-        let lag = Lag::of(job, usage, journal.as_ref());
-        let intake = self.durable.rate(|durable| durable.fed).filter(|&rate| rate > 0.0);
+        let now = Sample::new(time, job, usage.cloned(), journal);
+        self.samples.push(time, now.clone());
+        let (earlier, lag) = (self.samples.earlier(), now.lag);
+        let journal_rate = |bytes| now.rate_since(earlier?, bytes);
+        let intake = journal_rate(|source| source.durable).filter(|&rate| rate > 0.0);
+        let received = journal_rate(|source| source.durable.saturating_sub(source.gap_bytes));
         let is_running = usage.is_some();
         // A job's last counters are up to a second old, which misleads unless it had come to a stand.
         let shown = usage.or(job.usage.as_ref().filter(|_| job.state == JobState::OutOfMemory));
@@ -166,10 +172,13 @@ impl JobWatch {
         let stuck = status.sinks.iter().filter(|(_, sink)| sink.stuck);
         stuck.filter_map(|(name, _)| self.outline.stage(name)).for_each(|stage| stages[stage].stuck += 1);
         if is_running {
-            let sources = stages.iter().filter(|view| view.stage.is_source);
+            // What live sources write includes their gaps, so they count by what has been received.
+            let is_live =
+                |view: &StageView| view.usage.as_ref().is_some_and(|usage| usage.fed_bytes.is_some());
+            let others = stages.iter().filter(|view| view.stage.is_source && !is_live(view));
             self.trend.push_back(Moment {
                 time,
-                source_rate: sources.map(|view| view.rate).sum(),
+                source_rate: others.map(|view| view.rate).chain(fed.map(|_| received)).sum(),
                 lag_seconds: lag.lag_seconds,
                 queued_bytes: links.iter().filter_map(|link| Some(link.usage?.queued_bytes)).sum(),
             });
@@ -178,6 +187,12 @@ impl JobWatch {
         JobView {
             name: status.name.into(),
             state: status.state,
+            verdict: Verdict::of(
+                job,
+                &status,
+                &now,
+                earlier.map(|earlier| Trend { earlier, outline: &self.outline }),
+            ),
             cause: status.cause.map(String::from),
             origin: job.origin,
             stopped_at: job.stopped_at,
@@ -185,11 +200,10 @@ impl JobWatch {
             lag,
             unread_seconds: lag.unread_bytes.zip(intake).map(|(bytes, rate)| bytes as f64 / rate),
             fed,
+            losses: Loss::all(&now, earlier),
+            slack_bytes: usage.map(|usage| usage.slack_bytes),
             saved_bytes: status.saved_bytes(),
-            save_rate: self
-                .durable
-                .rate(|durable| durable.saved.iter().flatten().sum())
-                .filter(|_| is_running),
+            save_rate: self.saved.rate(|saved| saved.iter().flatten().sum()).filter(|_| is_running),
             stages,
             links,
             trend: self.trend.iter().copied().collect(),
@@ -207,9 +221,7 @@ impl JobWatch {
                 self.usage.rate(|usage| usage.stages.get(&id).map_or(0, counter))
             };
             let rate = match saved[index] {
-                Some(_) => {
-                    self.durable.rate(|durable| durable.saved[index].unwrap_or(0)).filter(|_| is_running)
-                }
+                Some(_) => self.saved.rate(|saved| saved[index].unwrap_or(0)).filter(|_| is_running),
                 None => rate_of(|stage| stage.outputs.values().map(|queues| queues.written_bytes).sum()),
             };
             StageView {

@@ -1,5 +1,5 @@
-//! Prometheus metrics. There are series for stages and for workers, but none for a process or for a stage on
-//! a worker.
+//! Prometheus metrics. There are series for stages and for workers, but none for a stage on a worker,
+//! nor for a process unless it is a live source with gaps.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,6 +12,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 
+use crate::Health;
 use crate::episodes::Sort;
 use crate::job::{JobView, LinkView, StageView};
 use crate::observer::{Cluster, Snapshot};
@@ -30,6 +31,7 @@ pub fn encode(snapshot: &Snapshot) -> String {
     let mut metrics = Metrics::default();
     metrics.add_cluster(&snapshot.cluster);
     metrics.add_workers(&snapshot.cluster);
+    metrics.add_verdicts(snapshot);
     snapshot.jobs.iter().for_each(|job| metrics.add_job(job));
     let (mut registry, mut output) = (Registry::default(), String::new());
     registry.register_collector(Box::new(metrics));
@@ -88,6 +90,21 @@ impl Metrics {
         }
     }
 
+    fn add_verdicts(&mut self, snapshot: &Snapshot) {
+        for job in &snapshot.cluster.jobs {
+            let verdict = match snapshot.jobs.iter().find(|view| view.name == job.name) {
+                Some(view) => view.verdict.health,
+                None if job.state.has_stopped() => job.state.into(),
+                None => continue,
+            };
+            for health in Health::ALL {
+                series!(self, [(JOB, &*job.name), ("verdict", &spelling(health))], {
+                    "kahn_job_verdict", "1 for how the job is doing": u8::from(verdict == health);
+                });
+            }
+        }
+    }
+
     fn add_workers(&mut self, cluster: &Cluster) {
         for worker in cluster.workers.iter().map(|worker| &worker.view) {
             series!(self, [("worker", &*worker.address)], {
@@ -115,7 +132,13 @@ impl Metrics {
             series!(self, [(JOB, &*job.name)], {
                 "kahn_job_fed_bytes_total", "Live input that is durable": fed.durable;
                 "kahn_job_gap_bytes_total", "The part of that which is gaps": fed.gap_bytes;
+                "kahn_job_received_bytes_total", "The part that is not": fed.durable.saturating_sub(fed.gap_bytes);
                 "kahn_job_unread_bytes", "Live input that it has yet to read": unread;
+            });
+        }
+        for loss in &job.losses {
+            series!(self, [(JOB, &*job.name), ("source", &loss.source)], {
+                "kahn_source_gap_bytes_total", "The gaps of a live source that has any": loss.gap_bytes;
             });
         }
         job.stages.iter().for_each(|stage| self.add_stage(job, stage));
@@ -183,6 +206,6 @@ fn seconds(nanoseconds: u64) -> f64 {
 }
 
 /// An enum's variant as JSON spells it.
-fn spelling(variant: impl Serialize) -> String {
+pub fn spelling(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().into()
 }

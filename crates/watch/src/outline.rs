@@ -10,13 +10,13 @@ use serde_json::Value;
 
 /// Stages are numbered as the leader numbers them.
 pub struct Outline {
-    pub stages: Vec<Stage>,
-    pub links: Vec<Link>,
+    pub(crate) stages: Vec<Stage>,
+    pub(crate) links: Vec<Link>,
     /// By process.
-    pub stage_of: Vec<usize>,
-    pub processes: HashMap<String, ProcessId>,
+    pub(crate) stage_of: Vec<usize>,
+    pub(crate) processes: HashMap<String, ProcessId>,
     /// What an observation's antennas sample, unless that is the seeded sky's band.
-    pub band: Option<Value>,
+    pub(crate) band: Option<Value>,
 }
 
 #[derive(Clone, Serialize)]

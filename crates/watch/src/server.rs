@@ -37,7 +37,7 @@ const ASSETS: &[(&str, &str, &str)] = &assets! {
     "text/html": "index.html";
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript": "main.js" "api.js" "dom.js" "format.js" "graph.js" "layout.js" "stage.js" "tiles.js"
+    "text/javascript": "main.js" "api.js" "dom.js" "format.js" "graph.js" "jobs.js" "layout.js" "losses.js" "stage.js" "tiles.js"
         "timeline.js" "waits.js" "workers.js";
 };
 
@@ -173,9 +173,9 @@ async fn episode(
 ) -> Result<Response, Refusal> {
     let (_, job) = server.job(query.job).await?;
     let episode = job.history.episodes.iter().find(|episode| episode.id == query.id);
-    let event = &episode
-        .ok_or((StatusCode::NOT_FOUND, "that event is too old; `kahn events` has it".into()))?
-        .example;
+    let episode =
+        episode.ok_or((StatusCode::NOT_FOUND, "that event is too old; `kahn events` has it".into()))?;
+    let event = &episode.example;
     let names = match &event.kind {
         EventKind::Grow { cycle, .. }
         | EventKind::Deadlock { cycle, .. }
@@ -186,7 +186,7 @@ async fn episode(
         | EventKind::Recovery { .. }
         | EventKind::Move { .. } => &[],
     };
-    Ok(Json(json!({ "event": event, "stages": stages(&job, names) })).into_response())
+    Ok(Json(json!({ "event": event, "grown": episode.grown, "stages": stages(&job, names) })).into_response())
 }
 
 #[derive(Deserialize)]

@@ -26,6 +26,11 @@ impl<T: Default> Window<T> {
         }
     }
 
+    /// The oldest reading, once there are two.
+    pub fn earlier(&self) -> Option<&T> {
+        self.0.front().filter(|_| self.0.len() > 1).map(|(_, counters)| counters)
+    }
+
     /// How much a counter rises in a second, once there are two readings.
     pub fn rate(&self, counter: impl Fn(&T) -> u64) -> Option<f64> {
         let ((began, first), (ended, last)) = (self.0.front()?, self.0.back()?);

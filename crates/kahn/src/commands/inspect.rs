@@ -1,17 +1,23 @@
 //! `status`, `events` and `jobs`: what the log says.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::Result;
 use clap::Args;
-use kahn_client::Cursor;
 use kahn_client::ledger::Event;
+use kahn_client::{Client, Cursor};
 use kahn_network::ByteSize;
-use kahn_watch::Lag;
+use kahn_watch::{Lag, Loss, Outline, Sample, Trend, Verdict};
 use serde::Serialize;
 
 use super::ask::usage_now;
 use super::{JobArgument, StoreArgument};
 use crate::journal_status::JournalStatus;
 use crate::terminal::{Output, local_time, note, print, print_json, sink_table, state_name, table};
+
+/// Counters change once a second.
+const TREND_SPAN: Duration = Duration::from_secs(2);
+const MOST_LOSSES: usize = 10;
 
 #[derive(Args)]
 pub struct Status {
@@ -30,20 +36,37 @@ struct FullStatus<'a> {
     journal: JournalStatus,
     #[serde(flatten)]
     lag: Lag,
+    verdict: Verdict,
+    slack_bytes: Option<u64>,
 }
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let client = self.job.open().await?.look_for_leader().await?;
-        let status = client.status(&self.job.name)?;
-        let job = client.job(&self.job.name)?;
-        let (journal, usage) = tokio::join!(JournalStatus::of(&client, job), usage_now(&client, &status));
-        let lag = Lag::of(job, usage.as_ref(), journal.sources());
+        let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
+        let (mut journal, mut now) = sample(&client, name).await?;
+        let mut before = None;
+        // A network that cannot be read costs only the trend.
+        if now.needs_trend(&client.status(name)?)
+            && let (Ok(network), ()) =
+                tokio::join!(client.network(client.job(name)?), tokio::time::sleep(TREND_SPAN))
+        {
+            before = Some((now, Outline::of(&network)?));
+            client.refresh().await?;
+            (journal, now) = sample(&client, name).await?;
+        }
+        let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
+        let (status, lag) = (client.status(name)?, now.lag);
+        let verdict = Verdict::of(client.job(name)?, &status, &now, trend);
+        let slack_bytes = now.usage.as_ref().map(|usage| usage.slack_bytes);
         if self.json {
-            return print_json(&FullStatus { status, journal, lag });
+            return print_json(&FullStatus { status, journal, lag, verdict, slack_bytes });
         }
         let facts = [
             ("state", Some(state_name(status.state))),
+            (
+                "verdict",
+                Some(if status.cause.is_some() { verdict.health.to_string() } else { verdict.to_string() }),
+            ),
             ("cause", status.cause.map(String::from)),
             (
                 "stall",
@@ -58,10 +81,35 @@ impl Status {
             ("stopped", status.stopped_at.map(local_time)),
             ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
+            (
+                "slack",
+                slack_bytes
+                    .map(|bytes| format!("{} of queues for speed, apart from growth", ByteSize(bytes))),
+            ),
         ];
         let facts: String =
             facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:9}{}\n", fact?))).collect();
-        print(format!("{facts}\n{}{journal}", sink_table(&status)))
+        print(format!("{facts}\n{}{journal}{}", sink_table(&status), loss_table(&Loss::all(&now, None))))
+    }
+}
+
+async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample)> {
+    let (job, status) = (client.job(name)?, client.status(name)?);
+    let (journal, usage) = tokio::join!(JournalStatus::of(client, job), usage_now(client, &status));
+    let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+    let sample = Sample::new(time, job, usage, journal.sources().cloned());
+    Ok((journal, sample))
+}
+
+fn loss_table(losses: &[Loss]) -> String {
+    let rows = losses.iter().take(MOST_LOSSES).map(|loss| {
+        [loss.source.clone(), ByteSize(loss.gap_bytes).to_string(), format!("{:.2}%", 100.0 * loss.part)]
+    });
+    let table = table(["SOURCE WITH GAPS", "LOST", "SHARE"], rows);
+    match losses.len() {
+        0 => String::new(),
+        1..=MOST_LOSSES => format!("\n{table}"),
+        count => format!("\n{table}and {} more, which --json lists\n", count - MOST_LOSSES),
     }
 }
 

@@ -1,0 +1,221 @@
+//! The one verdict on a job, which the page, `kahn status` and the metrics all give.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use kahn_client::Status;
+use kahn_ingest::Progress;
+use kahn_protocol::ledger::{Job, JobState};
+use kahn_protocol::usage::Usage;
+use serde::Serialize;
+
+use crate::limit::limit;
+use crate::{Lag, Loss, Outline};
+
+/// A job that is no further behind than this keeps up.
+const BEHIND_SECONDS: f64 = 10.0;
+const MOST_NAMED: usize = 3;
+
+/// How a job is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// It has yet to start, or to get its first input.
+    Waiting,
+    /// It runs, and keeps up.
+    Healthy,
+    /// It is behind, and gaining.
+    CatchingUp,
+    /// It is behind, and not gaining.
+    FallingBehind,
+    /// Its live sources are getting gaps.
+    LosingInput,
+    /// It runs, but some of it doesn't move.
+    Stalled,
+    /// It is paused, or has ended early.
+    Stopped,
+    /// It has done all of its work.
+    Finished,
+}
+
+impl Health {
+    pub(crate) const ALL: [Self; 8] = {
+        use Health::*;
+        [Waiting, Healthy, CatchingUp, FallingBehind, LosingInput, Stalled, Stopped, Finished]
+    };
+}
+
+/// How a job is doing, and why.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    /// The worst that holds.
+    pub health: Health,
+    /// All that is wrong, worst first.
+    pub reasons: Vec<String>,
+}
+
+/// What is known of a job at one moment, beside its status.
+#[derive(Clone, Default)]
+pub struct Sample {
+    /// In Unix seconds.
+    pub time: f64,
+    /// Set while the leader runs it.
+    pub usage: Option<Usage>,
+    /// Set if it has live sources, and their journal could be read.
+    pub journal: Option<BTreeMap<String, Progress>>,
+    /// How far behind it is.
+    pub lag: Lag,
+}
+
+/// What tells which way a job is going.
+#[derive(Clone, Copy)]
+pub struct Trend<'a> {
+    /// A sample of some seconds ago.
+    pub earlier: &'a Sample,
+    /// The job's stages.
+    pub outline: &'a Outline,
+}
+
+impl Sample {
+    /// Takes the job's counters if it is running, and its journal if it has one.
+    pub fn new(
+        time: f64,
+        job: &Job,
+        usage: Option<Usage>,
+        journal: Option<BTreeMap<String, Progress>>,
+    ) -> Self {
+        Self { time, lag: Lag::of(job, usage.as_ref(), journal.as_ref()), usage, journal }
+    }
+
+    /// Whether a verdict depends on which way the job is going.
+    pub fn needs_trend(&self, status: &Status) -> bool {
+        status.state == JobState::Running
+            && (self.seconds_behind(self.mean_intake(status)) > BEHIND_SECONDS
+                || self.sources().any(|source| source.gap_bytes > 0 && !source.ended))
+    }
+
+    pub(crate) fn sources(&self) -> impl Iterator<Item = &Progress> {
+        self.journal.iter().flat_map(BTreeMap::values)
+    }
+
+    /// How fast a sum over the live sources has risen, if the journal was read both times.
+    pub(crate) fn rate_since(&self, earlier: &Self, bytes: fn(&Progress) -> u64) -> Option<f64> {
+        let total =
+            |sample: &Self| sample.journal.is_some().then(|| sample.sources().map(bytes).sum::<u64>());
+        let risen = total(self)?.saturating_sub(total(earlier)?);
+        (self.time > earlier.time).then(|| risen as f64 / (self.time - earlier.time))
+    }
+
+    fn mean_intake(&self, status: &Status) -> f64 {
+        let age = status.origin.map_or(0.0, |origin| self.time - origin);
+        self.sources().map(|source| source.durable as f64).sum::<f64>() / age.max(1.0)
+    }
+
+    fn seconds_behind(&self, intake: f64) -> f64 {
+        let unread = self.lag.unread_bytes.map_or(0.0, |bytes| bytes as f64 / intake.max(1.0));
+        unread.max(self.lag.lag_seconds.unwrap_or(0.0))
+    }
+}
+
+type Finding = (Health, String);
+
+impl Verdict {
+    /// Without a trend, a job that is behind is not known to be gaining.
+    pub fn of(job: &Job, status: &Status, now: &Sample, trend: Option<Trend>) -> Self {
+        let cause = || Vec::from_iter(status.cause.map(String::from));
+        let (health, reasons) = match Health::from(status.state) {
+            Health::Healthy if awaits_input(status, now) => {
+                (Health::Waiting, vec!["no input has come yet".into()])
+            }
+            Health::Healthy => {
+                let findings =
+                    [deadlock(status), stall(job, status), loss(now, trend), lateness(status, now, trend)];
+                let (healths, reasons): (Vec<_>, _) = findings.into_iter().flatten().unzip();
+                (healths.first().copied().unwrap_or(Health::Healthy), reasons)
+            }
+            health => (health, cause()),
+        };
+        Self { health, reasons }
+    }
+}
+
+/// As far as the state alone tells.
+impl From<JobState> for Health {
+    fn from(state: JobState) -> Self {
+        match state {
+            JobState::Waiting => Self::Waiting,
+            JobState::Running => Self::Healthy,
+            JobState::Finished => Self::Finished,
+            _ => Self::Stopped,
+        }
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&crate::metrics::spelling(self).replace('_', " "))
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let colon = if self.reasons.is_empty() { "" } else { ": " };
+        write!(formatter, "{}{colon}{}", self.health, self.reasons.join("; "))
+    }
+}
+
+fn awaits_input(status: &Status, now: &Sample) -> bool {
+    now.journal.is_some() && now.sources().all(|source| source.durable == 0) && deadlock(status).is_none()
+}
+
+fn deadlock(status: &Status) -> Option<Finding> {
+    let stuck = status.sinks.values().filter(|sink| sink.stuck).count();
+    let sinks = status.sinks.len();
+    (stuck > 0).then(|| (Health::Stalled, format!("a deadlock has stopped {stuck} of {sinks} sinks")))
+}
+
+fn stall(job: &Job, status: &Status) -> Option<Finding> {
+    let of_journal = job.journal_trouble.as_ref().map(|trouble| trouble.cause.clone());
+    let of_sink =
+        status.stall.map(|stall| format!("for {:.0} s, {}", stall.seconds, without_age(stall.cause)));
+    Some((Health::Stalled, of_journal.or(of_sink)?))
+}
+
+/// A cause may end with how long it had lasted when it was logged, which is soon out of date.
+fn without_age(cause: &str) -> &str {
+    let is_age = |text: &str| text.strip_suffix(" s").is_some_and(|number| number.parse::<f64>().is_ok());
+    cause.rsplit_once(" for ").filter(|(_, age)| is_age(age)).map_or(cause, |(cause, _)| cause)
+}
+
+fn loss(now: &Sample, trend: Option<Trend>) -> Option<Finding> {
+    let losses = Loss::all(now, Some(trend?.earlier));
+    let losing = Vec::from_iter(losses.iter().filter_map(|loss| Some((&loss.source, loss.losing()?))));
+    let describe = |&(source, part): &(&String, f64)| match part {
+        1.0.. => format!("`{source}` is silent"),
+        ..0.001 => format!("`{source}` loses under 0.1%"),
+        _ => format!("`{source}` loses {:.1}%", 100.0 * part),
+    };
+    let silent = losing.iter().filter(|(_, part)| *part >= 1.0).count();
+    let named = Vec::from_iter(losing.iter().take(MOST_NAMED).map(describe)).join(", ");
+    let reason = match losing.len() {
+        0 => return None,
+        _ if silent == now.sources().count() => "no input: every source is silent".into(),
+        1..=MOST_NAMED => named,
+        count => format!("{named}, and {} more have gaps", count - MOST_NAMED),
+    };
+    Some((Health::LosingInput, reason))
+}
+
+fn lateness(status: &Status, now: &Sample, trend: Option<Trend>) -> Option<Finding> {
+    let intake = now.mean_intake(status);
+    let behind = Some(now.seconds_behind(intake)).filter(|&seconds| seconds > BEHIND_SECONDS)?;
+    let late = format!("{behind:.0} s behind");
+    let Some(Trend { earlier, outline }) = trend else { return Some((Health::FallingBehind, late)) };
+    let gain = (earlier.seconds_behind(intake) - behind) / (now.time - earlier.time);
+    if gain > 0.0 {
+        return Some((Health::CatchingUp, format!("{late}, and level in about {:.0} s", behind / gain)));
+    }
+    let counters = earlier.usage.as_ref().zip(now.usage.as_ref());
+    let limit = counters.and_then(|(earlier, now)| limit(outline, earlier, now));
+    Some((Health::FallingBehind, limit.map_or(late.clone(), |limit| format!("{late}, limited by {limit}"))))
+}

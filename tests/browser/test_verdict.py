@@ -1,0 +1,89 @@
+"""One verdict on the page, in its title, in `kahn status` and in the metrics."""
+
+import json
+import re
+import signal
+import socket
+import subprocess
+
+from playwright.sync_api import expect
+
+SINK = {"out": {"kind": "sink"}}
+
+
+def expect_verdict(scene, page, job, health, reason=""):
+    words = health.replace("_", " ")
+    expect(page.locator("#verdict")).to_have_text(words)
+    expect(page).to_have_title(f"{words} · {job} · kahn")
+    expect(page.locator("#alerts")).to_contain_text(re.compile(reason))
+
+    def is_in_status():
+        verdict = json.loads(scene.run("status", job, "--json").stdout)["verdict"]
+        return verdict["health"] == health and re.search(reason, "; ".join(verdict["reasons"]))
+
+    scene.eventually(is_in_status)
+    scene.eventually(lambda: f"verdict  {words}" in scene.run("status", job).stdout)
+    series = f'kahn_job_verdict{{kahn_job="{job}",verdict="{health}"}} 1'
+    scene.eventually(lambda: series in page.request.get(page.url + "metrics").text())
+
+
+def test_a_stall_lasts_from_when_input_stops_until_it_returns(scene, page):
+    scene.submit("live", {"dish": {"kind": "live", "size": 1000}} | SINK, [("dish", "out")])
+    feeder = scene.start("feed", "live", "dish", stdin=subprocess.PIPE)
+    scene.worker()
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "live", "waiting", "no input has come yet")
+
+    producer = subprocess.Popen(
+        ["sh", "-c", "while head -c 10000 /dev/zero; do sleep 0.1; done"], stdout=feeder.stdin
+    )
+    scene.children.append(producer)
+    expect_verdict(scene, page, "live", "healthy")
+    producer.send_signal(signal.SIGSTOP)
+    expect_verdict(scene, page, "live", "stalled", r"for \d\d+ s, .*`dish` has been quiet$")
+    producer.send_signal(signal.SIGCONT)
+    expect_verdict(scene, page, "live", "healthy")
+
+
+def test_a_job_that_cannot_keep_its_pace_is_told_what_limits_it(scene, page):
+    processes = {
+        "clock": {"kind": "count", "rate": 1e12},
+        "few": {"kind": "filter", "modulus": 100000, "high": 1},
+    }
+    scene.submit("hasty", processes | SINK, [("clock", "few"), ("few", "out")])
+    scene.worker()
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "hasty", "falling_behind", r"\d+ s behind, limited by the .*`(clock|few)`")
+    scene.eventually(lambda: re.search(r"\nslack +\d", scene.run("status", "hasty").stdout))
+    scene.run("cancel", "hasty")
+    expect_verdict(scene, page, "hasty", "stopped")
+
+
+def test_gaps_are_shown_by_antenna_and_are_not_input(scene, page):
+    processes, channels = {}, []
+    for index in range(2):
+        antenna, shrink, out = (f"{name}_{index}" for name in ["antenna", "shrink", "out"])
+        processes[antenna] = {"kind": "live", "size": 8000}
+        processes |= {shrink: {"kind": "map", "size": 8}, out: {"kind": "sink"}}
+        channels += [(antenna, shrink), (shrink, out)]
+    scene.submit("sky", processes, channels)
+    scene.worker()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        listener = f"127.0.0.1:{probe.getsockname()[1]}"
+    scene.start("capture", "sky", f"--listen={listener}", "--senders=127.0.0.1", "--stations=0-1")
+    sender = scene.start("antenna-sim", f"--to={listener}", "--stations=0", "--seconds=600", "--loss=0.01")
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "sky", "losing_input", r"`antenna_1` is silent, `antenna_0` loses \d")
+    expect(page.locator("#losses tr").nth(1)).to_have_text(re.compile(r"antenna_1silent.*100%[\d:]{8}"))
+    assert (
+        'gap_bytes_total{kahn_job="sky",source="antenna_1"}' in page.request.get(page.url + "metrics").text()
+    )
+
+    sender.kill()
+    expect_verdict(scene, page, "sky", "losing_input", "no input: every source is silent")
+    expect(page.locator('.tile[aria-label="Input"] strong')).to_have_text("no input")
+
+    scene.run("stop", "sky")
+    expect_verdict(scene, page, "sky", "finished")
+    expect(page.locator("#losses-title")).to_have_text(re.compile(r"\d+% of the input is lost, at 2 of"))
+    assert re.search(r"antenna_1 .* 100.00%", scene.run("status", "sky").stdout)
