@@ -33,6 +33,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A deadlock has stopped {{ $value }} of the sinks of {{ $labels.kahn_job }}" }
 
+      - alert: KahnUnhealthy
+        expr: kahn_job_verdict{verdict=~"stalled|losing_input|falling_behind"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.kahn_job }} is {{ $labels.verdict }}; `kahn status` says why" }
+
       - alert: KahnNothingSaved
         expr: >
           rate(kahn_job_saved_bytes_total[1m]) == 0

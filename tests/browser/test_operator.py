@@ -18,11 +18,11 @@ def test_the_page_stays_on_its_job_and_tells_of_another_that_fails(scene, page):
     scene.submit("night", *ENDLESS)
     page.goto(scene.watch())
     expect(page.locator("#job-name")).to_have_text("night")
-    scene.run("submit", scene.examples / "deadlock.toml", "--name=another")
+    scene.run("submit", scene.examples / "deadlock.toml")
     expect(page.locator("#job-list li")).to_have_count(2)
     assert page.locator("#job-name").inner_text() == "night"
     scene.worker()
-    expect(page.locator("#alerts")).to_contain_text("Another job has stopped: another (deadlocked)")
+    expect(page.locator("#alerts")).to_contain_text("Another job has stopped: deadlock (deadlocked)")
     assert page.locator("#job-name").inner_text() == "night"
 
 
@@ -79,3 +79,15 @@ def test_a_drain_is_a_move_and_no_recovery(scene, page):
     follower = page.locator("#worker-table td:first-child").filter(has_not_text="leads").inner_text()
     assert scene.run("drain", follower).returncode == 0
     expect(page.locator("#episodes .move").first).to_be_visible()
+
+
+def test_a_job_that_is_submitted_again_has_that_in_its_timeline(scene, page):
+    scene.submit("night", *ENDLESS)
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("running")
+    scene.run("cancel", "night")
+    expect(page.locator("#state")).to_have_text("cancelled")
+    scene.submit("night", *ENDLESS)
+    page.locator("#episodes .resume").first.click()
+    expect(page.locator("#waits-title")).to_contain_text("Resumed")

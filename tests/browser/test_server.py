@@ -63,7 +63,7 @@ def test_bad_settings_are_refused_before_anything_starts(submitted):
         ("watch --token-file=missing", "cannot read the token"),
         ("watch --token-file=/dev/zero", "too long"),
         ("watch --store=mistyped", "mistyped"),
-        ("watch --http=99999", "PORT or HOST:PORT"),
+        ("watch --http=99999", "HOST:PORT or PORT"),
         (f"worker --http={taken}", "in use"),
     ]:
         result = submitted.run(*words.split())

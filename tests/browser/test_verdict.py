@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 SINK = {"out": {"kind": "sink"}}
 
 
-def expect_verdict(scene, page, job, health, reason=""):
+def expect_verdict(scene, page, job, health, reason="^$"):
     words = health.replace("_", " ")
     expect(page.locator("#verdict")).to_have_text(words)
     expect(page).to_have_title(f"{words} · {job} · kahn")
@@ -56,7 +56,7 @@ def test_a_job_that_cannot_keep_its_pace_is_told_what_limits_it(scene, page):
     expect_verdict(scene, page, "hasty", "falling_behind", r"\d+ s behind, limited by the .*`(clock|few)`")
     scene.eventually(lambda: re.search(r"\nslack +\d", scene.run("status", "hasty").stdout))
     scene.run("cancel", "hasty")
-    expect_verdict(scene, page, "hasty", "stopped")
+    expect_verdict(scene, page, "hasty", "stopped", "it was cancelled")
 
 
 def test_gaps_are_shown_by_antenna_and_are_not_input(scene, page):

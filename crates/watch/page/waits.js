@@ -32,7 +32,7 @@ export function ofEvent({ event, grown, stages }) {
       `${event.channel} grew from ${bytes(event.from)} to ${bytes(event.to)}.`,
     ],
   }[event.event]();
-  const isCycle = "cycle" in event && event.reason !== "starvation" && !isOpen(event.waits);
+  const isCycle = "cycle" in event && event.reason !== "starvation" && !isOpen(event);
   const growths = Object.entries(grown)
     .sort(([, left], [, right]) => right[1] - left[1])
     .map(([channel, capacities]) => [channel, ...capacities.map(bytes)]);
@@ -40,7 +40,8 @@ export function ofEvent({ event, grown, stages }) {
 }
 
 // A job may run out of memory on a starved chain, whose last wait is not on its first process.
-const isOpen = (waits) => waits?.length > 0 && awaited(waits.at(-1)) !== waits[0].process;
+const isOpen = ({ event, waits }) =>
+  event === "out_of_memory" && waits.length > 0 && awaited(waits.at(-1)) !== waits[0].process;
 const awaited = ({ channel, full }) => channel.split("->")[full ? 1 : 0].split(".")[0];
 
 export const ofWhy = (process, { why, stages }) => ({

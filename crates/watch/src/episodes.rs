@@ -121,7 +121,7 @@ impl Episode {
             }
             EventKind::Stall { cause, .. } => {
                 let without_sink = cause.split_once("` waits: ").map_or(&**cause, |(_, rest)| rest);
-                (Sort::Stall, without_sink.into(), 0.0, 0)
+                (Sort::Stall, without_counts(without_sink).into(), 0.0, 0)
             }
             EventKind::Recovery { cause, paused_ms, lost } => {
                 let unnamed =
@@ -164,6 +164,13 @@ impl Episode {
             (self.worst_ms, self.example) = (new.worst_ms, new.example);
         }
     }
+}
+
+/// A stall's cause, without the counts of waits and of other stalls that the log has left out.
+pub fn without_counts(cause: &str) -> &str {
+    [" (after ", " (and "]
+        .iter()
+        .fold(cause, |cause, note| cause.split_once(note).map_or(cause, |(rest, _)| rest))
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use kahn_protocol::ledger::{Job, JobState};
 use kahn_protocol::usage::Usage;
 use serde::Serialize;
 
+use crate::episodes::without_counts;
 use crate::limit::limit;
 use crate::{Lag, Loss, Outline};
 
@@ -176,8 +177,9 @@ fn deadlock(status: &Status) -> Option<Finding> {
 
 fn stall(job: &Job, status: &Status) -> Option<Finding> {
     let of_journal = job.journal_trouble.as_ref().map(|trouble| trouble.cause.clone());
-    let of_sink =
-        status.stall.map(|stall| format!("for {:.0} s, {}", stall.seconds, without_age(stall.cause)));
+    let of_sink = status
+        .stall
+        .map(|stall| format!("for {:.0} s, {}", stall.seconds, without_age(without_counts(stall.cause))));
     Some((Health::Stalled, of_journal.or(of_sink)?))
 }
 
