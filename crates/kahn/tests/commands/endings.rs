@@ -57,19 +57,20 @@ fn corrupt_output_is_named_and_not_shown() {
     let scene = scene(&UNEVEN.replace("100000", "5100"));
     scene.expect(0, RUN);
     let saved = scene.expect(0, "cat uneven out").out;
-    let mut files =
-        walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().map(|entry| entry.unwrap());
-    let (object, mut bytes) = files
-        .find_map(|file| {
-            Some(file.path().to_owned())
-                .zip(fs::read(file.path()).ok().filter(|bytes| bytes.starts_with(&saved[..8])))
-        })
-        .unwrap();
-    bytes[3] ^= 1;
-    fs::write(&object, bytes).unwrap();
+    // Gathered output may lie anywhere in an object, and a late gatherer leaves a second copy.
+    let mut damaged = vec![];
+    for file in walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().map(Result::unwrap) {
+        let mut bytes = fs::read(file.path()).unwrap_or_default();
+        if let Some(start) = bytes.windows(8).position(|word| word == &saved[..8]) {
+            bytes[start + 3] ^= 1;
+            fs::write(file.path(), bytes).unwrap();
+            damaged.push(file.file_name().to_str().unwrap().to_owned());
+        }
+    }
 
     let said = scene.expect(1, "cat uneven out");
-    said.complains_of(&["corrupt", object.file_name().unwrap().to_str().unwrap()]);
+    said.complains_of(&["corrupt"]);
+    assert!(damaged.iter().any(|name| said.error.contains(name)), "{damaged:?} not in: {}", said.error);
     assert!(said.out.is_empty());
     scene.expect(1, "export uneven saved");
     assert!(!scene.path("saved/out.bin").exists());
