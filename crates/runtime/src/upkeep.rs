@@ -37,7 +37,9 @@ pub(crate) async fn keep_watch(lanes: Arc<Lanes>, mut runs: watch::Receiver<Runs
             tokio::time::sleep(period).await;
             lanes.watch();
             memory::measure_unused(&budget);
-            period = if lanes.is_any_busy() { WATCH_PERIOD } else { (2 * period).min(LONGEST_WATCH_PERIOD) };
+            // Near the cap, the program's own pages must be dropped as fast as they come back.
+            let is_urgent = lanes.is_any_busy() || budget.room() < budget.limit() / 8;
+            period = if is_urgent { WATCH_PERIOD } else { (2 * period).min(LONGEST_WATCH_PERIOD) };
         }
     }
 }

@@ -29,6 +29,8 @@ const HUGE_PAGES_ABOVE: u64 = 32 * MIB;
 const LARGE_WORKER: u64 = 1 << 30;
 /// The pages of the program that a busy worker touches, which come back soon after they are dropped.
 const HOT_CODE_BYTES: u64 = 9 * MIB;
+/// What they come to within seconds, without any allocation, if the kernel maps the file in large pieces.
+const WARM_CODE_BYTES: u64 = 16 * MIB;
 /// How long threads wait for one that is in a long firing, or has many tokens to move.
 const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
 /// Giving memory back costs page faults, so a worker that is short of it does that no more often.
@@ -90,13 +92,18 @@ impl Gauge {
         Some((all.saturating_sub(files), files))
     }
 
+    /// What the resident size can come to if nothing is allocated.
+    fn warm((data, files): (u64, u64)) -> u64 {
+        data + files.max(WARM_CODE_BYTES)
+    }
+
     /// Makes room for the bytes that are about to be allocated. Returns the resident size.
     fn look(&mut self, coming: u64) -> Option<u64> {
         let resident = |(data, files): (u64, u64)| data + files.max(HOT_CODE_BYTES);
         // An overdrawn worker has no reservation for its next firings, so it keeps room for them.
         let coming = if self.budget.is_overdrawn() { coming.max(self.budget.transient()) } else { coming };
         let mut sizes = self.read()?;
-        if resident(sizes) + coming > self.ceiling {
+        if Self::warm(sizes) + coming > self.ceiling {
             PURGES.fetch_add(1, Relaxed);
             collect(true);
             sizes = self.read()?;
@@ -120,7 +127,7 @@ impl Gauge {
             self.cramped_above = self.ceiling;
         }
         // Half, because what has been allocated may not have been touched yet.
-        let headroom = self.ceiling.saturating_sub(resident + coming) / 2;
+        let headroom = self.ceiling.saturating_sub(Self::warm(sizes) + coming) / 2;
         let allowance = if sizes.0 < HUGE_PAGES_ABOVE { headroom.min(HUGE_PAGES_ABOVE) } else { headroom };
         LOOK_AT.store(ALLOCATED.load(Relaxed) + allowance.max(self.memory / 256), Relaxed);
         Some(resident)
@@ -240,7 +247,8 @@ pub(crate) fn measure_unused(budget: &Budget) {
             collect(true);
             gauge.purged_at = Instant::now();
         }
-        budget.note_unused(gauge.look(0).map_or(0, |resident| gauge.ceiling.saturating_sub(resident)));
+        let sizes = gauge.look(0).and_then(|_| gauge.read());
+        budget.note_unused(sizes.map_or(0, |sizes| gauge.ceiling.saturating_sub(Gauge::warm(sizes))));
     });
 }
 
