@@ -172,3 +172,37 @@ fn jobs_that_do_not_fit_together_take_turns() {
     worker.finish(&scene, "job");
     worker.finish(&scene, "rival");
 }
+
+/// The backlog comes before the leader would take the newcomer in by a move.
+#[test]
+fn a_job_tries_a_worker_that_has_just_joined_before_it_is_out_of_memory() {
+    let scene = scene(
+        r#"name = "job"
+        channels = [
+          { from = "start", to = "many" }, { from = "many", to = "large" }, { from = "large", to = "split" },
+          { from = "split.0", to = "join.0" }, { from = "split.1", to = "late" }, { from = "late", to = "join.1" },
+          { from = "join", to = "out" },
+        ]
+        [processes]
+        start = { kind = "live", size = 8, group = "a" }
+        many = { kind = "repeat", times = 3700, group = "a" }
+        large = { kind = "map", size = "16KiB", group = "a" }
+        split = { kind = "fork", group = "a" }
+        late = { kind = "slice", skip = 3600, group = "b" }
+        join = { kind = "zip", group = "b" }
+        out = { kind = "sink", group = "b" }"#,
+    );
+    let first = Worker::start(&scene, 64);
+    scene.expect(0, "submit network.toml");
+    eventually("the job to start", || (scene.status("job")["state"] == "running").then_some(()));
+    let _second = Worker::start(&scene, 64);
+    eventually("two workers", || {
+        (scene.expect(0, "workers").text().matches("127.0.0.1").count() > 1).then_some(())
+    });
+    fs::write(scene.path("input"), [0; 8]).unwrap();
+    Running::start(scene.command("feed job start").stdin(fs::File::open(scene.path("input")).unwrap()))
+        .expect(0);
+    scene.expect(0, "wait job");
+    assert_eq!(scene.expect(0, "cat job out").out.len(), 800);
+    first.assert_within_cap();
+}

@@ -224,9 +224,8 @@ impl Run {
             }
             Notice::OutOfMemory => {
                 let crowded = scope.members.get(link).filter(|member| member.is_crowded(scope.run));
-                return Some(Outcome::OutOfMemory(
-                    crowded.map(|member| member.contact()).into_iter().collect(),
-                ));
+                let crowded = crowded.map(|member| member.contact()).into_iter().collect();
+                return Some(self.out_of_memory(scope, placement, crowded));
             }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
@@ -325,7 +324,17 @@ impl Run {
             }
         }
         let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
-        self.findings.advance(scope, &describe).map(Outcome::OutOfMemory)
+        let crowded = self.findings.advance(scope, &describe)?;
+        Some(self.out_of_memory(scope, placement, crowded))
+    }
+
+    /// Workers that have joined since it was placed must be tried first.
+    fn out_of_memory(&self, scope: &Scope, placement: &Placement, crowded: Vec<Contact>) -> Outcome {
+        let available = placement.choose(scope, Placement::candidates(scope, false)).len();
+        if crowded.is_empty() && available > self.roster.layout.workers.len() {
+            return Outcome::Broken("its queues need the memory of workers that have joined".into());
+        }
+        Outcome::OutOfMemory(crowded)
     }
 
     /// Says so, if the store doesn't answer one of the run's workers, and the job could go on without it.
