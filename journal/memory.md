@@ -112,3 +112,12 @@ worker's own thread, where the restore took it before any shard had been told. T
 
 Limiting a restore to half would slow every recovery, though most have the worker to themselves. So a restore may still have all of it, but
 counts for at most half against saving. The two can then pass the allowance by an eightieth of `--memory`, which the allocator's slack covers.
+
+## The program's own pages
+
+With its budget full, a worker of 64 MiB holds 51 to 54 MiB of data. It dropped the program's pages, took them to come back to 9 MiB, and
+reached 65.1 to 66.9 in most runs of a job that kept losing workers. Sampled every 20 ms, they came back to 13 MiB at once and 16 within two seconds,
+because one fault maps a whole large piece of the file's cache.
+
+Purging earlier and looking every 20 ms still gave 66.3 to 66.9. Splitting the mapping into stripes of 64 KiB gave 63.3, 63.3 and 64.3, and
+so pages are now also dropped from half of the former size. A smaller budget was not tried: it would break the promise of half of the memory for a backlog.

@@ -67,6 +67,7 @@ struct Gauge {
 impl Gauge {
     fn open(memory: u64, budget: Arc<Budget>) -> Option<Self> {
         let code = program_pages(&std::fs::read_to_string("/proc/self/maps").ok()?, rest as fn() as usize)?;
+        split_mapping(&code);
         let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
         Some(Self {
             budget,
@@ -108,7 +109,7 @@ impl Gauge {
             collect(true);
             sizes = self.read()?;
         }
-        if resident(sizes) + coming > self.ceiling && sizes.1 > HOT_CODE_BYTES {
+        if resident(sizes) + coming > self.ceiling && sizes.1 > HOT_CODE_BYTES / 2 {
             self.drop_code();
             sizes = self.read()?;
         }
@@ -144,6 +145,16 @@ impl Gauge {
     fn drop_code(&self) {
         // SAFETY: these pages of the executable have never been written, and are mapped again when touched.
         _ = unsafe { madvise(self.code.start as *mut _, self.code.len(), Advice::LinuxDontNeed) };
+    }
+}
+
+/// One fault maps a whole piece of the file's cache, of up to 2 MiB, but never beyond a mapping. Stripes with other
+/// advice are mappings of their own.
+fn split_mapping(code: &Range<usize>) {
+    const STRIPE_BYTES: usize = 64 << 10;
+    for start in (code.start.next_multiple_of(STRIPE_BYTES)..code.end).step_by(2 * STRIPE_BYTES) {
+        // SAFETY: this advice only changes how far the kernel reads ahead.
+        _ = unsafe { madvise(start as *mut _, STRIPE_BYTES.min(code.end - start), Advice::Random) };
     }
 }
 
