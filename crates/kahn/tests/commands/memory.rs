@@ -50,6 +50,16 @@ impl Draft {
         self.add("slice", "skip = 1", &[ticks])
     }
 
+    /// A token for each of `stream`, out of a loop. A checkpoint must save any backlog that follows, since a
+    /// loop is never rewound to write it again.
+    fn through_loop(&mut self, stream: usize) -> usize {
+        let zip = self.add("zip", "", &[stream]);
+        let fork = self.add("fork", "", &[zip]);
+        self.channels += &format!("[[channels]]\nfrom = 'p{fork}.0'\nto = 'p{zip}.1'\ninitial = [0]\n");
+        self.outputs[fork] += 1;
+        fork
+    }
+
     fn saving(mut self, stream: usize) -> String {
         self.add("sink", "", &[stream]);
         format!("name = 'job'\n{}{}", self.processes, self.channels)
@@ -154,7 +164,11 @@ fn without_detection_a_large_stated_capacity_is_given_at_the_start() {
 
 #[test]
 fn a_standing_backlog_is_saved_once_and_restored_within_the_cap() {
-    let (scene, worker) = submitted(&standing(1032, 30 * MIB, 12.0), 64);
+    let mut draft = Draft::default();
+    let start = draft.clock(0.0);
+    let start = draft.through_loop(start);
+    let last = draft.backlog(start, 1032, 30 * MIB, 12.0);
+    let (scene, worker) = submitted(&draft.saving(last), 64);
     eventually("a checkpoint", || (worker.counter("io", "wchar") > 29 * MIB).then_some(()));
     std::thread::sleep(std::time::Duration::from_secs(5));
     assert!(worker.counter("io", "wchar") < 40 * MIB);
