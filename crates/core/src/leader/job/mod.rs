@@ -366,6 +366,8 @@ impl Job {
                 let mut run = Run::new(scope, roster);
                 run.start(scope, placement, History::default(), age);
                 run.adopt(scope, &assignment);
+                self.cleanup.has_deadlock =
+                    assignment.directives().iter().any(|directive| matches!(directive, Directive::Stick(_)));
                 self.state = State::Placed(run.into());
                 self.lifecycle.note_placed();
                 news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
