@@ -61,9 +61,9 @@ class Scene:
     def worker(self, *words):
         return self.start("worker", "--threads=1", "--memory=256MiB", *words)
 
-    def submit(self, name, processes, channels, *words):
+    def submit(self, name, processes, channels, *words, **settings):
         channels = [{"from": writer, "to": reader} for writer, reader in channels]
-        network = {"name": name, "processes": processes, "channels": channels}
+        network = {"name": name, "processes": processes, "channels": channels, **settings}
         (self.directory / "network.json").write_text(json.dumps(network))
         result = self.run("submit", "network.json", *words)
         assert result.returncode == 0, result.stderr

@@ -152,8 +152,7 @@ def test_live_input_shows_its_lag(scene, page):
 
 
 def test_the_time_that_the_disks_would_last_is_shown(scene, page):
-    for name in "abc":
-        scene.worker(f"--disk={name}", "--disk-size=200MiB")
+    workers = [scene.worker(f"--disk={name}", "--disk-size=200MiB") for name in "abc"]
     scene.eventually(lambda: scene.run("map", "--antennas=1", "--senders=127.0.0.1").returncode == 0)
     listeners = re.search(r"\S+,\S+,\S+", scene.run("map").stdout)[0]
     scene.start("antenna-sim", f"--to={listeners}", "--stations=0", "--seconds=60")
@@ -162,6 +161,10 @@ def test_the_time_that_the_disks_would_last_is_shown(scene, page):
     page.goto(address)
     expect(tile(page, "Disk left")).to_contain_text(re.compile(r"3\d s.*3 of 3 up"))
     assert "kahn_disk_left_seconds 3" in page.request.get(address.rstrip("/") + "/metrics").text()
+
+    workers[2].kill()
+    expect(page.locator("#alerts")).to_contain_text(re.compile(r"journal don't answer: 127.0.0.1:\d+"))
+    expect(tile(page, "Disk left")).to_contain_text("2 of 3 up")
 
 
 def test_the_token_is_asked_for(scene, page):

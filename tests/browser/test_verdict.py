@@ -59,6 +59,18 @@ def test_a_job_that_cannot_keep_its_pace_is_told_what_limits_it(scene, page):
     expect_verdict(scene, page, "hasty", "stopped", "it was cancelled")
 
 
+def test_a_backlog_that_shrinks_is_catching_up(scene, page):
+    processes = {"dish": {"kind": "live", "size": 8}, "clock": {"kind": "count", "rate": 10}}
+    processes |= {"join": {"kind": "zip"}} | SINK
+    scene.submit("late", processes, [("dish", "join.0"), ("clock", "join.1"), ("join", "out")], capacity=8)
+    (scene.directory / "backlog").write_bytes(bytes(8 * 100000))
+    with (scene.directory / "backlog").open() as backlog:
+        scene.start("feed", "late", "dish", stdin=backlog)
+    scene.worker()
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "late", "catching_up", r"\d+ s behind, and level in about \d+ s")
+
+
 def test_gaps_are_shown_by_antenna_and_are_not_input(scene, page):
     processes, channels = {}, []
     for index in range(2):

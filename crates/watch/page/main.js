@@ -73,6 +73,8 @@ function showAlerts() {
       ? alert("bad", `There are no counters: ${cluster.leader_trouble}`)
       : null,
     trouble && alert("bad", trouble),
+    cluster.disks_down.length > 0 &&
+      alert("warning", `These holders of the journal don't answer: ${cluster.disks_down.join(", ")}`),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
     job?.verdict.reasons.length > 0 &&
       alert(level(job), `${words(job.verdict.health)}: ${job.verdict.reasons.join("; ")}`),

@@ -4,8 +4,8 @@ import { byId, html, show, svg, table, tip } from "./dom.js";
 import { bytes, clipped, clock, counted, duration, number } from "./format.js";
 
 const MOST_DRAWN = 18;
-const [WIDTH, LEFT, RIGHT, ROW, ARC] = [520, 90, 430, 40, 22];
-const [HALF_BOX_WIDTH, HALF_BOX_HEIGHT] = [84, 11];
+const [FULL_WIDTH, LEAST_WIDTH, ROW, ARC] = [520, 300, 40, 22];
+const [WIDEST_BOX, HALF_BOX_HEIGHT, LETTER] = [168, 11, 7.6];
 
 // An event, in the form that `showWaits` takes.
 export function ofEvent({ event, grown, stages }) {
@@ -63,7 +63,7 @@ export function showWaits(waits) {
   show(
     "waits-body",
     growths.length > 0 && table(["Largest growths of this line", "From", "To"], growths),
-    isCycle ? [words, html("div", { class: "whole" }, ring(drawn, hops.length, sort))] : null,
+    isCycle ? [words, ring(drawn, hops.length, sort)] : null,
     html("ol", { class: "chain" }, described.map(sentence)),
     isCycle ? null : words,
   );
@@ -102,16 +102,19 @@ function sentence({ process, skipped, channel, full, position, worker, waited_ms
 
 // The cycle runs clockwise: down the right side, and up the left.
 function ring(hops, total, sort) {
+  const width = Math.min(Math.max(byId("waits-body").clientWidth, LEAST_WIDTH), FULL_WIDTH);
+  const boxWidth = Math.min(WIDEST_BOX, width / 2 - 12);
+  const [left, right] = [boxWidth / 2 + 6, width - boxWidth / 2 - 6];
   const rows = Math.ceil(hops.length / 2);
   const height = (rows - 1) * ROW + 2 * (ARC + HALF_BOX_HEIGHT) + 4;
   const rowY = (row) => 2 + ARC + HALF_BOX_HEIGHT + row * ROW;
-  const at = (index) => (index < rows ? [RIGHT, rowY(index)] : [LEFT, rowY(hops.length - 1 - index)]);
+  const at = (index) => (index < rows ? [right, rowY(index)] : [left, rowY(hops.length - 1 - index)]);
   const arrow = (hop, index) => {
     const [[fromX, fromY], [toX, toY]] = [at(index), at((index + 1) % hops.length)];
-    const [leaving, entering] = [fromX, toX].map((x) => (x === RIGHT ? 1 : -1));
+    const [leaving, entering] = [fromX, toX].map((x) => (x === right ? 1 : -1));
     const [start, end] = [fromY + leaving * HALF_BOX_HEIGHT, toY - entering * (HALF_BOX_HEIGHT + 7)];
-    const under = `V${height - 10}q0 8 -8 8H${LEFT + 8}q-8 0 -8 -8`;
-    const over = `V10q0 -8 8 -8H${RIGHT - 8}q8 0 8 8`;
+    const under = `V${height - 10}q0 8 -8 8H${left + 8}q-8 0 -8 -8`;
+    const over = `V10q0 -8 8 -8H${right - 8}q8 0 8 8`;
     const detour = hops.length === 1 ? under + over : fromX === toX ? "" : leaving > 0 ? under : over;
     return svg(
       "g",
@@ -121,11 +124,12 @@ function ring(hops, total, sort) {
     );
   };
   const frame = {
-    x: -HALF_BOX_WIDTH,
+    x: -boxWidth / 2,
     y: -HALF_BOX_HEIGHT,
-    width: 2 * HALF_BOX_WIDTH,
+    width: boxWidth,
     height: 2 * HALF_BOX_HEIGHT,
   };
+  const letters = Math.floor(boxWidth / LETTER);
   const box = (hop, index) =>
     svg(
       "g",
@@ -135,18 +139,18 @@ function ring(hops, total, sort) {
       },
       tip(hop.process ?? clipped(hop.skipped.join(", "), 600)),
       svg("rect", { ...frame, rx: 6 }),
-      svg("text", { y: 4 }, hop.skipped ? `${number(hop.skipped.length)} more` : clipped(hop.process, 22)),
+      svg("text", { y: 4 }, hop.skipped ? `${number(hop.skipped.length)} more` : clipped(hop.process, letters)),
     );
   const captions = [counted(total, "process", "processes"), "each waits on the next"];
   if (hops.some(isFull)) captions.push("amber: on a full queue");
   const caption = (text, line) =>
     svg(
       "text",
-      { class: "caption", x: WIDTH / 2, y: height / 2 + 16 * line - 8 * captions.length + 12 },
+      { class: "caption", x: width / 2, y: height / 2 + 16 * line - 8 * captions.length + 12 },
       text,
     );
-  const parts = [hops.map(arrow), hops.map(box), captions.map(caption)];
-  return svg("svg", { class: `cycle ${sort}`, viewBox: `0 0 ${WIDTH} ${height}` }, parts);
+  const parts = [hops.map(arrow), hops.map(box), width === FULL_WIDTH && captions.map(caption)];
+  return svg("svg", { class: `cycle ${sort}`, viewBox: `0 0 ${width} ${height}` }, parts);
 }
 
 const isFull = (hop) => hop.full || hop.isGrown;

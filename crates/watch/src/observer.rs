@@ -1,6 +1,7 @@
 //! Looking at the cluster, on behalf of all viewers at once.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -36,6 +37,8 @@ pub struct Cluster {
     pub jobs: Vec<JobSummary>,
     pub workers: Vec<Worker>,
     pub disks: Option<DiskStatus>,
+    /// The workers in the map of antennas that don't answer.
+    pub disks_down: Vec<SocketAddr>,
     #[serde(skip)]
     pub leader: Option<Contact>,
     #[serde(skip)]
@@ -135,6 +138,11 @@ impl Observer {
             Ok(overview) => (overview.workers, overview.jobs, None),
             Err(error) => (vec![], BTreeMap::new(), Some(format!("{error:#}"))),
         };
+        let disks = disks.ok().flatten();
+        let disks_down = match disks.as_ref().is_some_and(|disks| disks.down > 0) {
+            true => promptly(self.disks_down()).await.unwrap_or_default(),
+            false => vec![],
+        };
         let statuses = self.client.ledger().jobs.keys().filter_map(|name| self.client.status(name).ok());
         let mut jobs = Vec::from_iter(statuses.map(|status| JobSummary {
             name: status.name.into(),
@@ -150,10 +158,18 @@ impl Observer {
             leader_trouble,
             jobs,
             workers: self.worker_rates.update(workers),
-            disks: disks.ok().flatten().map(|disks| disks.naming_job(self.client.ledger())),
+            disks: disks.map(|disks| disks.naming_job(self.client.ledger())),
+            disks_down,
             leader,
             usage,
         }
+    }
+
+    async fn disks_down(&self) -> Result<Vec<SocketAddr>> {
+        let array = self.journal.array();
+        let machines = array.map().await?.context("there is no map")?.machines();
+        let up = array.ask_holders(machines.iter().copied(), 0..0).await;
+        Ok(machines.into_iter().filter(|machine| !up.contains_key(machine)).collect())
     }
 
     async fn job(&mut self, name: &str) -> Result<Arc<JobView>> {

@@ -125,7 +125,7 @@ impl Verdict {
     pub fn of(job: &Job, status: &Status, now: &Sample, trend: Option<Trend>) -> Self {
         let cause = || Vec::from_iter(status.cause.map(String::from));
         let (health, reasons) = match Health::from(status.state) {
-            Health::Healthy if awaits_input(status, now) => {
+            Health::Healthy if awaits_input(job, status, now) => {
                 (Health::Waiting, vec!["no input has come yet".into()])
             }
             Health::Healthy => {
@@ -165,8 +165,9 @@ impl fmt::Display for Verdict {
     }
 }
 
-fn awaits_input(status: &Status, now: &Sample) -> bool {
-    now.journal.is_some() && now.sources().all(|source| source.durable == 0) && deadlock(status).is_none()
+fn awaits_input(job: &Job, status: &Status, now: &Sample) -> bool {
+    let is_empty = now.journal.is_some() && now.sources().all(|source| source.durable == 0);
+    is_empty && job.journal_trouble.is_none() && deadlock(status).is_none()
 }
 
 fn deadlock(status: &Status) -> Option<Finding> {
