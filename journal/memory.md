@@ -120,4 +120,5 @@ reached 65.1 to 66.9 in most runs of a job that kept losing workers. Sampled eve
 because one fault maps a whole large piece of the file's cache.
 
 Purging earlier and looking every 20 ms still gave 66.3 to 66.9. Splitting the mapping into stripes of 64 KiB gave 63.3, 63.3 and 64.3, and
-so pages are now also dropped from half of the former size. A smaller budget was not tried: it would break the promise of half of the memory for a backlog.
+also dropping pages from half of the former size gave 63.7, 64.0 and 64.8. So on a busy machine the smallest worker can still pass its cap by about 1%.
+A smaller budget was not tried: it would break the promise of half of the memory for a backlog.
