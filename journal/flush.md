@@ -20,7 +20,7 @@ Only the last was built. The others failed on paper, on the loop that is named.
 | hold while other messages join those for the same worker | a hundred loops of one token join each other, and all slow down |
 | **each channel learns whether more of its own tokens come while it waits** | chosen (a54e58c) |
 
-The longest wait is 2 ms for each destination in use, so no size of cluster is special. Messages are held after they have used their credit, so to the
+The longest wait is 4 ms for each destination in use, and at most a second, so no size of cluster is special. Messages are held after they have used their credit, so to the
 detector and to checkpoints the rule is only a slow network.
 
 My first version forgave one vain wait for each good one. A loop of 20 tokens has several good short waits before each vain one, so it never backed off
@@ -42,6 +42,29 @@ In the first test the readers still sent one credit for each write, because a wr
 
 1,000 ports are still nearly four times as dear as 4, where the aim is two. A burst has about two tokens for each port, and each pair pays for a page
 and a copy into its message. Leaving tokens in their queue until the message goes should mend that, but the queue would then hold more than its share.
+
+## On 400 machines
+
+The rule passed its unit tests, and failed three ways on the full observation. Each row is one unpaced run. The machines were the same, but their speed
+drifts, so only the sizes of the writes are firm.
+
+| rule | writes of a packer's machine | times real time |
+| --- | --- | --- |
+| as first built | 2,000 a second of 12 kB: one block in each | 0.85 when steady |
+| good waits are remembered, and each excuses a harmful one (3a751d6) | | 0.48 |
+| every channel always waits; a throwaway experiment | | 0.38 |
+| 3a751d6, with [slack for a fork's branches](slack.md#who-gets-it) | 67 kB | 0.85 |
+| the longest wait counts only the destinations of like channels (a9f41e0) | | 1.05 to 1.3 when steady |
+
+First, a corner turn runs in fits and starts. A token that comes just after a wait has ended looks like a loop's, so a few hiccups put every channel into back-off.
+
+Second, gathering made the job *slower*, and I first blamed the gathering. But a wait lengthens the lap of every cycle that crosses it, and the dump queues had
+too little room for the longer lap.
+
+Third, the verdict's light channels share machines with the corner turn. They took its half second at each of five hops. So destinations are now counted for
+the channels between the same two stages.
+
+The wait was then raised from 2 ms a destination to 4 (9067687), since a write still held only about five blocks.
 
 ## Who reads the sockets
 

@@ -97,6 +97,15 @@ from declared costs, not timed. Each placement took 70 to 110 ms on a loaded mac
 
 The two changes went in together. I had expected the new price alone to be enough.
 
+## Writes cost too
+
+On 400 machines the leader relieved a slow machine by giving its packers to machines that held a correlator, and so had room by the model. The job got slower. A packer
+writes to 256 workers, and a machine pays for each of those writes however few packers share them. So a worker now pays for each peer of each wide kind that it holds, as
+for 60 kB/s more (9067687). That figure was fitted to one cluster.
+
+Three bounds in the tests of full-size placement were changed to follow the new costs. The map of antennas does not know them, so its busiest machine is up to 1.27 times the
+mean, where the test had allowed 1.15.
+
 ## What went wrong on the way
 
 | First attempt | What it gave | Now |

@@ -125,7 +125,47 @@ instead. So catching up ran at 1.9 times real time after the single kill, and at
 **What a fault replays.** The lag began at 5 to 24 s, which is the age of the last checkpoint. One must wait for an integration's end, a
 verdict and the store. At half the top rate, catching up takes at least as long as that age.
 
+## The full array, with the cheaper corner turn
+
+400 workers and 24 spares, three etcd and 32 two-core MinIO machines, seed 5, one run each. The bare program of the corner turn made at best 2.00 times real time on the
+same machines.
+
+| build | run | times real time |
+| --- | --- | --- |
+| bc16aa3 | unpaced, no balancing, 120 s | 1.03, and about 1.25 when steady; no rollback |
+| bb8b7fd | unpaced, with balancing | 0.65, and 0.85 when steady. The leader moved processes during the cold start, and then undid the move |
+| deed10b, which became a9f41e0 | unpaced, with balancing | 0.81 with two moves of 2.9 and 3.7 s; 1.05 to 1.3 when steady |
+| the same | real time | sources 4 to 5 s behind, until two moves put them 26 s behind |
+
+In the first run the workers used 71 cores and their machines 179, and the store 5.1 and 12.9, where it had used about 30. No worker held over 986 MiB. Deadlocks were
+broken in 125 ms at the 99th percentile, and the detector took 0.37% of the time.
+
+Between the second and third rows lie three faults of [gathering](flush.md#on-400-machines), one of [slack](slack.md#who-gets-it) and one of
+[placement](placement.md#writes-cost-too). None had shown on one machine, or on 20, where 72 antennas ran at 1.46 to 1.73 times real time. A smaller cluster has fewer peers for each
+machine, so its writes are large without any help.
+
+The limit is still the slowest machine: 72% busy, and the other 28% withheld by its host. At 1.1 times real time a machine spends about as much on kahn as it does on the bare program
+at 2. A light checkpoint took 3.3 to 9.9 s here, with parts of 9 to 24 MB, so a move or a failure costs much more than on a small cluster.
+
+## A tenth of the array, live
+
+120 antennas for 240 s, from 40 senders to 60 workers and three spares, at 439e262. One worker was killed, and later two machines were destroyed.
+
+| | live | generators, on the 58 workers then left |
+| --- | --- | --- |
+| faults | a kill, and two machines destroyed | four kills, one of the leader, and a pause of 12 s |
+| lost frames | 0 of 18,001,428 | |
+| pauses | 0.5 and 1.2 s | 0.08 to 0.38 s, after any silence |
+| times real time | 0.91 | 1.00 |
+| from sample to saved beam: median, 99th percentile | 21, 45 s | 0.98, 6.7 s, and 8.8 at most |
+| digest | 0ef5d49877379dd5 | the same |
+
+So nothing was lost, but the live run never caught up. A worker that listens to antennas has no time to spare for replay, and a live run costs over twice the CPU of generators.
+The whole array was not run live.
+
 ## Not solved
+
+This list is of 9bbd9cb. The sections above say what has changed since.
 
 - **Catching up** took 7 to 53 s, and met the aim after two faults of eight.
 - **A machine that slows down later** holds up a job of 64 workers or more, which measures nothing while it runs. `kahn workers --json` showed

@@ -25,6 +25,18 @@ limits the rate, that traffic is its share over the lap, so it rises for any lap
 comes from the discretionary part of the budget, shared in proportion to the wishes, so the half that backlogs are promised is untouched.
 Slack is not saved in checkpoints, and is the first thing that a queue gives up.
 
+## Who gets it
+
+With writes gathered, 400 machines fell to 0.24 of real time. One dump queue of 1,200 had never grown: its first 8 MiB and its slack happened to just hold a verdict's
+delay, so it never deadlocked. It carried little, so three seconds of its traffic was little, and the rule that should have freed it was held down by the rate that it
+had caused. Meanwhile every queue and window around it filled, asked for slack too, and used the budget up.
+
+So there are now three ranks (957c506). A fork's branch comes first, and may double up to four horizons or 128 tokens, whatever its rate. Other queues leave half of the
+discretionary part, and windows, which never shrink, leave three quarters. The same run then made 0.85.
+
+The comparison that this was built for is still missing. The run with generous stated capacities and no detection hung: one worker's dump queues had 942 KiB, far
+less than was stated. Why was not found.
+
 ## Windows
 
 A channel between shards is also limited by its window, for which the writer's worker pays. The writer cannot tell a short window from a slow
