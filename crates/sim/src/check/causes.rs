@@ -34,7 +34,9 @@ impl Checker<'_> {
                 assert!(is_real, "a false deadlock is reported: {cycle:?}");
             }
             Finding::Stall { sink, chain, .. } => {
-                self.found_stalls.insert(*sink, now);
+                let fed_at = picture.processes[*sink as usize].moved_at;
+                let first = self.found_stalls.get(sink).map(|&(first, _)| first).filter(|&at| at >= fed_at);
+                self.found_stalls.insert(*sink, (first.unwrap_or(now), now));
                 self.tally.add("stalls on long chains", u64::from(chain.omitted > 256));
             }
             _ => {}

@@ -65,8 +65,8 @@ pub struct Checker<'a> {
     reported: BTreeSet<Vec<String>>,
     /// By sink: when a stall of it was last logged.
     stalls: BTreeMap<String, Time>,
-    /// The same for when a shard last found one.
-    found_stalls: BTreeMap<ProcessId, Time>,
+    /// The same for when a shard first found one since the sink moved, and when it last did.
+    found_stalls: BTreeMap<ProcessId, (Time, Time)>,
     outage: Outage,
     restores: Restores,
     /// When a firing that holds up its thread last began, and when all of them are over.

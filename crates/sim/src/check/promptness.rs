@@ -71,9 +71,14 @@ impl Checker<'_> {
                 (&graph.process(chain[0]).name, picture.processes[chain[0] as usize].moved_at);
             let due_at = picture.still_since(chain).max(silent_since) + STALL_LIMIT;
             // Of many stalls at once, the leader logs only the first one by one. A later event counts the rest.
-            let is_counted = |found_at| now < due_at + FOLD || last_stall_at.is_some_and(|at| at >= found_at);
-            let is_folded = self.stalls.len() >= MANY_STALLS
-                && self.found_stalls.get(&chain[0]).is_some_and(|&at| at >= fed_at && is_counted(at));
+            let is_counted =
+                |found_at, due_at| now < due_at + FOLD || last_stall_at.is_some_and(|at| at >= found_at);
+            // A change of cause is found later, and must be counted too, but cannot be before it is found.
+            let are_counted = |&(first, last): &(Time, Time)| {
+                first >= fed_at && is_counted(first, due_at) && is_counted(last, due_at.max(last + FOLD))
+            };
+            let is_folded =
+                self.stalls.len() >= MANY_STALLS && self.found_stalls.get(&chain[0]).is_some_and(are_counted);
             let is_reported = is_folded || self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
             let is_overdue = now >= due_at;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
