@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use kahn_protocol::ledger::Extent;
-use kahn_protocol::limits::{ORPHAN_TIMEOUT, STALL};
+use kahn_protocol::limits::{ORPHAN_TIMEOUT, STALL, STORE_OVERDUE};
 
 use super::lifecycle::Wait;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
@@ -45,7 +45,8 @@ impl Reads {
     /// Returns the wait to log, if a read has taken long. A store that is only slow is as slow for another leader.
     pub fn advance(&mut self, io: &mut Io) -> Option<Wait> {
         self.0.retry(io);
-        let has_failed = self.0.overdue(io.now, STALL).map(|(.., error)| error.is_some()).max()?;
+        self.0.overdue(io.now, STORE_OVERDUE).next()?;
+        let has_failed = self.0.overdue(io.now, STALL).any(|(.., error)| error.is_some());
         Some(Wait::Store {
             is_hopeless: has_failed || self.0.overdue(io.now, ORPHAN_TIMEOUT).next().is_some(),
         })
