@@ -178,7 +178,7 @@ impl View<'_> {
         match (process.wait, firing.filter(|firing| self.now >= firing.since + LONG_FIRING)) {
             _ if !self.is_running => (Activity::Running, self.now),
             (Wait::Ready | Wait::Firing, Some(firing)) => (Activity::HeldUpBy(firing.id), firing.since),
-            (Wait::Ready | Wait::Firing, None) => (Activity::Running, process.since),
+            (Wait::Ready | Wait::Firing, None) => (Activity::Running, process.still_since),
             (Wait::Timer | Wait::Read(_), _) => (Activity::Quiet, process.since),
             (Wait::Saving | Wait::Write(_), _) => (Activity::Saving, process.since),
             (Wait::Over(_), _) => (Activity::Over, process.since),

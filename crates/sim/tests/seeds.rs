@@ -46,6 +46,20 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
     }
 }
 
+/// A seed keeps its meaning only until the schedule shifts. After that these are just a few more seeds.
+#[test]
+fn seeds_that_once_stalled_in_silence_do_not() {
+    let seeds = [
+        71904145, // A sink gets no turn on its thread.
+        71890618, // The same, after a long firing.
+        71968243, // A quiet source is due, and gets no turn.
+        71971198, // The same, once its stall is reported.
+        71223579, // The cause of a flood of stalls changes.
+        71160297, // A new leader cannot read a job's graph.
+    ];
+    seeds.into_par_iter().for_each(|seed| drop(summary(seed)));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();

@@ -252,7 +252,8 @@ impl Sinks {
     pub fn review(&mut self, cx: &mut Context<impl Queues>) {
         for (&process, sink) in &mut self.sinks {
             let Wait::Outside(activity, since) = cx.shard.wait(process) else { continue };
-            if matches!(activity, Activity::HeldUpBy(_) | Activity::Saving) && cx.age(since) >= STILL_AFTER {
+            let is_held_up = matches!(activity, Activity::HeldUpBy(_) | Activity::Saving | Activity::Running);
+            if is_held_up && cx.age(since) >= STILL_AFTER {
                 let chain = Chain { hops: vec![], omitted: 0, end: outside(cx, process, activity, since) };
                 sink.stall.report(cx, process, since, chain, false);
             } else {

@@ -70,8 +70,7 @@ impl StallWatch {
         let has_lasted = summary.still_for >= STILL_AFTER && cx.age(seen_since) >= LASTING_AFTER;
         let is_still = lacks_memory
             || match summary.end {
-                ChainEnd::Process(_, Activity::Quiet, idle) => idle >= STILL_AFTER,
-                ChainEnd::Process(_, Activity::Running, idle) => idle >= STILL_AFTER && has_lasted,
+                ChainEnd::Process(_, Activity::Quiet | Activity::Running, idle) => idle >= STILL_AFTER,
                 // A process that saves piece after piece is never idle for long, and yet gives nothing.
                 ChainEnd::Process(_, Activity::Saving | Activity::HeldUpBy(_), idle) => {
                     idle >= STILL_AFTER || has_lasted
@@ -81,7 +80,11 @@ impl StallWatch {
         if !is_still {
             self.resume(cx, sink);
         }
-        let is_new = is_still && cx.age(since) >= STALL_AFTER && self.reported() != Some(cause);
+        // A stall that is about to end, with its process's turn, needs no second report.
+        let may_be_ending =
+            matches!(cause, Cause::Process(_, Activity::Running)) && self.reported.is_some() && !has_lasted;
+        let is_new =
+            is_still && cx.age(since) >= STALL_AFTER && self.reported() != Some(cause) && !may_be_ending;
         // A sink may wait an hour for a rare token. It is stalled only since its chain has stopped.
         let stopped_for = match summary.end {
             _ if lacks_memory => summary.still_for.max(summary.unmoved),

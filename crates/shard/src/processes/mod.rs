@@ -41,12 +41,16 @@ pub(crate) enum Wait {
 pub(crate) struct Process {
     pub id: ProcessId,
     pub is_sink: bool,
+    /// It reads the journal.
+    is_live: bool,
     pub ports: Ports,
     pub wait: Wait,
     /// When it began this wait, or last ran.
     pub since: Time,
     /// When it blocked, however often the wait has been [renewed](Processes::renew_wait) since.
     pub blocked_since: Time,
+    /// While it is ready or firing, when it last ran or was woken. A quiet source stays still until it has fired.
+    pub still_since: Time,
     /// Differs for every wait.
     pub wait_number: u32,
     /// Index into [`Processes::tallies`].
@@ -144,10 +148,15 @@ impl Processes {
             Process {
                 id: plan.id,
                 is_sink: plan.outputs.iter().any(|index| matches!(end(index).1.beyond, Beyond::Store { .. })),
+                is_live: plan
+                    .inputs
+                    .iter()
+                    .any(|index| matches!(end(index).1.beyond, Beyond::Journal { .. })),
                 ports: Ports::new(inputs.collect(), outputs.collect()),
                 wait: Wait::Ready,
                 since: 0,
                 blocked_since: 0,
+                still_since: 0,
                 wait_number: 0,
                 tally,
                 load: ProcessLoad::default(),
@@ -192,6 +201,9 @@ impl Processes {
     pub fn make_ready(&mut self, index: ProcessIndex, now: Time) {
         let process = &mut self.all[index];
         assert!(!matches!(process.wait, Wait::Firing | Wait::Over(_)), "only a waiting process is woken");
+        let is_quiet =
+            process.wait == Wait::Timer || process.is_live && matches!(process.wait, Wait::Read(_));
+        process.still_since = if is_quiet { process.since } else { now };
         (process.wait, process.since) = (Wait::Ready, now);
     }
 
