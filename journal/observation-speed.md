@@ -110,3 +110,29 @@ cross between workers, each of which is allocated, queued, credited and freed.
 
 **A wrong pace.** I took 0.37 for half the top rate, from a bound of 162 MB/s a core. By the time of the runs the host allowed about 100, so it was three
 quarters, and neither build caught up after its kill. A pace must be set from a run in the same sitting. The runs at 0.24 have no baseline beside them.
+
+## 9067687 against 82c55b8
+
+The network grew from 14,235 processes to 14,579, and tokens, flushing and checkpoints changed. The observation was allowed to become 3% slower at most.
+`bench/observation.py --blocks 288 --seed 41` ran by turns on an idle Zen 3 with 32 virtual cores and AVX2 only. Each commit used its own script, and there was no warm-up.
+
+| run, in order | commit | MB/s a core | CPU-seconds, by the host | seconds spent waiting for the host | user, system | in firings | longest deadlock stall | peak of a worker |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 82c55b8 | 45.5 | 3,385 | 297 | 68.5%, 16.1% | 88.5% | 108 ms | 1.71 GiB |
+| 2 | 9067687 | 51.8 | 3,151 | 139 | 80.9%, 8.5% | 78.2% | 26 ms | 1.93 GiB |
+| 3 | 82c55b8 | 52.2 | 3,140 | 146 | 79.1%, 10.5% | 91.2% | 23 ms | 1.74 GiB |
+| 4 | 9067687 | 52.5 | 3,102 | 106 | 81.6%, 7.7% | 76.6% | 32 ms | 1.77 GiB |
+| 5 | 82c55b8 | 53.6 | 3,052 | 67 | 79.4%, 9.7% | 87.9% | 29 ms | 1.75 GiB |
+| 6 | 9067687 | 55.7 | 2,901 | 1 | 80.2%, 7.9% | 74.2% | 16 ms | 2.14 GiB |
+
+The medians are 52.2 and 52.5, so no loss shows, and no gain. Every run was faster than the one before, as the host grew quieter, and 9067687 always ran second. Runs 2 and 4
+are 0.8% and 2.1% slower than the run of 82c55b8 that *followed* them, which errs the other way and is still within 3%. The first run probably paid for the
+[first touch of memory](#the-first-touch-of-memory) too. The digests were cac2de3f3cc485c1 at 82c55b8 and 335e58bd250316d7 at 9067687, in every run. No run had a `stall` event or a move.
+
+Two things changed, and their causes were not looked for:
+
+- A worker's peak memory rose by 0.19 GiB at the median, and varies more.
+- Firings took 12 points less of the cores' time, while the CPU time stayed the same. The beamformer fell from 9.4 to 6.2%, the channelizer from 6.6 to 4.4, the packer from 4.3 to 1.4 and
+  the calibrator from 4.1 to 1.5. Either that time is now spent outside firings, or it is counted differently. `--profile` would tell.
+
+The correlator takes 57% here and took 39% with AVX-512, so a dearer runtime would show more there. That was not measured.

@@ -103,7 +103,7 @@ the same. Timing long firings by the thread's CPU clock is the next thing to try
 ## 400 workers again
 
 9bbd9cb, with 24 spares, the same store and seed 53. It has the heir's links, merged manifests and longer dialling. These ran in this order,
-on the same worker processes but for those killed. [Performance](../docs/performance.md#separate-machines) has the faults.
+on the same worker processes but for those killed. [The earlier figures](real-machines-before.md) have the faults.
 
 | run | result |
 | --- | --- |
