@@ -51,7 +51,7 @@ pub fn memory_for(limit: u64, threads: u32) -> u64 {
 }
 
 fn program_bytes(threads: u32) -> u64 {
-    12 * MIB + u64::from(threads) * (MIB / 8)
+    27 * MIB / 2 + u64::from(threads) * (MIB / 8)
 }
 
 /// The memory that a worker may give to processes and queues, and to bytes on their way to the store.
