@@ -194,3 +194,58 @@ fn a_run_outlives_leaders_that_run_none_of_it() {
     assert_eq!([causes(&scene, "failure"), causes(&scene, "recovery")], [[""; 0]; 2]);
     stop_and_check_pipelines(&scene);
 }
+
+#[test]
+fn a_new_leader_keeps_live_input_that_a_deadlock_dropped() {
+    // `out` waits for `quiet`, so no stuck sink tells the new leader of the deadlock.
+    let scene = crate::scene(
+        r#"name = "job"
+        channels = [
+            { from = "sky", to = "split" }, { from = "split.0", to = "copy" },
+            { from = "split.1", to = "join.0", capacity = 1000 }, { from = "join", to = "tee" },
+            { from = "tee.0", to = "join.1" }, { from = "tee.1", to = "late.1" },
+            { from = "quiet", to = "late.0" }, { from = "late", to = "out" },
+            { from = "clock", to = "ticks" },
+        ]
+        [processes]
+        sky = { kind = "live", size = 1000 }
+        quiet = { kind = "live", size = 8 }
+        clock = { kind = "live", size = 8 }
+        split = { kind = "fork" }
+        join = { kind = "zip" }
+        tee = { kind = "fork" }
+        late = { kind = "zip" }
+        copy = { kind = "sink" }
+        out = { kind = "sink" }
+        ticks = { kind = "sink" }"#,
+    );
+    let feed = |words: &str, bytes| {
+        scene.expect(0, &format!("feed job {words} -- head -c {bytes} /dev/zero"));
+    };
+    let trimmed = |source| scene.status("job")["live_sources"][source]["trimmed"].as_u64().unwrap();
+    let await_trim = |tick: u64| {
+        feed(&format!("clock --keep-open --offset {}", tick * 8), 8);
+        eventually("a trim", || (trimmed("clock") > tick * 8).then_some(()));
+    };
+    let mut workers = Workers::default();
+    let [leader, _] = [(); 2].map(|()| workers.add(&scene));
+    scene.expect(0, "submit network.toml --workers 1");
+    // The last half token is written only when the stream ends.
+    feed("sky --keep-open", 100_500);
+    eventually("the deadlock", || scene.events("job", "deadlock").pop());
+    scene.await_saved("job", "copy", 99_999);
+
+    let standby = workers.add(&scene);
+    (0..2).for_each(await_trim);
+    workers.0.remove(&leader);
+    let leads = |worker: &Value| worker["is_leader"] == true && address(worker) == standby;
+    eventually("the standby to lead", || listed(&scene).iter().any(leads).then_some(()));
+    await_trim(2);
+
+    feed("sky --offset 100500", 0);
+    scene.await_saved("job", "copy", 100_000);
+    (3..5).for_each(await_trim);
+    assert_eq!(causes(&scene, "recovery"), [""; 0]);
+    assert_eq!(scene.status("job")["sinks"]["out"]["stuck"], false);
+    assert!(trimmed("sky") <= 100_000, "{} bytes were freed", trimmed("sky"));
+}
