@@ -33,9 +33,25 @@ with 19, 13 and 10 without them, and 15, 15 and 11 before. At 4 KiB every build 
 | editing a page of 8-byte tokens | 141 | about as `map`, 60 | kept |
 | of 64-byte tokens | 104 | about as `map`, 21 | kept |
 | passing a long token on without a firing, at 4 KiB | 9.9 | 10.5 | deleted |
-| the relay | 1.2 to 1.35 times, by its own journal | | deleted (ecd3823): it was a third way to fire, for one kind. Its loss was not timed again |
+| the relay | 1.2 to 1.35 times, by its own journal | | deleted (ecd3823): it was a third way to fire, for one kind. Its loss was [timed only later](#on-an-idle-machine) |
 
 The rule that put off a [writer with many outputs](scatterers.md) went too, since the [flush rule](flush.md) now merges its crumbs.
+
+## On an idle machine
+
+`bench/chains.py chains --kind K --size S --tokens T` ran 15,000 stages on 16 cores of an idle Zen 3. The commits ran by turns, with the later one's script. Figures are M hops/s, in the runs' order.
+
+| kind, size, tokens | 82c55b8 | 53d61c2 | ratio of the medians |
+| --- | --- | --- | --- |
+| `map`, 64 B, 50,000 | 246, 238, 251 | 301, 290, 242 | 1.18 |
+| `map`, 4 KiB, 12,000 | 75.3, 71.7, 75.8 | 83.3, 78.0, 68.2 | 1.04 |
+| `add`, 64 B, 300,000 | 1,506, 1,326, 1,449 | 687, 706, 718 | 0.49 |
+| `add`, 4 KiB, 25,000 | 187, 189, 160 | 104, 109, 100 | 0.56 |
+
+So at these sizes `add` lost half its speed, and `map` gained little: its ranges overlap. The single shard on a busy machine had shown no such loss. Tokens of 8 bytes were not run here.
+
+The causes were not isolated. At 64 B the likely one is that a token is no longer stored inline. At 4 KiB it is the relay's removal: `add` had gone from 70 to 128 between 8dafb5f and
+5e600a4, which is the same ratio. Running this benchmark on either side of 1bd2fbc and of ecd3823 would tell.
 
 ## Small loops
 
