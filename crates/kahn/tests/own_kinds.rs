@@ -264,6 +264,7 @@ fn main() -> ExitCode {
             "a_large_state_is_saved_and_restored_under_the_cap",
             heaps::a_large_state_is_saved_and_restored_under_the_cap,
         ),
+        test("a_move_does_not_stop_a_job_that_fits", heaps::a_move_does_not_stop_a_job_that_fits),
         test("scratch_space_is_no_mistake", mistakes::scratch_space_is_no_mistake),
         test("a_process_is_told_how_it_starts", mistakes::a_process_is_told_how_it_starts),
         test("a_relative_path_is_the_submitters", mistakes::a_relative_path_is_the_submitters),

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use kahn::Registry;
@@ -140,4 +141,55 @@ pub fn a_large_state_is_saved_and_restored_under_the_cap() {
     scene.await_saved("job", "out", saved + 8 * 800);
     assert!(counter(&worker, "io", "rchar") > Some(50 * MIB), "it restored the state");
     assert_under_cap(&worker);
+}
+
+/// The declared states take over half of the budget, and the only two busy branches begin on one thread.
+fn lopsided(state_mib: usize) -> (Scene, Running) {
+    let network = r#"name = "job"
+        ranges = { n = 8 }
+        channels = [
+            { from = "choices", to = "fork" }, { from = "fork.0", to = "switch.0" },
+            { from = "fork.1", to = "switch.1" }, { from = "switch.{n}", to = "large{n}" },
+            { from = "large{n}", to = "sum{n}" }, { from = "sum{n}", to = "cube{n}" },
+            { from = "cube{n}", to = "out{n}" },
+        ]
+        [processes]
+        choices = { kind = "random", weights = [1, 1] }
+        fork = { kind = "fork" }
+        switch = { kind = "switch" }
+        "large{n}" = { kind = "map", size = "64KiB" }
+        "sum{n}" = { kind = "zip", counts = [100] }
+        "cube{n}" = { kind = "hungry", habit = { Cube = 8 }, state_mib = STATE }
+        "out{n}" = { kind = "sink" }"#;
+    let scene = Scene::new(env::current_exe().unwrap(), &network.replace("STATE", &state_mib.to_string()));
+    let worker = scene.start("worker --threads 2 --memory 512MiB");
+    scene.expect(0, "submit network.toml --workers 1");
+    (scene, worker)
+}
+
+/// Waits until output has been saved so many more times.
+fn assert_goes_on(scene: &Scene, worker: &Running, times: usize) {
+    let mut saved = scene.await_saved("job", "out1", 0);
+    for _ in 0..times {
+        saved = eventually("more output", || {
+            let status = scene.status("job");
+            assert_ne!(status["state"], "out_of_memory");
+            status["sinks"]["out1"]["saved_bytes"].as_u64().filter(|&now| now > saved)
+        });
+    }
+    assert!(peak_mib(worker).expect("the worker lives on") < 512);
+}
+
+pub fn a_move_does_not_stop_a_job_that_fits() {
+    let (scene, worker) = lopsided(30);
+    eventually("a move", || scene.events("job", "move").pop());
+    assert_goes_on(&scene, &worker, 2);
+    drop(worker);
+
+    // These states fit as they begin, and leave no room to spread the branches.
+    let (scene, worker) = lopsided(34);
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(8) {
+        assert_goes_on(&scene, &worker, 1);
+    }
 }
