@@ -51,6 +51,14 @@ checkpoints took 1.6 and 2.8 s, and saved up to 14 MB a worker. Now a run starts
 **Moves became too cheap.** With a 1.5 s replay as its price, the balancer moved a job twice in 3 s, the second time on the load of the
 replay itself. A light checkpoint now carries a move only if the balancer had already asked for one.
 
+**A full worker threw away the part that it had asked for.** In 21 of about a million seeds, a restart failed with "no worker
+delivers one of its parts". In 19 the part had arrived, but was charged like a copy, which must leave an eighth of the budget free, and the
+new run had already taken more than that. A fetched part is given back before the run starts, so it may now have all the room. In one more, the
+worker dropped its parts and its calls because under a sixteenth was free. That rule now waits for the run to start, though a queue
+or a run that asks for the memory still gets it. Two of the 21 really lack memory: one has 825 bytes free for a part of 2,434, and in the other the
+holders dropped their parts for a run that was waiting. They still fall back to the durable checkpoint, and now say why. A holder tells a
+part that it dropped for memory from one that is just missing, so that the simulator still fails on the second.
+
 ## Planted bugs
 
 Each was planted alone, and seeds were run from 0 until one failed. Without them, seeds 0 to 29,999 passed.

@@ -73,8 +73,10 @@ pub enum Transfer {
     Want(u64, PartId, Vec<ProcessId>),
     /// The call has succeeded.
     Done(u64),
-    /// There is no memory for the copy, or the part is not here.
+    /// There is no memory for the copy, or all parts have been dropped for lack of it.
     Refused(u64),
+    /// The part is not here, for some other reason.
+    Missing(u64),
 }
 
 /// A part that a worker restores some of its processes from.

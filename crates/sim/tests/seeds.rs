@@ -61,6 +61,14 @@ fn seeds_that_once_stalled_in_silence_do_not() {
 }
 
 #[test]
+fn a_light_restore_on_full_workers_loses_no_run_for_nothing() {
+    // Under an eighth is free; under a sixteenth; too little for the part; the holders have dropped it.
+    for seed in [71235454, 71337952, 71181116, 71658095, 71984811, 71111649] {
+        summary(seed);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();
     let shuffled_over_threads: Vec<_> = (0..100).into_par_iter().map(summary).collect();

@@ -76,6 +76,7 @@ struct Run {
     overhead: Option<Account>,
     uploads: Uploads,
     light: Taking,
+    is_from_light: bool,
     /// The unsaved output of a light checkpoint. A run puts nothing in the store before it starts.
     restored_output: Vec<Output>,
     /// Set while the leader believes that it waits for the store.
@@ -290,8 +291,10 @@ impl Worker {
         }
         let mut next = self.requests.retry(io);
         let (mut is_short, runs) = (false, self.runs.len());
-        let mut needs_light =
-            self.budget.room() < self.budget.limit() / 16 || io.now >= self.led_at + ORPHAN_TIMEOUT;
+        // Until such a run starts, some worker may be fetching parts. They yield only to what asks for their memory.
+        let is_restoring = self.runs.values().any(|run| run.is_from_light && run.started.is_none());
+        let is_low = self.budget.room() < self.budget.limit() / 16;
+        let mut needs_light = (is_low && !is_restoring) || io.now >= self.led_at + ORPHAN_TIMEOUT;
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;
@@ -357,6 +360,7 @@ impl Run {
             overhead: None,
             uploads: Uploads::new(&plan, budget.staging_limit()),
             light: Taking::new(&plan),
+            is_from_light: !plan.parts.is_empty(),
             restored_output: vec![],
             complained_at: None,
             report,

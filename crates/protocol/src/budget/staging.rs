@@ -94,6 +94,14 @@ impl Budget {
         is_granted.then(|| Staged::new(account, bytes, Pool::Light))
     }
 
+    /// Charges bytes that a run fetches from a light checkpoint. They may have all the room, as they are given back
+    /// before it starts.
+    pub fn stage_fetched_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
+        let mut account = Account::new(self);
+        let is_granted = bytes <= self.room() && account.try_claim(bytes, Claim::Needed);
+        is_granted.then(|| Staged::new(account, bytes, Pool::Light))
+    }
+
     /// The bytes of light checkpoints, which the worker drops if anything else needs them.
     pub fn light(&self) -> u64 {
         self.staging.light.load(SeqCst)

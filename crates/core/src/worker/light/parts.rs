@@ -57,8 +57,14 @@ struct Call {
     outcome: Option<Result<Contents, Failed>>,
 }
 
-/// The other worker refused, or cannot be reached.
-pub(super) struct Failed;
+/// Why a call has failed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Failed {
+    /// One of the two workers is short of memory.
+    NoMemory,
+    /// The other cannot be reached, or lacks the part.
+    Unavailable,
+}
 
 pub(crate) struct Parts {
     budget: Arc<Budget>,
@@ -124,7 +130,7 @@ impl Parts {
         self.arriving.values_mut().for_each(|contents| *contents = None);
         self.abstains_until = io.now + ABSTENTION;
         while let Some((_, &link)) = self.dialed.first_key_value() {
-            self.hang_up(io, link);
+            self.hang_up(io, link, Failed::NoMemory);
         }
     }
 
@@ -168,7 +174,7 @@ impl Parts {
     pub(super) fn poll(&mut self, io: &mut Io, number: u64) -> Option<Result<Contents, Failed>> {
         let call = &self.calls[&number];
         if call.outcome.is_none() && io.now >= call.heard_at + CALL_TIMEOUT {
-            self.hang_up(io, call.link);
+            self.hang_up(io, call.link, Failed::Unavailable);
         }
         let outcome = self.calls.get_mut(&number)?.outcome.take()?;
         self.calls.remove(&number);
@@ -200,17 +206,24 @@ impl Parts {
                 reply(io, Transfer::Done(number));
             }
             Transfer::Want(number, id, processes) => {
-                let Some(contents) = self.get(id) else { return reply(io, Transfer::Refused(number)) };
+                let Some(contents) = self.get(id) else {
+                    let answer =
+                        if self.is_abstaining(io.now) { Transfer::Refused } else { Transfer::Missing };
+                    return reply(io, answer(number));
+                };
                 let wanted = BTreeSet::from_iter(processes);
                 let fragments = contents.fragments.iter().filter(|each| wanted.contains(&each.process));
                 send_fragments(io, link, number, fragments);
                 reply(io, Transfer::Done(number));
             }
-            Transfer::Done(number) | Transfer::Refused(number) => {
+            Transfer::Done(number) | Transfer::Refused(number) | Transfer::Missing(number) => {
                 let contents = self.arriving.remove(&(link, number)).unwrap_or(Some(Contents::default()));
                 if let Some(call) = self.calls.get_mut(&number) {
-                    call.outcome =
-                        Some(contents.filter(|_| matches!(message, Transfer::Done(_))).ok_or(Failed));
+                    call.outcome = Some(match message {
+                        Transfer::Done(_) => contents.ok_or(Failed::NoMemory),
+                        Transfer::Refused(_) => Err(Failed::NoMemory),
+                        _ => Err(Failed::Unavailable),
+                    });
                 }
             }
         }
@@ -223,7 +236,11 @@ impl Parts {
             call.heard_at = now;
         }
         let bytes = fragments.iter().map(|fragment| fragment.bytes.len() as u64 + FRAGMENT_BYTES).sum();
-        let charge = if is_copy && self.is_abstaining(now) { None } else { self.budget.stage_light(bytes) };
+        let charge = match is_copy {
+            true if self.is_abstaining(now) => None,
+            true => self.budget.stage_light(bytes),
+            false => self.budget.stage_fetched_light(bytes),
+        };
         let arriving = self.arriving.entry((link, number)).or_insert(Some(Contents::default()));
         match (&mut *arriving, charge) {
             (Some(contents), Some(charge)) => {
@@ -234,17 +251,21 @@ impl Parts {
         }
     }
 
-    fn hang_up(&mut self, io: &mut Io, link: Link) {
+    fn hang_up(&mut self, io: &mut Io, link: Link, why: Failed) {
         io.act(Action::HangUp(link));
-        self.closed(link);
+        self.end_calls(link, why);
     }
 
     /// Returns whether it had dialled the link.
     pub fn closed(&mut self, link: Link) -> bool {
+        self.end_calls(link, Failed::Unavailable)
+    }
+
+    fn end_calls(&mut self, link: Link, why: Failed) -> bool {
         self.arriving.retain(|&(on, _), _| on != link);
         for call in self.calls.values_mut().filter(|call| call.link == link) {
             call._sent = None;
-            call.outcome.get_or_insert(Err(Failed));
+            call.outcome.get_or_insert(Err(why));
         }
         self.dialed.extract_if(.., |_, &mut dialed| dialed == link).count() > 0
     }

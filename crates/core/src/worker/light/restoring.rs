@@ -14,13 +14,13 @@ use kahn_protocol::light::{Fragment, Item, PartSource};
 use kahn_protocol::plan::WorkerPlan;
 use kahn_shard::{Order, Output};
 
-use super::parts::{Contents, Parts};
+use super::parts::{Contents, Failed, Parts};
 use super::unsaved::saved_positions;
 use crate::io::{Action, Io};
 
 pub(in crate::worker) struct Restoring {
-    /// The parts that are not here yet, each with the call that asks for it.
-    awaited: Vec<(PartSource, Option<u64>)>,
+    /// The parts that are not here yet, each with the call that asks for it and why earlier tries failed.
+    awaited: Vec<(PartSource, Option<u64>, Option<Failed>)>,
     /// Those that are, each with its next fragment.
     arrived: Vec<(Arc<Contents>, usize)>,
     /// The thread and index of each process.
@@ -38,7 +38,7 @@ impl Restoring {
         Self {
             places: places.collect(),
             saved: saved_positions(plan).collect(),
-            awaited: plan.parts.drain(..).map(|source| (source, None)).collect(),
+            awaited: plan.parts.drain(..).map(|source| (source, None, None)).collect(),
             arrived: vec![],
             outputs: vec![],
         }
@@ -46,21 +46,31 @@ impl Restoring {
 
     /// Gives the shards as many pieces as there is room for. Returns whether they have all.
     pub fn advance(&mut self, io: &mut Io, run: RunId, parts: &mut Parts) -> Result<bool> {
-        for (mut source, call) in std::mem::take(&mut self.awaited) {
+        for (mut source, call, mut failed) in std::mem::take(&mut self.awaited) {
             let contents = match call.map(|call| parts.poll(io, call)) {
                 Some(None) => {
-                    self.awaited.push((source, call));
+                    self.awaited.push((source, call, failed));
                     continue;
                 }
-                Some(Some(outcome)) => outcome.ok().map(Arc::new),
-                None => parts.get(source.id),
+                Some(Some(Ok(contents))) => Some(Arc::new(contents)),
+                Some(Some(Err(why))) => {
+                    failed = failed.max(Some(why));
+                    None
+                }
+                None => {
+                    failed = parts.is_abstaining(io.now).then_some(Failed::NoMemory);
+                    parts.get(source.id)
+                }
             };
             if let Some(contents) = contents {
                 self.arrived.push((contents, 0));
             } else {
-                let holder = source.holders.pop().context("no worker delivers one of its parts")?;
+                let holder = source.holders.pop().context(match failed {
+                    Some(Failed::NoMemory) => "there is no memory for one of its parts",
+                    _ => "no worker delivers one of its parts",
+                })?;
                 let call = parts.fetch(io, run, holder, source.id, source.processes.clone());
-                self.awaited.push((source, Some(call)));
+                self.awaited.push((source, Some(call), failed));
             }
         }
         while let Some((contents, next)) = self.arrived.pop_if(|_| parts.budget().may_fetch()) {
