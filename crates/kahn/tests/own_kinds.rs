@@ -121,7 +121,10 @@ fn scene(panic_at: u64, counts: bool) -> Scene {
 }
 
 fn a_panic_fails_the_job_by_name() {
-    scene(13, false).expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
+    let mut scene = scene(13, false);
+    // A backtrace takes far more memory than the process has declared.
+    scene.set_variable("RUST_BACKTRACE", "1".into());
+    scene.expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
 }
 
 fn a_process_that_ends_its_worker_fails_the_job_and_ends_no_other() {

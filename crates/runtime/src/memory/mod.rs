@@ -198,7 +198,8 @@ fn before_allocating(bytes: u64) -> bool {
                 .is_none_or(|resident| resident + bytes <= gauge.ceiling.midpoint(gauge.memory));
         });
     }
-    let is_refused = !fits && heap::is_past_limit();
+    // A panic that is refused memory for its backtrace would wait for ever on the lock that it holds.
+    let is_refused = !fits && heap::is_past_limit() && !std::thread::panicking();
     if is_refused {
         crate::crash::note_refused_allocation();
     }
