@@ -38,6 +38,9 @@ const UNEVEN_CALM: f64 = 4.0;
 const DOUBLINGS_FOR_HARM: f64 = 1.0;
 /// Slow machines are looked for in windows of this length, since a longer one would hide a change for long.
 const BRIEF: Time = 2 * SECOND;
+/// A job that follows a clock must win back what a move replays, and one that is held up has nothing to win it
+/// with. So it replays no more than this for an imbalance, unless a machine has slowed.
+const LONGEST_PACED_REPLAY: Time = 3 * SECOND;
 
 /// What a job's moves leave for its later runs.
 #[derive(Default)]
@@ -253,6 +256,11 @@ impl Balance {
             let cause = format!("the last move left it with {:.0}% of its pace, and is undone", 100.0 * pace);
             return Some(Move { cause, layout: Some(layout) });
         }
+        let is_paced = self.gauge.recent().is_late().is_some();
+        if is_paced && self.slow.is_none() && now - began > LONGEST_PACED_REPLAY {
+            self.resign(now, now - began);
+            return None;
+        }
         self.consider(scope, roster, placement, pieces, now - began)
     }
 
@@ -290,6 +298,13 @@ impl Balance {
         self.consider(scope, roster, placement, pieces, replay)
     }
 
+    /// Leaves the present imbalance alone for a while.
+    fn resign(&mut self, now: Time, replay: Time) {
+        let Verdict::Uneven { evenness, .. } = self.verdict else { return };
+        let resignation = LONGEST_RESIGNATION.min((RESIGNED_PRICES * self.price(replay, 0.0)) as Time);
+        (self.verdict, self.resigned) = (Verdict::Even, (evenness, now + resignation));
+    }
+
     fn consider(
         &mut self,
         scope: &Scope,
@@ -310,8 +325,7 @@ impl Balance {
         tracing::debug!("evenness is {evenness:.2}, and a move would save {gain:.2}; {replay} ns of replay");
         self.verdict = Verdict::Uneven { since, evenness, mendable: (gain / (1.0 - evenness)).min(1.0) };
         let Some((layout, _)) = better else {
-            let resignation = LONGEST_RESIGNATION.min((RESIGNED_PRICES * self.price(replay, 0.0)) as Time);
-            (self.verdict, self.resigned) = (Verdict::Even, (evenness, now + resignation));
+            self.resign(now, replay);
             return None;
         };
         if !self.is_worth_moving(now, replay) {
