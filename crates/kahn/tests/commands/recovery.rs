@@ -50,16 +50,12 @@ fn run_fails_once_every_worker_has_died() {
 
 #[test]
 fn workers_go_with_an_interrupted_or_killed_run_and_the_job_resumes() {
-    let scene = paced_scene();
-    let mut saved = 0;
+    // Each blow has its own job, since a resumed one is behind its clock and races to its end.
     for blow in [Signal::INT, Signal::KILL] {
+        let scene = paced_scene();
         let run = scene.start(RUN);
-        scene.await_saved("uneven", "out", saved);
+        scene.await_saved("uneven", "out", 0);
         let workers = run.workers();
-        // A resumed job is behind its clock, so it may have raced to its end already.
-        if workers.len() < 3 && blow == Signal::KILL && scene.status("uneven")["state"] == "finished" {
-            break;
-        }
         assert_eq!(workers.len(), 3);
         signal(run.id(), blow);
         if blow == Signal::INT {
@@ -68,14 +64,9 @@ fn workers_go_with_an_interrupted_or_killed_run_and_the_job_resumes() {
         eventually("the workers to go", || {
             workers.iter().all(|&id| parent_if_alive(id).is_none()).then_some(())
         });
-        saved = scene.await_saved("uneven", "out", saved);
-        // On a slow machine the job may have caught up and ended meanwhile.
-        if scene.status("uneven")["sinks"]["out"]["ended"] == true {
-            break;
-        }
+        scene.expect(0, RUN);
+        scene.assert_right("uneven");
     }
-    scene.expect(0, RUN);
-    scene.assert_right("uneven");
 }
 
 #[test]
