@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kahn_journal::{Notice, Station};
 use kahn_protocol::ledger::EventKind;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::jobs::Jobs;
 use crate::Complaints;
@@ -39,6 +39,8 @@ struct Happened {
 struct Pending {
     stations: BTreeMap<Station, Happened>,
     complaints: Complaints,
+    /// Whether a gap has come since this was last cleared.
+    has_new_gap: bool,
 }
 
 #[derive(Default)]
@@ -50,10 +52,11 @@ impl News {
     }
 
     pub fn take(&self, station: Station, notice: Notice) {
-        let Pending { stations, complaints } = &mut *self.lock();
+        let Pending { stations, complaints, has_new_gap } = &mut *self.lock();
         let happened = stations.entry(station).or_default();
         let alarm = match notice {
             Notice::Gap(gap) => {
+                *has_new_gap = true;
                 let before = happened.gaps.pop_if(|last| last.end == gap.start);
                 return happened.gaps.push(before.map_or(gap.start, |before| before.start)..gap.end);
             }
@@ -86,11 +89,24 @@ impl News {
     }
 
     pub fn drop_packet(&self, station: Option<Station>, why: String, is_alarm: bool) {
-        let Pending { stations, complaints } = &mut *self.lock();
+        let Pending { stations, complaints, .. } = &mut *self.lock();
         complaints.make(&why);
         if let Some(happened) = station.map(|station| stations.entry(station).or_default()) {
             happened.dropped_packets += 1;
             *if is_alarm { &mut happened.alarm } else { &mut happened.cause } = Some(why);
+        }
+    }
+
+    /// Ends early once gaps have stopped coming, since those that wait here are lost with the worker.
+    async fn rest(&self, rest: Duration, shortest: Duration) {
+        let end = Instant::now() + rest.mul_f64(0.5 + fastrand::f64());
+        while Instant::now() < end {
+            sleep_until(end.min(Instant::now() + shortest / 2)).await;
+            let pending = &mut *self.lock();
+            let has_stopped = !std::mem::take(&mut pending.has_new_gap);
+            if has_stopped && pending.stations.values().any(|it| !it.gaps.is_empty()) {
+                return;
+            }
         }
     }
 
@@ -99,8 +115,9 @@ impl News {
         let (log, mut rest) = (array.log().await.expect("it is open"), SHORTEST_REST);
         loop {
             let machines = log.view().state.machines() as u32;
-            rest = rest.max(REST_PER_MACHINE * machines);
-            sleep(rest.mul_f64(0.5 + fastrand::f64())).await;
+            let shortest = SHORTEST_REST.max(REST_PER_MACHINE * machines);
+            rest = rest.max(shortest);
+            self.rest(rest, shortest).await;
             let stations = {
                 let pending = &mut self.lock().stations;
                 let is_brewing =
