@@ -18,6 +18,8 @@ const SHORTEST_REST: Duration = Duration::from_secs(1);
 /// All holders may have news at once, and their appends must not crowd the leader's out.
 const REST_PER_MACHINE: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(120);
+/// A rest that has grown beyond so many of the shortest is never cut short, or a flapping antenna would flood the log.
+const PROMPT_RESTS: u32 = 16;
 /// A change of holders fails once or twice in passing.
 const STALLS_BEFORE_EVENT: u32 = 6;
 
@@ -104,7 +106,10 @@ impl News {
             sleep_until(end.min(Instant::now() + shortest / 2)).await;
             let pending = &mut *self.lock();
             let has_stopped = !std::mem::take(&mut pending.has_new_gap);
-            if has_stopped && pending.stations.values().any(|it| !it.gaps.is_empty()) {
+            if has_stopped
+                && rest <= shortest * PROMPT_RESTS
+                && pending.stations.values().any(|it| !it.gaps.is_empty())
+            {
                 return;
             }
         }
