@@ -1,7 +1,10 @@
 """Jobs that make a restart hard: they need every worker, have nothing to save, or have lost their checkpoint."""
 
+import re
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -146,6 +149,26 @@ def a_job_outlasts_a_wave_of_deaths(kahn: str, hosts: Hosts, folder: Path) -> Fi
     yield from stops_right(site)
 
 
+@contextmanager
+def paused_with_a_light_checkpoint(site: Site, workers: list[Server]) -> Iterator[None]:
+    """A durable checkpoint replaces any light one that began before it, so a job has none for part of each second."""
+
+    def latest(log: bytes, pattern: bytes) -> tuple[int, int]:
+        return max(((int(run), int(wave)) for run, wave in re.findall(pattern, log)), default=(0, 0))
+
+    deadline = time.time() + RESUME_SECONDS
+    while time.time() < deadline:
+        with paused(workers):
+            time.sleep(0.05)
+            log = b"".join(path.read_bytes() for path in (site.store / "log/records").iterdir())
+            light = latest(log, rb'"Light":\{"run":(\d+),"wave":\d+,"after":(\d+)')
+            if light >= latest(log, rb'"Checkpoint":\{"run":(\d+),"wave":(\d+)') > (0, 0):
+                yield
+                return
+        time.sleep(0.13)
+    raise TimeoutError("the job takes no light checkpoint")
+
+
 def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) -> Findings:
     """First the leader dies, and the next must find the light checkpoint. Then all are lost, and the job must replay."""
     job = Job("skewed", SOURCE_SECONDS, rate=200, workers=3)
@@ -162,7 +185,7 @@ def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) ->
         time.sleep(3)
         yield Evidence(comes_true(checkpoints), "there is no checkpoint to damage")
         victims = workers[:count]
-        with paused(workers):
+        with paused_with_a_light_checkpoint(site, workers):
             for path in checkpoints():
                 if path.stat().st_size:
                     flip_a_bit(path)
