@@ -190,4 +190,9 @@ A second run there found the full machines, but spread their packers to others, 
 behind moved twice in 80 s, and ended 26 s behind. So spreading must now beat spares by 30%, and a paced job's replay is priced at the
 checkpoint's whole age. On one machine with 70 workers and a load over 100, noise drew five moves in a minute, and the slowed worker
 kept its share because the spares had been used up on others. The slowest now get the best spares first, and a worker that was replaced may
-itself replace a slower one. None of this has been tried on separate machines.
+itself replace a slower one.
+
+A second cluster of 400 tried that. A paced job moved twice for an imbalance, replaying 8 and 6 s, undid the second move, and was 114 s behind after 190 s. Without
+balancing it ended 49 s behind. A job that is held up has no pace with which to win a replay back. So a paced job now replays at most 3 s for an imbalance, unless a
+machine has slowed (7feb84f). It then moved once, off a slow machine, and ended 20 s behind. That is one run each, and seven machines had been lost before the last, so
+the gain may be luck. A paced job whose checkpoints always take longer now keeps any imbalance that no slow machine causes.

@@ -358,6 +358,9 @@ was not, since its checkpoints reset the count.
 **A new leader threw away a whole light checkpoint.** It reads the durable checkpoint's manifest while it loads the graph, and took a damaged one for
 the loss of both. A live job would have failed. The damage now counts only once the job's workers are back and no light checkpoint is found.
 
+**The last gaps of a spell could go untold.** They waited in their holder's memory for a rest that doubles, and died with it. A spell that has ended is now logged at
+once, unless the troubles have lasted. Gaps that wait when a holder dies are still missing from the events, though not from the bytes.
+
 **One trial was out of date.** It waited for a `recovery` after any leader's loss. It now forbids one if the leader ran none of the job.
 
 Live input on the workers' disks passed its three trials at the first try. One later missed its 15 s, while the machine's disk

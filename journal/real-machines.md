@@ -147,6 +147,24 @@ machine, so its writes are large without any help.
 The limit is still the slowest machine: 72% busy, and the other 28% withheld by its host. At 1.1 times real time a machine spends about as much on kahn as it does on the bare program
 at 2. A light checkpoint took 3.3 to 9.9 s here, with parts of 9 to 24 MB, so a move or a failure costs much more than on a small cluster.
 
+### A second cluster
+
+The same shape, and slower: the bare program made 1.70. [Performance](../docs/performance.md#the-full-array) has the finished runs. This
+time the release (82c55b8) ran beside the new build, at 0.66 against 0.71. So packing, gathering and slack bought little here, though the store's load fell.
+
+| guess | test | result |
+| --- | --- | --- |
+| A wait of 4 ms a destination lengthens the dump queues' lap too much | 1.5 ms, in a throwaway build | 38 s behind after 115 s, against 36. Wrong |
+| The store is the limit, as the verdict sometimes said | its machines' load | 27% busy, and 37% at most |
+| Moves help a paced job | the default, against `--no-balancing` | 114 s behind after 190 s, with three moves; the other had finished by then |
+
+The limit was not found. No machine was full on average: the fullest had 59% busy and 19% withheld. The verdict mostly named the dump queues, which were full, and
+279 of them grew for starvation, up to 76 MiB. That fits machines that take turns at being slow, with too little queue between them, but it was not shown. The
+comparison with generous capacities would tell.
+
+After each move of the paced job, its light checkpoints grew, from 22 MB a part to 80, and took up to 27 s. It stayed slow after the move was undone, so the
+restart may do the harm rather than the placement. See [balancing](balancing.md) for what was changed.
+
 ## A tenth of the array, live
 
 120 antennas for 240 s, from 40 senders to 60 workers and three spares, at 439e262. One worker was killed, and later two machines were destroyed.

@@ -158,3 +158,15 @@ Each further million from 90,000,000 was run after the last one's failures were 
   backpressure, which the checker knew only in a process that itself waits for the store. A reviewer's three planted bugs fail the same seeds under both checks.
   The product doesn't name that wait either: an inquiry ends as "in flight", so there is no `stall` event, and a queue further back grew as starved. That is left.
   Ending the inquiry as "saving" should mend both.
+
+## A million seeds
+
+About 1,010,000 fresh seeds ran at 9067687, on 109 machines in three minutes. None saved a wrong byte, and 61 failed another check. Batches of 20,000 had passed.
+
+| failures | cause | mended by |
+| --- | --- | --- |
+| 34 silent sinks | a ready process that got no turn was never reported; and the check lost a stall's first finding when its cause changed | ae25065, 26dd88e |
+| 26 light checkpoints lost for nothing | a fetched part was charged like a copy, and thrown away by a nearly full worker | fb0ae30 |
+| one silent store | a new leader reported an unanswered read only after 5 s | 3de5972 |
+
+Seed 72006498 takes over ten minutes. While a stopping job replays, the leader surveys its shards back to back, so virtual time hardly moves. That is not mended.
