@@ -58,7 +58,7 @@ pub enum Request {
     Append { index: u64, record: Bytes },
     /// Answered by [`Reply::Done`].
     Compact { index: u64, snapshot: Bytes },
-    /// Answered by [`Reply::Fed`] once there are `least` bytes, or the stream has ended, and by
+    /// Answered by [`Reply::Tokens`] once there are `least` bytes, or the stream has ended, and by
     /// [`Reply::Quiet`] if neither is so after [`QUIET_AFTER`].
     ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64 },
     /// Frees what it can of each live source's bytes below an offset. Answered by [`Reply::Done`].
@@ -127,14 +127,14 @@ pub enum Reply {
     /// Whether this record now has that index.
     Appended(bool),
     /// Tokens of a live source, and whether they are its last.
-    Fed(Batch, bool),
+    Tokens(Batch, bool),
     /// The journal answers, and does not have the bytes yet.
     Quiet,
 }
 
 impl Reply {
     /// Cuts a live source's bytes into tokens. The driver does this, so that the node's thread copies nothing.
-    pub fn fed(pieces: &[Bytes], token_bytes: u64, is_last: bool) -> Self {
+    pub fn tokens(pieces: &[Bytes], token_bytes: u64, is_last: bool) -> Self {
         let (size, mut batch) = (token_bytes as usize, Batch::default());
         let (mut straddling, mut lacking) = (Vec::new(), 0);
         for piece in pieces {
@@ -154,7 +154,7 @@ impl Reply {
         if is_last && !straddling.is_empty() {
             batch.push_pieces(&std::mem::take(&mut straddling));
         }
-        Self::Fed(batch, is_last)
+        Self::Tokens(batch, is_last)
     }
 }
 
@@ -173,7 +173,7 @@ pub enum Action {
     HangUp(Link),
     /// A run has these workers, to which its shards' messages go.
     StartRun(RunId, Vec<Contact>),
-    /// Build a shard on the thread that its seat names.
+    /// Build a shard on the thread that its slot names.
     StartShard(RunId, ShardSeed),
     /// Give an order to a run's shard on this thread, after any given before.
     Order(RunId, u32, Order),
@@ -350,7 +350,7 @@ mod tests {
         let stream = Vec::from_iter((0..50_000).map(|at| (at % 251) as u8));
         for (piece, token) in [(7, 8), (100, 8), (3_000, 20_000), (20_000, 20_000), (30_000, 9_000)] {
             let pieces = Vec::from_iter(stream.chunks(piece).map(Bytes::copy_from_slice));
-            let Reply::Fed(batch, _) = Reply::fed(&pieces, token as u64, true) else { unreachable!() };
+            let Reply::Tokens(batch, _) = Reply::tokens(&pieces, token as u64, true) else { unreachable!() };
             assert!(batch.tokens().eq(stream.chunks(token)), "{piece}, {token}");
         }
     }

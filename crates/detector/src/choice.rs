@@ -38,7 +38,7 @@ impl Candidate {
     fn rank(&self) -> impl Ord + use<> {
         let lacks_room = self.side.room < 2 * self.full.excess;
         let price = (self.price.log2() / 2.0).round() as i32;
-        let is_writers_end = self.side.seat == self.full.near.seat;
+        let is_writers_end = self.side.slot == self.full.near.slot;
         (
             lacks_room,
             self.branch_bytes,
@@ -72,13 +72,13 @@ impl Shortlist {
         let mut cheapest = BTreeMap::new();
         for (index, candidate) in self.candidates.iter().enumerate() {
             let own = (candidate.full.excess, index);
-            let best = cheapest.entry(candidate.side.seat.worker).or_insert(own);
+            let best = cheapest.entry(candidate.side.slot.worker).or_insert(own);
             *best = own.min(*best);
         }
         let mut index = 0;
         self.candidates.retain(|candidate| {
             index += 1;
-            index <= KEPT || cheapest[&candidate.side.seat.worker].1 == index - 1
+            index <= KEPT || cheapest[&candidate.side.slot.worker].1 == index - 1
         });
         self.kept = self.candidates.len();
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::finding::{Evidence, Finding, Full, Hop, Side};
 use kahn_protocol::time::Time;
@@ -51,16 +51,16 @@ impl Marks {
 
 /// Messages and findings that have yet to be delivered.
 pub(crate) struct Post {
-    pub seat: Seat,
+    pub slot: Slot,
     pub inbox: VecDeque<Body>,
-    outbox: BTreeMap<Seat, Vec<Body>>,
+    outbox: BTreeMap<Slot, Vec<Body>>,
     pub findings: Vec<Finding>,
     counter: u32,
 }
 
 impl Post {
-    pub fn new(seat: Seat) -> Self {
-        Self { seat, inbox: VecDeque::new(), outbox: BTreeMap::new(), findings: vec![], counter: 0 }
+    pub fn new(slot: Slot) -> Self {
+        Self { slot, inbox: VecDeque::new(), outbox: BTreeMap::new(), findings: vec![], counter: 0 }
     }
 
     /// A number that no other call gives, in any shard. The process must be one of this shard's.
@@ -69,24 +69,24 @@ impl Post {
         u64::from(process) << 32 | u64::from(self.counter)
     }
 
-    pub fn send(&mut self, seat: Seat, body: Body) {
-        if seat == self.seat {
+    pub fn send(&mut self, slot: Slot, body: Body) {
+        if slot == self.slot {
             self.inbox.push_back(body);
         } else {
-            self.outbox.entry(seat).or_default().push(body);
+            self.outbox.entry(slot).or_default().push(body);
         }
     }
 
     /// Makes one message for each shard, and pays for those that search.
-    pub fn take_messages(&mut self, allowance: &mut Allowance) -> Vec<(Seat, Message)> {
+    pub fn take_messages(&mut self, allowance: &mut Allowance) -> Vec<(Slot, Message)> {
         let mut messages = vec![];
-        for (seat, bodies) in std::mem::take(&mut self.outbox) {
+        for (slot, bodies) in std::mem::take(&mut self.outbox) {
             let message = Message(bodies);
             let probes = message.probes();
-            if probes > 0 && seat.worker != self.seat.worker {
+            if probes > 0 && slot.worker != self.slot.worker {
                 allowance.spend_message(probes);
             }
-            messages.push((seat, message));
+            messages.push((slot, message));
         }
         messages
     }
@@ -110,7 +110,7 @@ impl<S: Waits> Context<'_, S> {
     }
 
     pub fn address(&self, process: Local) -> Address {
-        Address { seat: self.post.seat, index: process }
+        Address { slot: self.post.slot, index: process }
     }
 
     pub fn age(&self, since: Time) -> Time {
@@ -131,12 +131,12 @@ impl<S: Waits> Context<'_, S> {
 
     /// Starts a probe at a process of any shard.
     pub fn visit(&mut self, process: Address, probe: Probe) {
-        self.post.send(process.seat, Body::Visit(process.index, probe));
+        self.post.send(process.slot, Body::Visit(process.index, probe));
     }
 
     /// Sends a probe along a wait whose channel leads to this other shard.
-    pub fn cross(&mut self, seat: Seat, blocked: &Blocked, probe: Probe) {
-        self.post.send(seat, Body::Cross(blocked.channel, blocked.evidence, probe));
+    pub fn cross(&mut self, slot: Slot, blocked: &Blocked, probe: Probe) {
+        self.post.send(slot, Body::Cross(blocked.channel, blocked.evidence, probe));
     }
 
     /// Whether a sink still waits for this process's next write.
@@ -172,7 +172,7 @@ impl<S: Waits> Context<'_, S> {
         });
         Hop {
             process: self.id(process),
-            seat: self.post.seat,
+            slot: self.post.slot,
             wait_number: blocked.number,
             age: self.age(blocked.since),
             channel: blocked.channel,
@@ -190,6 +190,6 @@ impl<S: Waits> Context<'_, S> {
     }
 
     fn side(&self, queue: &QueueState) -> Side {
-        Side { seat: self.post.seat, share: queue.share, fill: queue.fill, room: queue.room }
+        Side { slot: self.post.slot, share: queue.share, fill: queue.fill, room: queue.room }
     }
 }

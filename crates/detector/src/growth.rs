@@ -1,6 +1,6 @@
 //! Growing the first of some queues that has room, and reporting it.
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::budget::Claim;
 use kahn_protocol::finding::{Finding, Grew};
@@ -37,7 +37,7 @@ pub(crate) struct Growth {
     spared: Vec<ChannelId>,
     claim: Claim,
     processes: Vec<ProcessId>,
-    requester: (Seat, Requester),
+    requester: (Slot, Requester),
     timing: Timing,
 }
 
@@ -61,28 +61,28 @@ impl Growth {
     ) {
         assert!(!candidates.is_empty(), "a growth needs a full queue");
         let spared = candidates.iter().map(|candidate| candidate.channel).collect();
-        let requester = (cx.post.seat, requester);
+        let requester = (cx.post.slot, requester);
         Box::new(Self { candidates, spared, claim, processes, requester, timing }).pass_on(cx);
     }
 
     fn pass_on(self: Box<Self>, cx: &mut Context<impl Queues>) {
         match self.candidates.last() {
-            Some(best) => cx.post.send(best.side.seat, Body::Grow(self)),
+            Some(best) => cx.post.send(best.side.slot, Body::Grow(self)),
             None => self.answer(cx, Outcome::NoRoom),
         }
     }
 
     fn answer(&self, cx: &mut Context<impl Queues>, outcome: Outcome) {
-        let (seat, requester) = self.requester;
-        cx.post.send(seat, Body::Outcome(requester, outcome));
+        let (slot, requester) = self.requester;
+        cx.post.send(slot, Body::Outcome(requester, outcome));
     }
 
     /// Tries the best candidate, which is in this shard. If its wait has ended, so has the decision.
     pub fn try_best(mut self: Box<Self>, cx: &mut Context<impl Queues>) {
         let best = self.candidates.pop().expect("a growth is sent to a candidate");
         let Candidate { channel, full, side, backlog, .. } = &best;
-        assert_eq!(side.seat, cx.post.seat, "a growth came to the wrong shard");
-        let is_writers_end = side.seat == full.near.seat;
+        assert_eq!(side.slot, cx.post.slot, "a growth came to the wrong shard");
+        let is_writers_end = side.slot == full.near.slot;
         let still_holds = if is_writers_end {
             cx.blocked(full.writer).is_some_and(|blocked| blocked.number == best.wait_number)
         } else {
@@ -110,7 +110,7 @@ impl Growth {
             stalled: self.stalled_when_seen(best.position),
             cycle: self.processes,
         };
-        cx.post.send(full.near.seat, Body::Grown(Box::new(grew), full.seen_at));
+        cx.post.send(full.near.slot, Body::Grown(Box::new(grew), full.seen_at));
     }
 
     /// For how long everything had been blocked when the wait at this position was seen.

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ChannelId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::finding::{Activity, ChainEnd, Evidence};
 use kahn_protocol::time::{NEVER, Time, scramble};
 use serde::{Deserialize, Serialize};
@@ -96,7 +96,7 @@ impl Summary {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
-    asker: (Seat, Asker),
+    asker: (Slot, Asker),
     mode: Mode,
     label: u64,
     /// In [`Mode::Demand`], a reader that has waited less than this has just moved.
@@ -109,14 +109,14 @@ pub(crate) struct Inquiry {
 impl Inquiry {
     pub fn send(cx: &mut Context<impl Waits>, process: Local, asker: Asker, mode: Mode, youth: Time) {
         let label = cx.post.unique(cx.id(process));
-        let (asker, lap) = ((cx.post.seat, asker), Lap::default());
+        let (asker, lap) = ((cx.post.slot, asker), Lap::default());
         let inquiry = Self { asker, mode, label: scramble(label), youth, lap, refusal: None };
         cx.visit(cx.address(process), Probe::Inquiry(inquiry));
     }
 
     pub fn answer(&self, cx: &mut Context<impl Waits>, summary: Summary) {
-        let (seat, asker) = self.asker;
-        cx.post.send(seat, Body::Answer(asker, summary));
+        let (slot, asker) = self.asker;
+        cx.post.send(slot, Body::Answer(asker, summary));
     }
 
     /// Passes a process's wait, and returns what is known of it at this end of its channel.
@@ -261,7 +261,7 @@ impl Inquiries {
         }
         waiting.push((inquiry, passed));
 
-        let asker = (cx.post.seat, Asker::Junction(process, inquiry.mode, inquiry.label));
+        let asker = (cx.post.slot, Asker::Junction(process, inquiry.mode, inquiry.label));
         let mut onward = Inquiry { asker, ..inquiry };
         let mut own = onward.pass(cx, proofs, process, wait);
         match wait.peer {
@@ -269,7 +269,7 @@ impl Inquiries {
                 own = own.then(onward.reach(cx, next, wait.channel, wait.evidence));
                 cx.visit(cx.address(next), Probe::Inquiry(onward));
             }
-            Peer::There(seat) => cx.cross(seat, wait, Probe::Inquiry(onward)),
+            Peer::There(slot) => cx.cross(slot, wait, Probe::Inquiry(onward)),
         }
         let state = State::Asking { label: inquiry.label, lap: inquiry.lap, own, waiting };
         self.junctions.insert(key, Junction { wait_number: wait.number, state });

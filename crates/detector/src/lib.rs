@@ -31,7 +31,7 @@ mod traces;
 mod view;
 
 use kahn_network::ChannelId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Activity, ChainEnd, Evidence, Finding};
 use kahn_protocol::time::Time;
@@ -71,14 +71,14 @@ struct Parts {
 #[derive(Debug, Default)]
 pub struct Output {
     /// At most one message for each other shard.
-    pub messages: Vec<(Seat, Message)>,
+    pub messages: Vec<(Slot, Message)>,
     /// For the leader.
     pub findings: Vec<Finding>,
 }
 
 impl Detector {
-    /// For the shard at this seat. A process's index in `members` is its [`Local`].
-    pub fn new(seat: Seat, members: &[Member]) -> Self {
+    /// For the shard at this slot. A process's index in `members` is its [`Local`].
+    pub fn new(slot: Slot, members: &[Member]) -> Self {
         let parts = Parts {
             scouts: Scouts::new(members.len()),
             proofs: Proofs::new(members.len()),
@@ -88,7 +88,7 @@ impl Detector {
             unreported: Unreported::default(),
         };
         let marks = members.iter().copied().map(Marks::new).collect();
-        Self { marks, post: Post::new(seat), allowance: Allowance::new(), parts }
+        Self { marks, post: Post::new(slot), allowance: Allowance::new(), parts }
     }
 
     /// Notes that a process has begun a wait on a channel. A detector that is never told searches for nothing.

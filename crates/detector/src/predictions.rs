@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ChannelId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::Grew;
 use kahn_protocol::ledger::GrowthReason;
@@ -52,7 +52,7 @@ impl Predictions {
 
     /// Grows each queue at its writer's end, or else asks its reader's to.
     pub fn apply(&mut self, cx: &mut Context<impl Queues>, unreported: &mut Unreported) {
-        let mut refused: BTreeMap<(Seat, u32), Vec<Shortfall>> = BTreeMap::new();
+        let mut refused: BTreeMap<(Slot, u32), Vec<Shortfall>> = BTreeMap::new();
         for (channel, class) in std::mem::take(&mut self.due) {
             let (Some(prediction), Some(Overfull { excess, far, .. })) =
                 (self.for_class(cx.now, class), cx.shard.overfull(channel))
@@ -62,15 +62,15 @@ impl Predictions {
             let QueueState { share, fill, .. } = cx.shard.queue(channel);
             let far_share = far.map_or(0, |(_, share)| share);
             if !grow(cx, prediction, channel, fill, far_share, unreported)
-                && let Some((seat, _)) = far.filter(|_| prediction.capacity >= fill + far_share)
+                && let Some((slot, _)) = far.filter(|_| prediction.capacity >= fill + far_share)
             {
                 let shortfall = Shortfall { channel, excess, writers_share: share, readers_share: far_share };
-                refused.entry((seat, class)).or_default().push(shortfall);
+                refused.entry((slot, class)).or_default().push(shortfall);
             }
         }
-        for ((seat, class), queues) in refused {
+        for ((slot, class), queues) in refused {
             let prediction = self.for_class(cx.now, class).expect("it was current a moment ago");
-            cx.post.send(seat, Body::PredictAtReader(Box::new(prediction.clone()), queues));
+            cx.post.send(slot, Body::PredictAtReader(Box::new(prediction.clone()), queues));
         }
     }
 }

@@ -78,15 +78,15 @@ impl Proof {
                     self.add(hop);
                     process = next;
                 }
-                Peer::There(seat) => {
+                Peer::There(slot) => {
                     if self.part.processes.len() >= MOST_HOPS {
                         let start = self.part.start + self.part.processes.len() as u32;
                         let next = Part { attempt: self.part.attempt, start, ..Part::default() };
                         let part = Box::new(std::mem::replace(&mut self.part, next));
-                        cx.post.send(self.origin.seat, Body::Part(self.origin.index, part));
+                        cx.post.send(self.origin.slot, Body::Part(self.origin.index, part));
                     }
                     self.crossing = Some(hop);
-                    cx.cross(seat, &blocked, Probe::Proof(self));
+                    cx.cross(slot, &blocked, Probe::Proof(self));
                     return None;
                 }
             }
@@ -94,7 +94,7 @@ impl Proof {
     }
 
     pub fn fail(&self, cx: &mut Context<impl Queues>) -> Option<Box<Self>> {
-        cx.post.send(self.origin.seat, Body::Disproved(self.origin.index));
+        cx.post.send(self.origin.slot, Body::Disproved(self.origin.index));
         None
     }
 

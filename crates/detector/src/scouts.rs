@@ -171,7 +171,7 @@ impl Scouts {
             if let Some(Anchor { lap, least: (_, least), .. }) =
                 [scout.origin, scout.moving].into_iter().find(is_back)
             {
-                return cx.post.send(least.seat, Body::Prove(least.index, lap));
+                return cx.post.send(least.slot, Body::Prove(least.index, lap));
             }
             if scout.range == 0 && !cx.allowance.is_left() {
                 return;
@@ -185,7 +185,7 @@ impl Scouts {
             scout.moving.add(id, address, blocked.number);
             match blocked.peer {
                 Peer::Here(next) => process = next,
-                Peer::There(seat) => return cx.cross(seat, &blocked, Probe::Scout(scout)),
+                Peer::There(slot) => return cx.cross(slot, &blocked, Probe::Scout(scout)),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Listing the first waits of a chain, for a report or a growth. An inquiry has already found its end.
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub(crate) enum Purpose {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Trace {
-    origin: (Seat, Purpose),
+    origin: (Slot, Purpose),
     /// The chain from where the trace began.
     summary: Summary,
     hops: Vec<Hop>,
@@ -31,7 +31,7 @@ pub(crate) struct Trace {
 
 impl Trace {
     pub fn send(cx: &mut Context<impl Waits>, from: Address, purpose: Purpose, summary: Summary) {
-        let trace = Self { origin: (cx.post.seat, purpose), summary, hops: vec![], way: None };
+        let trace = Self { origin: (cx.post.slot, purpose), summary, hops: vec![], way: None };
         cx.visit(from, Probe::Trace(Box::new(trace)));
     }
 
@@ -64,14 +64,14 @@ impl Trace {
             self.hops.push(cx.hop(process, &wait));
             match wait.peer {
                 Peer::Here(next) => process = next,
-                Peer::There(seat) => return cx.cross(seat, &wait, Probe::Trace(self)),
+                Peer::There(slot) => return cx.cross(slot, &wait, Probe::Trace(self)),
             }
         };
         self.finish(cx, 0, end);
     }
 
     pub fn finish(self, cx: &mut Context<impl Waits>, omitted: u32, end: ChainEnd) {
-        let Self { origin: (seat, purpose), summary, mut hops, way } = self;
+        let Self { origin: (slot, purpose), summary, mut hops, way } = self;
         // The inquiry may know why the last process's tokens have not left.
         let end = match (end, summary.end) {
             (ChainEnd::InFlight, ChainEnd::Process(writer, Activity::Saving, _))
@@ -82,6 +82,6 @@ impl Trace {
             _ => end,
         };
         let way = way.unwrap_or(u32::MAX).min(hops.len() as u32);
-        cx.post.send(seat, Body::Traced(purpose, Box::new(Chain { hops, omitted, end }), way));
+        cx.post.send(slot, Body::Traced(purpose, Box::new(Chain { hops, omitted, end }), way));
     }
 }

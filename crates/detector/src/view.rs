@@ -1,6 +1,6 @@
 //! All that the detector sees of a shard, and all that it may do to one.
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::budget::Claim;
 use kahn_protocol::finding::{Activity, Evidence};
@@ -60,7 +60,7 @@ pub enum Peer {
     /// At this process of the same shard, so the wait is known to hold.
     Here(Local),
     /// In another shard, which must judge the wait.
-    There(Seat),
+    There(Slot),
 }
 
 /// What one end of a channel says of a wait at its other end.
@@ -99,7 +99,7 @@ pub struct Overfull {
     /// The weight of the whole tokens that must leave it.
     pub excess: u64,
     /// The reader's shard and its share as last heard, if that is another.
-    pub far: Option<(Seat, u64)>,
+    pub far: Option<(Slot, u64)>,
     /// When the writer last blocked, however many tokens it has sent since.
     pub since: Time,
 }

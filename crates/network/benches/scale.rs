@@ -33,17 +33,17 @@ fn main() -> anyhow::Result<()> {
     );
     for (workers, threads) in [(2, 16), (8, 4), (31, 1), (32, 1), (100, 2), (399, 1), (400, 1), (1000, 1)] {
         let hosts = shapes::hosts(workers, threads);
-        let (seats, time) = best_of_five(|| place(&graph, &vec![1 << 16; graph.processes.len()], &hosts));
-        let seats = seats?;
-        let worker = |process: u32| seats[process as usize].worker;
+        let (slots, time) = best_of_five(|| place(&graph, &vec![1 << 16; graph.processes.len()], &hosts));
+        let slots = slots?;
+        let worker = |process: u32| slots[process as usize].worker;
         let between =
             graph.channels.iter().filter(|channel| worker(channel.writer) != worker(channel.reader));
-        let cut = |part| shapes::cut_channels(&graph, &seats, part);
+        let cut = |part| shapes::cut_channels(&graph, &slots, part);
         println!(
             "{workers:7} {threads:7} {time:5.0?} {:13.3}  {:?}  {:?}  {:7} {:6} {:4}  {:.1}",
-            shapes::imbalance(&graph, &seats, &hosts),
-            shapes::shares(&graph, &seats, workers, "-gate"),
-            shapes::shares(&graph, &seats, workers, "-tile"),
+            shapes::imbalance(&graph, &slots, &hosts),
+            shapes::shares(&graph, &slots, workers, "-gate"),
+            shapes::shares(&graph, &slots, workers, "-tile"),
             cut("-bank") + cut("-filter"),
             cut("packer"),
             cut("-tile"),

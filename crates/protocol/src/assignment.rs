@@ -28,14 +28,14 @@ impl Assignment {
         match directive {
             Directive::Go(_) => !std::mem::replace(&mut self.is_started, true),
             Directive::EndSourcesAt(_) => !std::mem::replace(&mut self.has_source_ends, true),
-            Directive::Checkpoint { wave, .. } if *wave <= self.last_checkpoint() => false,
-            Directive::Checkpoint { wave, .. } => {
-                self.checkpoint = Some((*wave, directive.clone()));
+            Directive::Checkpoint { number, .. } if *number <= self.last_checkpoint() => false,
+            Directive::Checkpoint { number, .. } => {
+                self.checkpoint = Some((*number, directive.clone()));
                 true
             }
             Directive::Urge(number) => raise(&mut self.urged, *number),
             Directive::Abandon(number) => raise(&mut self.abandoned, *number),
-            Directive::Light { wave, .. } => raise(&mut self.light, *wave),
+            Directive::Light { number, .. } => raise(&mut self.light, *number),
             Directive::Stick(processes) => {
                 let known = self.stuck.len();
                 self.stuck.extend(processes);

@@ -20,13 +20,13 @@ pub const CHECKPOINT_VERSION: u8 = 1;
 
 /// A process at one of its firing boundaries.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Cut {
+pub struct Snapshot {
     /// Set if it will never fire again, in which case it has no state.
     pub ending: Option<Ending>,
     /// By port.
-    pub inputs: Vec<PortCut>,
+    pub inputs: Vec<PortSnapshot>,
     /// By port.
-    pub outputs: Vec<PortCut>,
+    pub outputs: Vec<PortSnapshot>,
     /// For a sink: how much it has written.
     pub written: SinkPosition,
     /// The serialized state, which is stored after the rest.
@@ -34,9 +34,9 @@ pub struct Cut {
     pub state: Bytes,
 }
 
-/// One port in a [`Cut`].
+/// One port in a [`Snapshot`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PortCut {
+pub struct PortSnapshot {
     /// The index of the next token to be read or written.
     pub position: u64,
     /// The share to which this end's queue had grown, or 0.
@@ -50,7 +50,7 @@ pub struct PortCut {
 #[derive(Debug)]
 pub enum Piece {
     /// The process itself.
-    Cut(Cut),
+    Snapshot(Snapshot),
     /// Tokens that its writer had written and its reader had not read.
     Tokens {
         /// Their channel.
@@ -66,26 +66,30 @@ pub enum Piece {
 #[derive(Serialize, Deserialize)]
 enum Stored<C, B> {
     /// No longer written.
-    Cut(C),
+    Snapshot(C),
     Tokens {
         channel: ChannelId,
         first: u64,
         batch: B,
     },
     /// With the checksums of its inputs and then of its outputs.
-    CheckedCut(C, Vec<Option<u64>>),
+    CheckedSnapshot(C, Vec<Option<u64>>),
 }
 
 impl Piece {
     /// The stored bytes, which share the state and the long tokens instead of copying them.
     pub fn encode(&self) -> Vec<Bytes> {
         match self {
-            Piece::Cut(cut) => {
-                let checksums = cut.inputs.iter().chain(&cut.outputs).map(|port| port.checksum).collect();
-                vec![encode(&Stored::<_, &Batch>::CheckedCut(cut, checksums)), cut.state.clone()]
+            Piece::Snapshot(snapshot) => {
+                let checksums =
+                    snapshot.inputs.iter().chain(&snapshot.outputs).map(|port| port.checksum).collect();
+                vec![
+                    encode(&Stored::<_, &Batch>::CheckedSnapshot(snapshot, checksums)),
+                    snapshot.state.clone(),
+                ]
             }
             &Piece::Tokens { channel, first, ref batch } => {
-                let head = encode(&Stored::<&Cut, _>::Tokens { channel, first, batch });
+                let head = encode(&Stored::<&Snapshot, _>::Tokens { channel, first, batch });
                 [head].into_iter().chain(batch.long_tokens().iter().cloned().map(Bytes::from_owner)).collect()
             }
         }
@@ -93,22 +97,22 @@ impl Piece {
 
     /// Reads a stored piece.
     pub fn decode(bytes: &Bytes) -> Result<Self> {
-        let (stored, mut rest) = decode::<Stored<Cut, Batch>>(bytes)?;
+        let (stored, mut rest) = decode::<Stored<Snapshot, Batch>>(bytes)?;
         let mut piece = match stored {
-            Stored::Cut(cut) => Piece::Cut(cut),
+            Stored::Snapshot(snapshot) => Piece::Snapshot(snapshot),
             Stored::Tokens { channel, first, batch } => Piece::Tokens { channel, first, batch },
-            Stored::CheckedCut(mut cut, checksums) => {
-                let ports = cut.inputs.iter_mut().chain(&mut cut.outputs);
+            Stored::CheckedSnapshot(mut snapshot, checksums) => {
+                let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);
                 ports.zip(checksums).for_each(|(port, checksum)| port.checksum = checksum);
-                Piece::Cut(cut)
+                Piece::Snapshot(snapshot)
             }
         };
         match &mut piece {
-            Piece::Cut(cut) => cut.state = bytes.slice_ref(rest),
+            Piece::Snapshot(snapshot) => snapshot.state = bytes.slice_ref(rest),
             Piece::Tokens { batch, .. } => {
                 let long =
                     batch.long_token_lengths().map(|len| rest.split_off(..len).map(Buffer::from_bytes));
-                let long = long.collect::<Option<_>>().context("saved tokens are cut short")?;
+                let long = long.collect::<Option<_>>().context("saved tokens are snapshot short")?;
                 ensure!(batch.attach(long), "saved tokens do not match their lengths");
             }
         }
@@ -132,7 +136,7 @@ pub struct TokenSpan {
 pub struct PieceEntry {
     /// The process that it is restored with.
     pub process: ProcessId,
-    /// `None` for the process's cut.
+    /// `None` for the process's snapshot.
     pub tokens: Option<TokenSpan>,
     /// Where it is. A backlog that has not moved stays where an earlier checkpoint put it.
     pub extent: Extent,

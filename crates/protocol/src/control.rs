@@ -207,7 +207,7 @@ pub enum News {
     Unreadable(String),
     /// Output is durable in the store, and these sinks have no more.
     Output(Option<SavedObject>, Vec<(ProcessId, SinkPosition, Ending)>),
-    /// Its part of a checkpoint is durable, and so is its sinks' output up to their cuts.
+    /// Its part of a checkpoint is durable, and so is its sinks' output up to their snapshots.
     Part(Part),
     /// Its part of a light checkpoint has its copy.
     LightPart(LightPart),
@@ -238,7 +238,7 @@ pub struct StoreWait {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     /// The checkpoint.
-    pub wave: u64,
+    pub number: u64,
     /// Where its pieces are listed.
     pub manifest: Extent,
     /// That list.
@@ -247,7 +247,7 @@ pub struct Part {
     pub objects: Vec<String>,
     /// Bytes written for it.
     pub bytes: u64,
-    /// Where its live sources were cut.
+    /// Where its live sources were at their snapshots.
     pub fed: Vec<(ProcessId, u64)>,
 }
 
@@ -255,10 +255,10 @@ pub struct Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LightPart {
     /// The checkpoint.
-    pub wave: u64,
+    pub number: u64,
     /// Its size.
     pub bytes: u64,
-    /// Where its live sources were cut.
+    /// Where its live sources were at their snapshots.
     pub fed: Vec<(ProcessId, u64)>,
 }
 

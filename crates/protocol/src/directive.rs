@@ -17,7 +17,7 @@ pub enum Directive {
     /// Take a checkpoint.
     Checkpoint {
         /// Its number in the run, from 1.
-        wave: u64,
+        number: u64,
         /// The number of the last one that was committed, or 0.
         committed: u64,
         /// How many workers take part.
@@ -30,7 +30,7 @@ pub enum Directive {
     /// Take a light checkpoint. These are numbered apart from durable ones.
     Light {
         /// Its number in the run, from 1.
-        wave: u64,
+        number: u64,
         /// The number of the one that the log has, or 0.
         committed: u64,
     },

@@ -1,6 +1,6 @@
 //! What the detector tells the leader about waits.
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ pub struct Hop {
     /// The process.
     pub process: ProcessId,
     /// Where it is.
-    pub seat: Seat,
+    pub slot: Slot,
     /// Differs for every wait of the process.
     pub wait_number: u32,
     /// How long it had waited.
@@ -84,7 +84,7 @@ impl Full {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Side {
     /// Its shard.
-    pub seat: Seat,
+    pub slot: Slot,
     /// Its share of the capacity.
     pub share: u64,
     /// The weight that it holds.

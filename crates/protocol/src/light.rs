@@ -26,7 +26,7 @@ pub struct PartId {
     /// The run that took it.
     pub run: RunId,
     /// The checkpoint's number in that run.
-    pub wave: u64,
+    pub number: u64,
     /// The worker's index in that run.
     pub worker: u32,
 }

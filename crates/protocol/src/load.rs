@@ -1,6 +1,6 @@
 //! What each process and channel of a shard has cost, which the leader asks for to balance the job.
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::time::Time;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     /// The shard.
-    pub seat: Seat,
+    pub slot: Slot,
     /// How long it has run.
     pub elapsed: Time,
     /// For how much of that it has had something to fire.

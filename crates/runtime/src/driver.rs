@@ -93,7 +93,7 @@ impl Driver {
                 self.runs.send_modify(|runs| drop(runs.insert(run, workers.into())))
             }
             Action::StartShard(run, seed) => {
-                let (thread, workers) = (seed.plan.seat.thread, self.runs.borrow()[&run].clone());
+                let (thread, workers) = (seed.plan.slot.thread, self.runs.borrow()[&run].clone());
                 self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
             }
             Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),

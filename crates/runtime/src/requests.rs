@@ -48,7 +48,7 @@ impl Storage {
                 let patience = Duration::from_nanos(QUIET_AFTER);
                 let read =
                     self.journal.read_within(&folder, &source, offset, (least, most), patience).await?;
-                read.map_or(Reply::Quiet, |(pieces, is_last)| Reply::fed(&pieces, least, is_last))
+                read.map_or(Reply::Quiet, |(pieces, is_last)| Reply::tokens(&pieces, least, is_last))
             }
             Request::TrimJournal { folder, needed } => {
                 // The next checkpoint tries again, and a job's end need not wait for it.

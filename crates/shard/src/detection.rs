@@ -35,7 +35,7 @@ pub(crate) struct Detection {
 impl Detection {
     pub fn new(plan: &ShardPlan, processes: &Processes, channels: &Channels) -> Self {
         let member = |process: &Process| Member { id: process.id, is_sink: process.is_sink };
-        let detector = Detector::new(plan.seat, &Vec::from_iter(processes.iter().map(member)));
+        let detector = Detector::new(plan.slot, &Vec::from_iter(processes.iter().map(member)));
         let ends = channels.indexes().filter(|&index| channels[index].is_channel());
         let mut ends: Vec<_> = ends.map(|index| (channels[index].channel, index)).collect();
         ends.sort_unstable();
@@ -96,12 +96,12 @@ impl Shard {
         awaited.iter().for_each(|&queue| self.note_room(queue));
         self.channels.issue_credit(self.now, &mut self.outbox);
         awaited.iter().for_each(|&queue| self.outbox.held.hurry(queue));
-        for (seat, message) in output.messages {
-            if seat.worker != self.seat.worker {
+        for (slot, message) in output.messages {
+            if slot.worker != self.slot.worker {
                 let size = postcard::serialize_with_flavor(&message, postcard::ser_flavors::Size::default());
                 self.detection.bytes += size.expect("counting bytes cannot fail") as u64;
             }
-            self.outbox.held.send(seat, Message::Detector(message));
+            self.outbox.held.send(slot, Message::Detector(message));
         }
         for finding in output.findings {
             self.outbox.notify(Notice::Finding(finding));
@@ -136,7 +136,7 @@ fn blocked(process: &Process, channels: &Channels) -> Option<Blocked> {
         since: process.since,
         peer: match other {
             Some(other) => Peer::Here(other.raw()),
-            None => Peer::There(end.far_place()?.seat),
+            None => Peer::There(end.far_place()?.slot),
         },
         on_cycle: end.on_cycle,
         is_root: is_write && (process.ports.outputs.len() > 1 || end.feedback),
@@ -248,7 +248,7 @@ impl Waits for View<'_> {
             let each = queue.weigh(len);
             excess += each * (over - excess).div_ceil(each).min(count as u64);
         }
-        let far = end.far_place().map(|far| (far.seat, end.far_share()));
+        let far = end.far_place().map(|far| (far.slot, end.far_share()));
         Some(Overfull { excess, far, since: self.processes[end.writer?].blocked_since })
     }
 }

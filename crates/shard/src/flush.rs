@@ -16,7 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use index_vec::IndexVec;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::plan::Place;
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::StageId;
@@ -49,7 +49,7 @@ pub(crate) enum Urgency {
 
 /// Another worker, or another thread of this one.
 struct Destination {
-    messages: Vec<(Seat, Message)>,
+    messages: Vec<(Slot, Message)>,
     /// The channels that they are about.
     queues: Vec<QueueIndex>,
     bytes: u64,
@@ -137,9 +137,9 @@ impl Sender {
 
 /// The messages that a shard holds.
 pub(crate) struct Flush {
-    seat: Seat,
+    slot: Slot,
     destinations: Vec<Destination>,
-    by_seat: BTreeMap<Seat, usize>,
+    by_slot: BTreeMap<Slot, usize>,
     senders: IndexVec<QueueIndex, Sender>,
     /// Destinations whose messages must leave now.
     urgent: Vec<usize>,
@@ -152,11 +152,11 @@ pub(crate) struct Flush {
 
 impl Flush {
     /// Takes the far end of each queue that has one, and the stages that it joins.
-    pub fn new(seat: Seat, far_ends: impl Iterator<Item = Option<(Place, (StageId, StageId))>>) -> Self {
+    pub fn new(slot: Slot, far_ends: impl Iterator<Item = Option<(Place, (StageId, StageId))>>) -> Self {
         let mut flush = Self {
-            seat,
+            slot,
             destinations: vec![],
-            by_seat: BTreeMap::new(),
+            by_slot: BTreeMap::new(),
             senders: IndexVec::new(),
             urgent: vec![],
             next_due: NEVER,
@@ -165,7 +165,7 @@ impl Flush {
             counted_at: 0,
         };
         let routes: Vec<_> =
-            far_ends.map(|end| end.map(|(far, stages)| (stages, flush.destination(far.seat)))).collect();
+            far_ends.map(|end| end.map(|(far, stages)| (stages, flush.destination(far.slot)))).collect();
         let mut widths = BTreeMap::<_, Time>::new();
         for (stages, _) in BTreeSet::from_iter(routes.iter().flatten()) {
             *widths.entry(stages).or_default() += 1;
@@ -179,9 +179,9 @@ impl Flush {
         flush
     }
 
-    fn destination(&mut self, seat: Seat) -> usize {
-        let seat = if seat.worker == self.seat.worker { seat } else { Seat { thread: 0, ..seat } };
-        *self.by_seat.entry(seat).or_insert_with(|| {
+    fn destination(&mut self, slot: Slot) -> usize {
+        let slot = if slot.worker == self.slot.worker { slot } else { Slot { thread: 0, ..slot } };
+        *self.by_slot.entry(slot).or_insert_with(|| {
             let (messages, queues) = (vec![], vec![]);
             let (bytes, due, leaves_when_idle, is_in_use) = (0, NEVER, false, false);
             self.destinations.push(Destination { messages, queues, bytes, due, leaves_when_idle, is_in_use });
@@ -190,9 +190,9 @@ impl Flush {
     }
 
     /// Sends an urgent message that is about no channel.
-    pub fn send(&mut self, seat: Seat, message: Message) {
-        let destination = self.destination(seat);
-        self.destinations[destination].messages.push((seat, message));
+    pub fn send(&mut self, slot: Slot, message: Message) {
+        let destination = self.destination(slot);
+        self.destinations[destination].messages.push((slot, message));
         self.set_due(destination, 0);
     }
 
@@ -203,7 +203,7 @@ impl Flush {
         if sender.last_message.replace(destination.messages.len()).is_none() {
             destination.queues.push(queue);
         }
-        destination.messages.push((far.seat, Message::Channel(far.index, message)));
+        destination.messages.push((far.slot, Message::Channel(far.index, message)));
     }
 
     /// A channel's last message if that is still held, so that the next can be merged into it.
@@ -272,7 +272,7 @@ impl Flush {
     }
 
     /// Lets go of every destination's messages that cannot wait for the next call, which is expected by `until`.
-    pub fn release(&mut self, now: Time, until: Time, is_idle: bool, out: &mut Vec<(Seat, Message)>) {
+    pub fn release(&mut self, now: Time, until: Time, is_idle: bool, out: &mut Vec<(Slot, Message)>) {
         if self.next_due <= until || (is_idle && self.any_leaves_when_idle) {
             self.next_due = NEVER;
             self.any_leaves_when_idle &= !is_idle;
@@ -316,12 +316,12 @@ mod tests {
     }
 
     fn place(worker: usize) -> Place {
-        Place { seat: Seat { worker: worker as u32 + 1, thread: 0 }, index: 0 }
+        Place { slot: Slot { worker: worker as u32 + 1, thread: 0 }, index: 0 }
     }
 
     impl Rig {
         fn new(workers: usize) -> Self {
-            let flush = Flush::new(Seat::default(), (0..workers).map(|worker| Some((place(worker), (0, 1)))));
+            let flush = Flush::new(Slot::default(), (0..workers).map(|worker| Some((place(worker), (0, 1)))));
             Self { flush, now: SECOND, writes: 0 }
         }
 
@@ -379,7 +379,7 @@ mod tests {
     #[test]
     fn a_light_channel_beside_a_corner_turn_does_not_wait() {
         let ends = (0..257).map(|worker| Some((place(worker), (0, worker as StageId / 256))));
-        let mut rig = Rig { flush: Flush::new(Seat::default(), ends), now: SECOND, writes: 0 };
+        let mut rig = Rig { flush: Flush::new(Slot::default(), ends), now: SECOND, writes: 0 };
         for _ in 0..100 {
             rig.send_to_all(8);
             assert!(rig.flush.destinations[256].messages.is_empty());
@@ -425,9 +425,9 @@ mod tests {
             flush.hold(queue.into(), place(queue), ChannelMessage::Window(1));
             flush.schedule(SECOND, queue.into(), Urgency::Soon);
         }
-        flush.send(place(1).seat, Message::Channel(0, ChannelMessage::Close));
+        flush.send(place(1).slot, Message::Channel(0, ChannelMessage::Close));
         flush.release(SECOND, SECOND, false, &mut out);
-        assert!(out.iter().all(|(seat, _)| *seat == place(1).seat));
+        assert!(out.iter().all(|(slot, _)| *slot == place(1).slot));
         let messages: Vec<_> = out.into_iter().map(|(_, message)| message).collect();
         assert!(matches!(
             messages[..],

@@ -43,7 +43,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kahn_network::ProcessId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_process::Registry;
 use kahn_process::engine::{Ending, Queue};
 use kahn_protocol::budget::Account;
@@ -98,7 +98,7 @@ enum Phase {
 
 /// One thread's part of a run.
 pub struct Shard {
-    seat: Seat,
+    slot: Slot,
     phase: Phase,
     now: Time,
     is_auditing: bool,
@@ -129,7 +129,7 @@ impl Shard {
         let channels = Channels::new(&plan, registry);
         let budget = account.budget().clone();
         let mut shard = Shard {
-            seat: plan.seat,
+            slot: plan.slot,
             phase: Phase::Restoring(Box::default()),
             now: 0,
             is_auditing: plan.audit,
@@ -142,7 +142,7 @@ impl Shard {
             snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
             outbox: Outbox::new(Flush::new(
-                plan.seat,
+                plan.slot,
                 channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
             )),
             channels,
@@ -191,7 +191,7 @@ impl Shard {
                 }
                 self.capacity.reclaim(now, &mut self.channels, squeeze, &[]);
             }
-            (Order::Fed(queue, batch, is_last), _) => {
+            (Order::Tokens(queue, batch, is_last), _) => {
                 self.channels.take_fed((queue as usize).into(), &batch, is_last);
                 self.note_tokens((queue as usize).into());
             }
@@ -202,16 +202,18 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
-            Directive::Checkpoint { wave, committed, workers } => self
-                .with_snapshots(Home::Durable, |snapshots, cx| snapshots.begin(cx, wave, committed, workers)),
+            Directive::Checkpoint { number, committed, workers } => self
+                .with_snapshots(Home::Durable, |snapshots, cx| {
+                    snapshots.begin(cx, number, committed, workers)
+                }),
             Directive::Urge(number) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.urge(cx, number))
             }
             Directive::Abandon(number) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.abandon(cx.now, number))
             }
-            Directive::Light { wave, .. } => {
-                self.with_snapshots(Home::Light, |snapshots, cx| snapshots.begin_light(cx, wave))
+            Directive::Light { number, .. } => {
+                self.with_snapshots(Home::Light, |snapshots, cx| snapshots.begin_light(cx, number))
             }
             Directive::AbandonLight(number) => {
                 self.with_snapshots(Home::Light, |snapshots, cx| snapshots.abandon(cx.now, number))
@@ -273,8 +275,8 @@ impl Shard {
     }
 
     /// Where it runs.
-    pub fn seat(&self) -> Seat {
-        self.seat
+    pub fn slot(&self) -> Slot {
+        self.slot
     }
 
     /// What it has to say.

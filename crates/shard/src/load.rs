@@ -28,5 +28,5 @@ pub(crate) fn measure(shard: &Shard) -> Load {
     };
     let is_late = shard.processes.iter().filter_map(is_late).max();
     let busy = elapsed.saturating_sub(shard.agenda.idle_time(now));
-    Load { seat: shard.seat, elapsed, busy, is_late, processes, written }
+    Load { slot: shard.slot, elapsed, busy, is_late, processes, written }
 }

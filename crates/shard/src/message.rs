@@ -75,7 +75,7 @@ pub enum ChannelMessage {
     /// To the writer: no more will be read.
     Close,
     /// Part of the checkpoint with this number. It needs no credit.
-    Wave(Home, u64, WaveMessage),
+    Checkpoint(Home, u64, CheckpointMessage),
     /// To the reader: the next tokens, packed.
     Packed(Box<Packed>),
     /// To the reader: this much weight may be in flight from now on.
@@ -86,12 +86,12 @@ pub enum ChannelMessage {
 
 /// How the two ends of a channel agree on what a checkpoint saves.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum WaveMessage {
-    /// To the reader: the writer was cut at this position.
+pub enum CheckpointMessage {
+    /// To the reader: the writer took its snapshot at this position.
     Marker(u64),
-    /// To the writer: the reader has cut and cannot go on without the marker.
+    /// To the writer: the reader has taken its snapshot and cannot go on without the marker.
     Hurry,
-    /// To the writer: the reader has cut, so save what has not been sent.
+    /// To the writer: the reader has taken its snapshot, so save what has not been sent.
     SaveRest,
     /// To the reader: the writer saves the tokens from this index on.
     Handoff(u64),
@@ -114,7 +114,7 @@ pub enum Order {
         squeeze: bool,
     },
     /// Tokens from the journal for the end with this index, and whether they are the last.
-    Fed(u32, Batch, bool),
+    Tokens(u32, Batch, bool),
 }
 
 /// What a shard tells its worker.
@@ -129,7 +129,7 @@ pub enum Report {
         /// Where the checkpoint is kept.
         home: Home,
         /// The checkpoint.
-        wave: u64,
+        number: u64,
         /// Whose piece it is.
         process: ProcessId,
         /// Which tokens it holds.
@@ -142,7 +142,7 @@ pub enum Report {
     /// This checkpoint keeps the last one's pieces of a channel, from a token index on.
     Keep {
         /// The checkpoint.
-        wave: u64,
+        number: u64,
         /// The process that saved them.
         process: ProcessId,
         /// The channel.
@@ -151,16 +151,16 @@ pub enum Report {
         first: u64,
     },
     /// It has reported all its pieces of this checkpoint.
-    WaveDone {
+    CheckpointDone {
         /// Where the checkpoint is kept.
         home: Home,
         /// The checkpoint.
-        wave: u64,
-        /// The byte offset at which each of its live sources was cut.
+        number: u64,
+        /// The byte offset at which each of its live sources was at its snapshot.
         fed: Vec<(ProcessId, u64)>,
     },
     /// A live source has room for more of its journal.
-    Hungry(Hunger),
+    ReadJournal(JournalRead),
     /// The other shards should give memory back.
     ShortOfMemory {
         /// As in [`Order::Reclaim`].
@@ -191,7 +191,7 @@ pub struct Output {
 
 /// A live source's request for tokens.
 #[derive(Clone, Debug)]
-pub struct Hunger {
+pub struct JournalRead {
     /// The index of the end that they go to.
     pub end: u32,
     /// The source.

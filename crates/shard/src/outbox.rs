@@ -1,7 +1,7 @@
 //! What a shard has to say.
 
 use kahn_network::ProcessId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::directive::Notice;
 use kahn_protocol::time::Time;
 
@@ -11,7 +11,7 @@ use crate::message::{Message, Report};
 /// What a shard has to say, for its driver to deliver in order.
 pub struct Outbox {
     /// To other shards. Those for one worker are together, and should go in one write.
-    pub messages: Vec<(Seat, Message)>,
+    pub messages: Vec<(Slot, Message)>,
     /// To its worker.
     pub reports: Vec<Report>,
     /// Every message passes through here first.

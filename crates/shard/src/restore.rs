@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kahn_network::ChannelId;
 use kahn_process::engine::{Batch, Ending};
 use kahn_protocol::budget::Staged;
-use kahn_protocol::checkpoint::{Cut, Piece};
+use kahn_protocol::checkpoint::{Piece, Snapshot};
 
 use crate::capacity::Capacity;
 use crate::channels::Channels;
@@ -16,7 +16,7 @@ use crate::processes::Process;
 #[derive(Default)]
 pub(crate) struct Restore {
     /// Restoring a state runs a kind's code, so these wait for the shard's own thread.
-    snapshots: VecDeque<(ProcessIndex, Cut, Staged)>,
+    snapshots: VecDeque<(ProcessIndex, Snapshot, Staged)>,
     tokens: BTreeMap<ChannelId, BTreeMap<u64, Batch>>,
     written: BTreeMap<QueueIndex, u64>,
     grown_shares: BTreeMap<QueueIndex, u64>,
@@ -37,11 +37,11 @@ impl Restore {
                     *known = batch;
                 }
             }
-            Piece::Cut(cut) => self.snapshots.push_back((process, cut, staged)),
+            Piece::Snapshot(snapshot) => self.snapshots.push_back((process, snapshot, staged)),
         }
     }
 
-    pub fn pop_snapshot(&mut self) -> Option<(ProcessIndex, Cut, Staged)> {
+    pub fn pop_snapshot(&mut self) -> Option<(ProcessIndex, Snapshot, Staged)> {
         self.snapshots.pop_front()
     }
 
@@ -50,23 +50,23 @@ impl Restore {
         &mut self,
         index: ProcessIndex,
         process: &Process,
-        cut: &Cut,
+        snapshot: &Snapshot,
         channels: &mut Channels,
     ) {
-        for (queue, saved) in process.inputs().zip(&cut.inputs) {
+        for (queue, saved) in process.inputs().zip(&snapshot.inputs) {
             channels.queue_mut(queue).drop_below(saved.position);
             channels.queue_mut(queue).resume_at(saved.position);
             channels.restore_reader_checksum(queue, saved.checksum.unwrap_or(0));
             *self.grown_shares.entry(queue).or_default() += saved.grown_share;
         }
-        for (queue, saved) in process.outputs().zip(&cut.outputs) {
+        for (queue, saved) in process.outputs().zip(&snapshot.outputs) {
             self.written.insert(queue, saved.position);
             *self.grown_shares.entry(queue).or_default() += saved.grown_share;
             channels.restore_writer_checksum(queue, saved.position, saved.checksum);
-            channels.resume_output(queue, cut.written);
+            channels.resume_output(queue, snapshot.written);
         }
         self.resumed.insert(index);
-        self.over.extend(cut.ending.map(|ending| (index, ending)));
+        self.over.extend(snapshot.ending.map(|ending| (index, ending)));
     }
 
     /// Puts the saved tokens in their queues, and gives each queue its memory. Returns the processes that

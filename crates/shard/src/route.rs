@@ -38,7 +38,7 @@ impl Shard {
                 let useless = self.close(queue);
                 self.end_processes(useless.into_iter().collect());
             }
-            ChannelMessage::Wave(home, number, message) => {
+            ChannelMessage::Checkpoint(home, number, message) => {
                 self.with_snapshots(home, |snapshots, cx| snapshots.receive(cx, queue, number, message))
             }
         }

@@ -111,12 +111,12 @@ impl Shard {
 
     fn restore_states(&mut self, entering: impl Fn(ProcessId)) {
         let Phase::Restoring(restore) = &mut self.phase else { return };
-        while let Some((process, cut, _staged)) = restore.pop_snapshot() {
-            restore.place_ports(process, &self.processes[process], &cut, &mut self.channels);
-            self.older.seed(self.now, process, &cut);
+        while let Some((process, snapshot, _staged)) = restore.pop_snapshot() {
+            restore.place_ports(process, &self.processes[process], &snapshot, &mut self.channels);
+            self.older.seed(self.now, process, &snapshot);
             entering(self.processes[process].id);
-            if cut.ending.is_none()
-                && let Err(error) = self.processes.restore(process, &cut.state)
+            if snapshot.ending.is_none()
+                && let Err(error) = self.processes.restore(process, &snapshot.state)
             {
                 return self.fail(process, &error.context("its saved state cannot be restored"));
             }

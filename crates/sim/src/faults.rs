@@ -16,7 +16,7 @@ pub enum Occasion {
     Probe,
     Growth,
     Output,
-    /// A process is cut, or tokens are saved.
+    /// A process takes its snapshot, or tokens are saved.
     Piece,
     /// A checkpoint is in the log.
     Commit,

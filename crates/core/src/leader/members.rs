@@ -65,7 +65,7 @@ pub(super) struct Members {
     standby: Option<Link>,
     reviewed_at: Time,
     heartbeat_at: Time,
-    /// When the first and the last of the latest wave of workers joined.
+    /// When the first and the last of the latest group of workers joined.
     arrivals: (Time, Time),
     /// When a run last let go of its memory.
     pub released_at: Time,

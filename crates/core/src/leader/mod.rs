@@ -175,8 +175,8 @@ impl Leader {
         let committed = self.log.take_answer(io, ticket, result);
         self.take_up_jobs(io, None);
         self.stop_ended_runs(io);
-        for (run, sequel) in committed {
-            self.with_run(io, run, |job, scope| job.take_commit(scope, sequel));
+        for (run, commit) in committed {
+            self.with_run(io, run, |job, scope| job.take_commit(scope, commit));
         }
         if let Some((length, cause)) = self.log.take_outage() {
             self.with_jobs(

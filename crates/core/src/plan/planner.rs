@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
-use kahn_network::placement::{self, DoesNotFit, Host, Seat};
+use kahn_network::placement::{self, DoesNotFit, Host, Slot};
 use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::budget::memory_for;
@@ -67,24 +67,24 @@ impl Planner<'_> {
         graph.channels.iter().map(number).collect()
     }
 
-    /// Takes the wished seats if they fit. What a channel costs depends on where its ends are, so placement
+    /// Takes the wished slots if they fit. What a channel costs depends on where its ends are, so placement
     /// first assumes the worst. If that doesn't fit it assumes the best, and the result is checked.
-    pub fn plan(&self, wish: Option<&[Seat]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+    pub fn plan(&self, wish: Option<&[Slot]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let restored = self.restored_weights();
         let assuming = |remote| {
-            self.lay_out(&self.seats(reservations(self.graph, remote), &restored)?, &restored, false)
+            self.lay_out(&self.slots(reservations(self.graph, remote), &restored)?, &restored, false)
         };
         let overdrawn = || {
-            let seats = self.may_overdraw.then(|| self.seats(lasting_memory(self.graph), &restored))?;
-            self.lay_out(&seats.ok()?, &restored, true).ok()
+            let slots = self.may_overdraw.then(|| self.slots(lasting_memory(self.graph), &restored))?;
+            self.lay_out(&slots.ok()?, &restored, true).ok()
         };
-        match wish.map(|seats| self.lay_out(seats, &restored, false)) {
+        match wish.map(|slots| self.lay_out(slots, &restored, false)) {
             Some(Ok(planned)) => Ok(planned),
             _ => assuming(true).or_else(|_| assuming(false)).or_else(|unfit| overdrawn().ok_or(unfit)),
         }
     }
 
-    fn seats(&self, mut memory: Vec<u64>, restored: &Weights) -> Result<Vec<Seat>, Unfit> {
+    fn slots(&self, mut memory: Vec<u64>, restored: &Weights) -> Result<Vec<Slot>, Unfit> {
         for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
@@ -111,11 +111,11 @@ impl Planner<'_> {
 
     fn lay_out(
         &self,
-        seats: &[Seat],
+        slots: &[Slot],
         restored: &Weights,
         may_overdraw: bool,
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        let (mut shards, places) = self.shards(seats, restored);
+        let (mut shards, places) = self.shards(slots, restored);
         let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
         for (plan, host) in plans.iter_mut().zip(self.hosts) {
             let own: Vec<_> = on_worker(&mut shards, plan.index).collect();
@@ -137,7 +137,7 @@ impl Planner<'_> {
         }
         agree_on_windows(&mut shards);
         for shard in shards.into_values() {
-            plans[shard.seat.worker as usize].shards.push(shard);
+            plans[shard.slot.worker as usize].shards.push(shard);
         }
         let lasting = |shard: &ShardPlan| shard.reserved - shard.restored;
         let reserved = plans.iter().map(|plan| plan.overhead + plan.shards.iter().map(lasting).sum::<u64>());
@@ -166,10 +166,10 @@ impl Planner<'_> {
         weights
     }
 
-    fn shards(&self, seats: &[Seat], restored: &Weights) -> (BTreeMap<Seat, ShardPlan>, Vec<Place>) {
+    fn shards(&self, slots: &[Slot], restored: &Weights) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
-        let empty = |seat| ShardPlan {
-            seat,
+        let empty = |slot| ShardPlan {
+            slot,
             processes: vec![],
             ends: vec![],
             reserved: 0,
@@ -178,13 +178,13 @@ impl Planner<'_> {
             detect,
             audit,
         };
-        let mut shards: BTreeMap<Seat, ShardPlan> =
-            BTreeSet::from_iter(seats).into_iter().map(|&seat| (seat, empty(seat))).collect();
-        let channel_ends = self.add_channels(&mut shards, seats, restored);
-        let mut passing = BTreeMap::<Seat, u64>::new();
-        let mut places = Vec::with_capacity(seats.len());
-        for ((id, process), &seat) in (0..).zip(&self.graph.processes).zip(seats) {
-            let shard = shards.get_mut(&seat).expect("every seat has a shard");
+        let mut shards: BTreeMap<Slot, ShardPlan> =
+            BTreeSet::from_iter(slots).into_iter().map(|&slot| (slot, empty(slot))).collect();
+        let channel_ends = self.add_channels(&mut shards, slots, restored);
+        let mut passing = BTreeMap::<Slot, u64>::new();
+        let mut places = Vec::with_capacity(slots.len());
+        for ((id, process), &slot) in (0..).zip(&self.graph.processes).zip(slots) {
+            let shard = shards.get_mut(&slot).expect("every slot has a shard");
             let mut inputs: Vec<u32> =
                 process.inputs.iter().map(|&input| channel_ends[input as usize].1).collect();
             let mut outputs: Vec<u32> =
@@ -195,10 +195,10 @@ impl Planner<'_> {
                 shard.reserved += end.footprint.grant(end.share);
                 shard.ends.push(end);
             }
-            let most = passing.entry(seat).or_default();
+            let most = passing.entry(slot).or_default();
             *most = passing_bytes(process, &inputs, &outputs, &shard.ends).max(*most);
             shard.reserved += process_bytes(process);
-            places.push(Place { seat, index: shard.processes.len() as u32 });
+            places.push(Place { slot, index: shard.processes.len() as u32 });
             shard.processes.push(ProcessPlan {
                 id,
                 kind: process.kind.clone(),
@@ -210,37 +210,37 @@ impl Planner<'_> {
                 outputs,
             });
         }
-        shards.values_mut().for_each(|shard| shard.reserved += passing[&shard.seat]);
+        shards.values_mut().for_each(|shard| shard.reserved += passing[&shard.slot]);
         (shards, places)
     }
 
     /// Returns the index of each channel's end at its writer and at its reader.
     fn add_channels(
         &self,
-        shards: &mut BTreeMap<Seat, ShardPlan>,
-        seats: &[Seat],
+        shards: &mut BTreeMap<Slot, ShardPlan>,
+        slots: &[Slot],
         restored: &Weights,
     ) -> Vec<(u32, u32)> {
         let mut alike = BTreeMap::<(u32, u32), u32>::new();
         for (channel, &class) in self.graph.channels.iter().zip(self.classes) {
-            let [writer, reader] = [channel.writer, channel.reader].map(|id| seats[id as usize].worker);
+            let [writer, reader] = [channel.writer, channel.reader].map(|id| slots[id as usize].worker);
             *alike.entry((writer, class)).or_default() += 1;
             *alike.entry((reader, class)).or_default() += u32::from(reader != writer);
         }
         let add = |(id, channel): (ChannelId, &GraphChannel)| {
             let next = |process: ProcessId| {
-                let seat = seats[process as usize];
-                Place { seat, index: shards[&seat].ends.len() as u32 }
+                let slot = slots[process as usize];
+                Place { slot, index: shards[&slot].ends.len() as u32 }
             };
             let (writer, reader) = (next(channel.writer), next(channel.reader));
             let class = self.classes[id as usize];
-            let mut add_end = |seat: Seat, beyond, writes: bool, reads: bool| {
+            let mut add_end = |slot: Slot, beyond, writes: bool, reads: bool| {
                 let footprint = footprint(channel, writes, reads);
                 let owners =
                     BTreeSet::from_iter([writes.then_some(channel.writer), reads.then_some(channel.reader)]);
                 let weight = owners.into_iter().filter_map(|owner| restored.get(&(id, owner?))).sum();
                 let in_flight = if reads { 0 } else { footprint.memory(channel.sizes.heaviest()) };
-                let shard = shards.get_mut(&seat).expect("every seat has a shard");
+                let shard = shards.get_mut(&slot).expect("every slot has a shard");
                 shard.restored += footprint.grant_to_hold(weight);
                 shard.reserved += footprint.least() + footprint.grant_to_hold(weight) + in_flight + END_BYTES;
                 shard.ends.push(EndPlan {
@@ -253,15 +253,15 @@ impl Planner<'_> {
                     feedback: channel.feedback,
                     on_cycle: channel.on_cycle,
                     class,
-                    alike: alike.get(&(seat.worker, class)).copied().unwrap_or(1),
+                    alike: alike.get(&(slot.worker, class)).copied().unwrap_or(1),
                     stages: (self.stages[channel.writer as usize], self.stages[channel.reader as usize]),
                 });
             };
-            if writer.seat == reader.seat {
-                add_end(writer.seat, Beyond::Nothing, true, true);
+            if writer.slot == reader.slot {
+                add_end(writer.slot, Beyond::Nothing, true, true);
             } else {
-                add_end(writer.seat, Beyond::Reader(reader), true, false);
-                add_end(reader.seat, Beyond::Writer { end: writer, window: 0 }, false, true);
+                add_end(writer.slot, Beyond::Reader(reader), true, false);
+                add_end(reader.slot, Beyond::Writer { end: writer, window: 0 }, false, true);
             }
             (writer.index, reader.index)
         };
@@ -300,11 +300,11 @@ impl Planner<'_> {
         })
     }
 
-    fn worker_plans(&self, places: &[Place], shards: &BTreeMap<Seat, ShardPlan>) -> Vec<WorkerPlan> {
+    fn worker_plans(&self, places: &[Place], shards: &BTreeMap<Slot, ShardPlan>) -> Vec<WorkerPlan> {
         let mut peers = vec![BTreeSet::new(); self.workers.len()];
         for shard in shards.values() {
-            peers[shard.seat.worker as usize].extend(shard.ends.iter().filter_map(|end| match end.beyond {
-                Beyond::Reader(far) | Beyond::Writer { end: far, .. } => Some(far.seat.worker),
+            peers[shard.slot.worker as usize].extend(shard.ends.iter().filter_map(|end| match end.beyond {
+                Beyond::Reader(far) | Beyond::Writer { end: far, .. } => Some(far.slot.worker),
                 _ => None,
             }));
         }
@@ -322,13 +322,13 @@ impl Planner<'_> {
         };
         let mut plans: Vec<WorkerPlan> = (0..).zip(&peers).map(plan).collect();
         for piece in self.pieces {
-            let Place { seat, index } = places[piece.process as usize];
-            plans[seat.worker as usize].restore.push((seat.thread, index, piece.clone()));
+            let Place { slot, index } = places[piece.process as usize];
+            plans[slot.worker as usize].restore.push((slot.thread, index, piece.clone()));
         }
         plans
     }
 }
 
-fn on_worker(shards: &mut BTreeMap<Seat, ShardPlan>, worker: u32) -> impl Iterator<Item = &mut ShardPlan> {
-    shards.range_mut(Seat { worker, thread: 0 }..=Seat { worker, thread: u32::MAX }).map(|(_, shard)| shard)
+fn on_worker(shards: &mut BTreeMap<Slot, ShardPlan>, worker: u32) -> impl Iterator<Item = &mut ShardPlan> {
+    shards.range_mut(Slot { worker, thread: 0 }..=Slot { worker, thread: u32::MAX }).map(|(_, shard)| shard)
 }

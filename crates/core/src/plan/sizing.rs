@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kahn_network::GraphChannel;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::budget::discretionary;
 use kahn_protocol::plan::{Beyond, EndPlan, ShardPlan, largest_where};
 
@@ -23,7 +23,7 @@ const PORT_TOKENS: u64 = 2048;
 const WRITER_BYTES: u64 = 32 << 20;
 
 /// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
-pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
+pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
     let mut windows = vec![];
     for shard in shards.values_mut() {
         for end in &mut shard.ends {
@@ -38,7 +38,7 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Seat, ShardPlan>) {
     }
     for (reader, agreed) in windows {
         let end =
-            &mut shards.get_mut(&reader.seat).expect("every seat has a shard").ends[reader.index as usize];
+            &mut shards.get_mut(&reader.slot).expect("every slot has a shard").ends[reader.index as usize];
         if let Beyond::Writer { window, .. } = &mut end.beyond {
             *window = agreed;
         }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use kahn_network::placement::{Host, Seat};
+use kahn_network::placement::{Host, Slot};
 use kahn_network::{Format, Graph, Network};
 use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
 use kahn_protocol::directive::Directive;
@@ -31,8 +31,8 @@ fn parse(network: &str) -> Graph {
     Network::parse(network, Format::Toml, &kahn_kinds::registry()).unwrap().1
 }
 
-/// The plans for one worker's threads, with processes dealt to the seats in turn.
-fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
+/// The plans for one worker's threads, with processes dealt to the slots in turn.
+fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
     let submission = Submission {
         folder: String::new(),
         network: Extent::whole(String::new(), b""),
@@ -59,7 +59,7 @@ fn plan(graph: Graph, seats: &[Seat]) -> Vec<ShardPlan> {
         may_overdraw: false,
     };
     planner
-        .plan(Some(&seats.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))
+        .plan(Some(&slots.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))
         .unwrap()
         .1
         .remove(0)
@@ -122,7 +122,7 @@ fn a_wide_writer_does_not_keep_waiting_for_input_that_depends_on_it() {
             idle = { kind = "sink" }
             [ranges]"#;
         run(build(
-            plan(parse(&format!("{network}\ni = {}", outputs - 1)), &[Seat { worker: 0, thread: 0 }])
+            plan(parse(&format!("{network}\ni = {}", outputs - 1)), &[Slot { worker: 0, thread: 0 }])
                 .remove(0),
         ))
         .len()
@@ -141,8 +141,8 @@ fn a_window_comes_out_of_the_discretionary_part() {
         [processes]
         numbers = { kind = "count", size = 16384 }
         out = { kind = "sink" }"#;
-    let seats = [0, 1].map(|thread| Seat { worker: 0, thread });
-    let (writers, readers): (Vec<_>, Vec<_>) = plan(parse(network), &seats)
+    let slots = [0, 1].map(|thread| Slot { worker: 0, thread });
+    let (writers, readers): (Vec<_>, Vec<_>) = plan(parse(network), &slots)
         .into_iter()
         .partition(|plan| matches!(plan.ends[0].beyond, Beyond::Reader(_)));
     let Beyond::Writer { window, .. } = readers[0].ends[0].beyond else {
@@ -162,11 +162,11 @@ fn busy_queues_within_a_thread_leave_room_for_the_window_between_two() {
     network.extend((1..STAGES).map(|n| format!("p{n} = {{ kind = 'add' }}\n")));
     network += &format!("p{STAGES} = {{ kind = 'sink' }}\n");
     network.extend((0..STAGES).map(|n| format!("[[channels]]\nfrom = 'p{n}'\nto = 'p{}'\n", n + 1)));
-    let mut seats = [Seat::default(); STAGES + 1];
-    seats[0].thread = 1;
+    let mut slots = [Slot::default(); STAGES + 1];
+    slots[0].thread = 1;
     let mut graph = parse(&network);
     graph.channels.iter_mut().for_each(|channel| channel.traffic = 1.6e9);
-    let windows = plan(graph, &seats)
+    let windows = plan(graph, &slots)
         .into_iter()
         .flat_map(|shard| shard.ends)
         .filter_map(|end| if let Beyond::Writer { window, .. } = end.beyond { Some(window) } else { None });

@@ -23,7 +23,7 @@ use kahn_protocol::limits::{ORPHAN_TIMEOUT, STORE_OVERDUE};
 use kahn_protocol::plan::{ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
-use kahn_shard::{Hunger, Order, Output, Report, ShardSeed};
+use kahn_shard::{JournalRead, Order, Output, Report, ShardSeed};
 
 use self::access::Access;
 use self::light::{Parts, Restoring, Taking};
@@ -43,12 +43,12 @@ const LIGHT_GRACE: Time = SECOND;
 enum Purpose {
     Fetch(Fetch),
     Upload(Sent),
-    Journal(u32, Hunger),
+    Journal(u32, JournalRead),
 }
 
 impl Purpose {
     fn source(&self) -> Option<ProcessId> {
-        if let Self::Journal(_, hunger) = self { Some(hunger.process) } else { None }
+        if let Self::Journal(_, read) = self { Some(read.process) } else { None }
     }
 }
 
@@ -205,16 +205,20 @@ impl Worker {
                 }
             }
             Report::Output(output) => run.add_output(&self.parts, output),
-            Report::Piece { home: Home::Light, wave, process, tokens, piece, staged } => {
-                run.light.add_piece(wave, (process, thread), tokens, &piece, staged)
+            Report::Piece { home: Home::Light, number, process, tokens, piece, staged } => {
+                run.light.add_piece(number, (process, thread), tokens, &piece, staged)
             }
-            Report::Piece { home: Home::Durable, wave, process, tokens, piece, staged } => {
-                run.uploads.add_piece(wave, process, tokens, &piece, staged)
+            Report::Piece { home: Home::Durable, number, process, tokens, piece, staged } => {
+                run.uploads.add_piece(number, process, tokens, &piece, staged)
             }
-            Report::Keep { wave, process, channel, first } => run.uploads.keep(wave, process, channel, first),
-            Report::WaveDone { home: Home::Light, wave, fed } => run.light.finish_shard(wave, fed),
-            Report::WaveDone { home: Home::Durable, wave, fed } => run.uploads.finish_shard(wave, fed),
-            Report::Hungry(hunger) => run.read_journal(io, id, thread, hunger, &mut self.requests),
+            Report::Keep { number, process, channel, first } => {
+                run.uploads.keep(number, process, channel, first)
+            }
+            Report::CheckpointDone { home: Home::Light, number, fed } => run.light.finish_shard(number, fed),
+            Report::CheckpointDone { home: Home::Durable, number, fed } => {
+                run.uploads.finish_shard(number, fed)
+            }
+            Report::ReadJournal(read) => run.read_journal(io, id, thread, read, &mut self.requests),
             Report::ShortOfMemory { squeeze } => {
                 self.drop_light(io);
                 self.reclaim(io, squeeze, Some((id, thread)));
@@ -272,11 +276,11 @@ impl Worker {
                     run.outbox.push(News::Unreadable(format!("{error:#}")));
                 }
             }
-            (Purpose::Journal(thread, hunger), Reply::Fed(batch, is_last), _) => {
-                io.act(Action::Order(id, thread, Order::Fed(hunger.end, batch, is_last)));
+            (Purpose::Journal(thread, read), Reply::Tokens(batch, is_last), _) => {
+                io.act(Action::Order(id, thread, Order::Tokens(read.end, batch, is_last)));
             }
-            (Purpose::Journal(thread, hunger), Reply::Quiet, _) => {
-                run.read_journal(io, id, thread, hunger, &mut self.requests)
+            (Purpose::Journal(thread, read), Reply::Quiet, _) => {
+                run.read_journal(io, id, thread, read, &mut self.requests)
             }
             _ => unreachable!("a reply fits its request"),
         }
@@ -342,7 +346,7 @@ impl Worker {
 impl Run {
     fn new(now: Time, plan: Box<WorkerPlan>, budget: &Budget) -> Self {
         let ids = |shard: &ShardPlan| {
-            (shard.seat.thread, shard.processes.iter().map(|process| process.id).collect())
+            (shard.slot.thread, shard.processes.iter().map(|process| process.id).collect())
         };
         let report = RunReport {
             run: plan.run,
@@ -382,13 +386,13 @@ impl Run {
                     self.add_output(parts, output);
                 }
             }
-            Directive::Light { wave, committed } => self.light.begin(io, parts, wave, committed),
-            Directive::AbandonLight(wave) => self.light.abandon(wave),
-            Directive::Checkpoint { wave, committed, .. } => {
-                self.outbox.note_checkpoint(wave);
-                self.uploads.begin_wave(wave, committed);
+            Directive::Light { number, committed } => self.light.begin(io, parts, number, committed),
+            Directive::AbandonLight(number) => self.light.abandon(number),
+            Directive::Checkpoint { number, committed, .. } => {
+                self.outbox.note_checkpoint(number);
+                self.uploads.begin_part(number, committed);
             }
-            Directive::Abandon(wave) => self.uploads.abandon_wave(wave),
+            Directive::Abandon(number) => self.uploads.abandon_part(number),
             Directive::Survey { .. } => {
                 self.usage.keys().for_each(|&thread| self.surveys.entry(thread).or_default().current += 1)
             }
@@ -447,18 +451,25 @@ impl Run {
             Phase::RestoringLight(Restoring::new(plan))
         };
         for plan in plan.shards.drain(..) {
-            self.usage.insert(plan.seat.thread, Usage::default());
+            self.usage.insert(plan.slot.thread, Usage::default());
             io.act(Action::StartShard(id, ShardSeed { account: account.split_off(plan.reserved), plan }));
         }
         self.overhead = Some(account);
         self.phase = phase;
     }
 
-    fn read_journal(&self, io: &mut Io, id: RunId, thread: u32, hunger: Hunger, requests: &mut RunRequests) {
-        let Hunger { offset, token_bytes: least, tokens, .. } = hunger;
-        let (folder, source) = (self.folder.clone(), hunger.source.clone());
+    fn read_journal(
+        &self,
+        io: &mut Io,
+        id: RunId,
+        thread: u32,
+        read: JournalRead,
+        requests: &mut RunRequests,
+    ) {
+        let JournalRead { offset, token_bytes: least, tokens, .. } = read;
+        let (folder, source) = (self.folder.clone(), read.source.clone());
         let request = Request::ReadJournal { folder, source, offset, least, most: tokens * least };
-        requests.ask(io, request, (id, Purpose::Journal(thread, hunger)));
+        requests.ask(io, request, (id, Purpose::Journal(thread, read)));
     }
 
     fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests) -> Option<News> {

@@ -19,7 +19,7 @@ enum Keep {
 fn keep(news: &News) -> Keep {
     match news {
         News::Output(Some(_), _) | News::Hung(_) => Keep::UntilCommitted,
-        News::Part(part) => Keep::ForCheckpoint(part.wave),
+        News::Part(part) => Keep::ForCheckpoint(part.number),
         News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
         News::Notice(Notice::Consumed(_)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),

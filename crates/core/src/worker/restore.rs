@@ -86,12 +86,12 @@ impl Restore {
             Reply::Bytes(bytes) if bytes.len() as u64 == fetch.range.end - fetch.range.start => bytes,
             _ => bail!("the object {} is missing or cut short", fetch.pieces[0].2.extent.object),
         };
-        for (thread, slot, PieceEntry { extent, .. }) in fetch.pieces {
+        for (thread, index, PieceEntry { extent, .. }) in fetch.pieces {
             let within = |offset: u64| (offset - fetch.range.start) as usize;
             let bytes = bytes.slice(within(extent.range.start)..within(extent.range.end));
             extent.verify(&bytes)?;
             let order =
-                Order::Restore(slot, Piece::decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
+                Order::Restore(index, Piece::decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
             io.act(Action::Order(run, thread, order));
         }
         self.in_flight -= 1;

@@ -1,7 +1,7 @@
 //! Putting a run's output and checkpoint pieces in the store.
 //!
 //! Several objects may be on their way, but the leader hears of them in order. So it never sees a gap in a
-//! sink's output, and a part of a checkpoint comes after the output that its sinks wrote before their cuts.
+//! sink's output, and a part of a checkpoint comes after the output that its sinks wrote before their snapshots.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -42,7 +42,7 @@ struct Upload {
 
 /// This worker's part of the checkpoint under way.
 #[derive(Default)]
-struct Wave {
+struct OpenPart {
     number: u64,
     unfinished_shards: usize,
     entries: Vec<PieceEntry>,
@@ -65,7 +65,7 @@ pub(super) struct Uploads {
     output: BTreeMap<ProcessId, (Segment, Pack)>,
     output_charged: u64,
     ended: Vec<(ProcessId, SinkPosition, Ending)>,
-    wave: Option<Wave>,
+    open: Option<OpenPart>,
     /// The saved tokens of the last part that was finished, and of the last that was committed.
     finished: (u64, Vec<PieceEntry>),
     /// In order of queue.
@@ -86,7 +86,7 @@ impl Uploads {
             output: BTreeMap::new(),
             output_charged: 0,
             ended: vec![],
-            wave: None,
+            open: None,
             finished: (0, vec![]),
             committed: vec![],
             in_order: VecDeque::new(),
@@ -114,53 +114,53 @@ impl Uploads {
         pack.charge(staged);
     }
 
-    pub fn begin_wave(&mut self, number: u64, committed: u64) {
+    pub fn begin_part(&mut self, number: u64, committed: u64) {
         self.output_folder = output_folder(&self.folder, self.run, committed);
         if self.finished.0 == committed {
             self.committed = std::mem::take(&mut self.finished).1;
             self.committed.sort_by_key(queue_of);
         }
-        self.wave = Some(Wave { number, unfinished_shards: self.shards, ..Wave::default() });
+        self.open = Some(OpenPart { number, unfinished_shards: self.shards, ..OpenPart::default() });
     }
 
-    pub fn abandon_wave(&mut self, number: u64) {
-        self.wave.take_if(|wave| wave.number == number);
+    pub fn abandon_part(&mut self, number: u64) {
+        self.open.take_if(|open| open.number == number);
     }
 
-    fn wave(&mut self, number: u64) -> Option<&mut Wave> {
-        self.wave.as_mut().filter(|wave| wave.number == number)
+    fn open_part(&mut self, number: u64) -> Option<&mut OpenPart> {
+        self.open.as_mut().filter(|open| open.number == number)
     }
 
     pub fn add_piece(
         &mut self,
-        wave: u64,
+        number: u64,
         process: ProcessId,
         tokens: Option<TokenSpan>,
         piece: &Piece,
         staged: Staged,
     ) {
-        if let Some(wave) = self.wave(wave) {
-            let extent = wave.write(piece.encode());
-            wave.pack.charge(staged);
-            wave.entries.push(PieceEntry { process, tokens, extent });
+        if let Some(open) = self.open_part(number) {
+            let extent = open.write(piece.encode());
+            open.pack.charge(staged);
+            open.entries.push(PieceEntry { process, tokens, extent });
         }
     }
 
-    pub fn keep(&mut self, wave: u64, process: ProcessId, channel: ChannelId, first: u64) {
-        if let Some(wave) = self.wave.as_mut().filter(|current| current.number == wave) {
+    pub fn keep(&mut self, number: u64, process: ProcessId, channel: ChannelId, first: u64) {
+        if let Some(open) = self.open.as_mut().filter(|current| current.number == number) {
             let start = self.committed.partition_point(|entry| queue_of(entry) < (process, channel));
             let entries =
                 self.committed[start..].iter().take_while(|entry| queue_of(entry) == (process, channel));
             let is_needed =
                 |entry: &&PieceEntry| entry.tokens.as_ref().is_some_and(|tokens| tokens.indexes.end > first);
-            wave.entries.extend(entries.filter(is_needed).cloned());
+            open.entries.extend(entries.filter(is_needed).cloned());
         }
     }
 
-    pub fn finish_shard(&mut self, wave: u64, fed: Vec<(ProcessId, u64)>) {
-        if let Some(wave) = self.wave(wave) {
-            wave.unfinished_shards -= 1;
-            wave.fed.extend(fed);
+    pub fn finish_shard(&mut self, number: u64, fed: Vec<(ProcessId, u64)>) {
+        if let Some(open) = self.open_part(number) {
+            open.unfinished_shards -= 1;
+            open.fed.extend(fed);
         }
     }
 
@@ -192,7 +192,7 @@ impl Uploads {
         durable.filter_map(|upload| upload.news).inspect(|news| {
             if let News::Part(part) = news {
                 let tokens = part.pieces.iter().filter(|entry| entry.tokens.is_some());
-                self.finished = (part.wave, tokens.cloned().collect());
+                self.finished = (part.number, tokens.cloned().collect());
             }
         })
     }
@@ -212,8 +212,8 @@ impl Uploads {
         let in_flight = self.in_order.iter().filter(|upload| !upload.is_durable).count();
         let is_full =
             |charged: u64| charged >= self.object_bytes || (is_pressed && charged > 0 && in_flight == 0);
-        let is_wave_done = self.wave.as_ref().is_some_and(|wave| wave.unfinished_shards == 0);
-        let is_wave_due = is_wave_done || self.wave.as_ref().is_some_and(|wave| is_full(wave.pack.charged));
+        let is_part_done = self.open.as_ref().is_some_and(|open| open.unfinished_shards == 0);
+        let is_part_due = is_part_done || self.open.as_ref().is_some_and(|open| is_full(open.pack.charged));
         let has_output = !self.output.is_empty() || !self.ended.is_empty();
         let is_output =
             |upload: &&Upload| !upload.is_durable && matches!(upload.news, Some(News::Output(..)));
@@ -223,12 +223,12 @@ impl Uploads {
             _ if !self.ended.is_empty() && outputs_in_flight == 0 => io.now,
             _ => self.pacing.due(outputs_in_flight),
         };
-        if has_output && (is_wave_done || io.now >= due || is_full(self.output_charged)) {
+        if has_output && (is_part_done || io.now >= due || is_full(self.output_charged)) {
             self.send_output(io, run, requests);
         }
-        if is_wave_done {
+        if is_part_done {
             self.send_part(io, run, requests);
-        } else if is_wave_due {
+        } else if is_part_due {
             self.send_pieces(io, run, requests);
         }
         if self.output.is_empty() && self.ended.is_empty() { NEVER } else { due }
@@ -253,35 +253,35 @@ impl Uploads {
 
     /// These keep the name that they are given, so that the manifest need not wait for them.
     fn send_pieces(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
-        let Some(wave) = &mut self.wave else { return };
+        let Some(open) = &mut self.open else { return };
         let name = format!(
             "{}/checkpoints/{}-{}-{}-{}",
-            self.folder, self.run, wave.number, self.worker, wave.objects
+            self.folder, self.run, open.number, self.worker, open.objects
         );
-        for entry in wave.entries.iter_mut().filter(|entry| entry.extent.object.is_empty()) {
+        for entry in open.entries.iter_mut().filter(|entry| entry.extent.object.is_empty()) {
             entry.extent.object = name.clone();
         }
-        wave.objects += 1;
-        let pack = std::mem::take(&mut wave.pack);
+        open.objects += 1;
+        let pack = std::mem::take(&mut open.pack);
         self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks }, None);
     }
 
     /// Sends the manifest, followed by the pieces that have not gone yet.
     fn send_part(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
-        let Some(wave) = self.wave.take() else { return };
-        let (list, mut pack) = (checkpoint::encode(&wave.entries), Pack::default());
+        let Some(open) = self.open.take() else { return };
+        let (list, mut pack) = (checkpoint::encode(&open.entries), Pack::default());
         let part = Part {
-            wave: wave.number,
+            number: open.number,
             manifest: Extent::whole(String::new(), &list),
-            pieces: wave.entries,
+            pieces: open.entries,
             objects: vec![],
-            bytes: wave.bytes + list.len() as u64,
-            fed: wave.fed,
+            bytes: open.bytes + list.len() as u64,
+            fed: open.fed,
         };
         pack.push(list);
-        pack.append(wave.pack);
-        let group = format!("{}/checkpoints/{}-{}", self.folder, self.run, wave.number);
-        let name = format!("{group}-{}-{}", self.worker, wave.objects);
+        pack.append(open.pack);
+        let group = format!("{}/checkpoints/{}-{}", self.folder, self.run, open.number);
+        let name = format!("{group}-{}-{}", self.worker, open.objects);
         let gathering = self.pacing.gather_part(group, pack.len);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: true, gathering };
         self.put(io, run, requests, pack, request, Some(News::Part(part)));
@@ -304,7 +304,7 @@ impl Uploads {
     }
 }
 
-impl Wave {
+impl OpenPart {
     /// The extent has no object until its pack is sent.
     fn write(&mut self, chunks: Vec<Bytes>) -> Extent {
         let (start, mut crc) = (self.pack.len, crc32fast::Hasher::new());

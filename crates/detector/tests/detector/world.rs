@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_detector::*;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Activity, Evidence, Finding, Grew};
@@ -157,7 +157,7 @@ impl World {
         for worker in self.detectors.len()..self.members.len() {
             let member = |&id: &ProcessId| Member { id, is_sink: self.processes[id as usize].outputs == 0 };
             let members: Vec<_> = self.members[worker].iter().map(member).collect();
-            self.detectors.push(Detector::new(seat(worker as u32), &members));
+            self.detectors.push(Detector::new(slot(worker as u32), &members));
         }
         loop {
             while let Some(process) = self.ready.pop() {
@@ -295,14 +295,14 @@ impl World {
             false => (Evidence::Read { wanted: read + 1 }, &self.processes[writer as usize]),
         };
         let peer =
-            if other.worker == worker { Peer::Here(other.local) } else { Peer::There(seat(other.worker)) };
+            if other.worker == worker { Peer::Here(other.local) } else { Peer::There(slot(other.worker)) };
         let is_root = is_write && outputs > 1;
         Wait::Channel(Blocked { channel, evidence, number, since, peer, on_cycle, is_root, class: 0 })
     }
 }
 
-fn seat(worker: u32) -> Seat {
-    Seat { worker, thread: 0 }
+fn slot(worker: u32) -> Slot {
+    Slot { worker, thread: 0 }
 }
 
 /// One worker's view. A channel's tokens and capacity are all at its writer's end.

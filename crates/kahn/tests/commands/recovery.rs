@@ -142,9 +142,9 @@ fn a_live_source_is_restored_between_its_short_last_token_and_its_end() {
     eventually("the third checkpoint, which follows the second's commit", || {
         let mut entries = walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().flatten();
         entries.find(|entry| {
-            let wave =
+            let number =
                 entry.file_name().to_str().and_then(|name| name.split('-').nth(1)?.parse::<u64>().ok());
-            entry.path().iter().any(|part| part == "checkpoints") && wave >= Some(3)
+            entry.path().iter().any(|part| part == "checkpoints") && number >= Some(3)
         })
     });
     drop(worker);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::{Host, Seat};
+use super::{Host, Slot};
 use crate::{ByteSize, Graph};
 
 /// Why a job cannot be placed.
@@ -76,15 +76,15 @@ impl Worker {
     }
 }
 
-/// Keeps the wished seats where they fit, and moves the rest to the least busy workers with room. Failing
+/// Keeps the wished slots where they fit, and moves the rest to the least busy workers with room. Failing
 /// that, it packs everything afresh, largest first, with no regard for balance.
 pub(super) fn fit(
     graph: &Graph,
     memory: &[u64],
     hosts: &[Host],
     groups: &BTreeMap<&str, Vec<usize>>,
-    wishes: Vec<Seat>,
-) -> Result<Vec<Seat>, DoesNotFit> {
+    wishes: Vec<Slot>,
+) -> Result<Vec<Slot>, DoesNotFit> {
     let ungrouped: Vec<usize> =
         (0..memory.len()).filter(|&index| graph.processes[index].group.is_none()).collect();
     let mut groups: Vec<Vec<usize>> = groups.values().cloned().collect();
@@ -101,14 +101,14 @@ pub(super) fn fit(
     let mut units: Vec<_> = units.collect();
     units.sort_by_key(|unit| Reverse(unit.reserved.saturating_add(unit.scratch)));
 
-    let mut ledger = Ledger { graph, workers: hosts.iter().map(Worker::new).collect(), seats: wishes };
+    let mut ledger = Ledger { graph, workers: hosts.iter().map(Worker::new).collect(), slots: wishes };
     let displaced: Vec<_> = units.iter().filter(|unit| !ledger.grant_wish(unit)).collect();
-    if displaced.into_iter().all(|unit| ledger.seat_by(unit, |worker| worker.busy.to_bits())) {
-        return Ok(ledger.seats);
+    if displaced.into_iter().all(|unit| ledger.slot_by(unit, |worker| worker.busy.to_bits())) {
+        return Ok(ledger.slots);
     }
     ledger.workers = hosts.iter().map(Worker::new).collect();
-    let Some(unit) = units.iter().find(|unit| !ledger.seat_by(unit, |worker| worker.free)) else {
-        return Ok(ledger.seats);
+    let Some(unit) = units.iter().find(|unit| !ledger.slot_by(unit, |worker| worker.free)) else {
+        return Ok(ledger.slots);
     };
 
     let first = &graph.processes[unit.members[0]];
@@ -131,23 +131,23 @@ fn total(bytes: impl IntoIterator<Item = u64>) -> ByteSize {
 struct Ledger<'a> {
     graph: &'a Graph,
     workers: Vec<Worker>,
-    seats: Vec<Seat>,
+    slots: Vec<Slot>,
 }
 
 impl Ledger<'_> {
     fn grant_wish(&mut self, unit: &Unit) -> bool {
-        let worker = self.seats[unit.members[0]].worker as usize;
+        let worker = self.slots[unit.members[0]].worker as usize;
         self.workers[worker].has_room(unit).then(|| self.admit(unit, worker, true)).is_some()
     }
 
-    /// Seats a unit on the worker with room that has the least `key`.
-    fn seat_by(&mut self, unit: &Unit, key: impl Fn(&Worker) -> u64) -> bool {
+    /// Slots a unit on the worker with room that has the least `key`.
+    fn slot_by(&mut self, unit: &Unit, key: impl Fn(&Worker) -> u64) -> bool {
         let with_room = self.workers.iter().enumerate().filter(|(_, worker)| worker.has_room(unit));
         let chosen = with_room.min_by_key(|(_, worker)| key(worker)).map(|(index, _)| index);
         chosen.map(|worker| self.admit(unit, worker, false)).is_some()
     }
 
-    /// Seats a unit where there is room for it. A process that can't keep its thread gets the least busy
+    /// Slots a unit where there is room for it. A process that can't keep its thread gets the least busy
     /// of those where it takes the least memory.
     fn admit(&mut self, unit: &Unit, index: usize, keep_threads: bool) {
         let worker = &mut self.workers[index];
@@ -156,7 +156,7 @@ impl Ledger<'_> {
         for &member in unit.members {
             let (process, threads) = (&self.graph.processes[member], &mut worker.threads);
             let more_scratch = |thread: usize| process.scratch_bytes.saturating_sub(threads[thread].scratch);
-            let wish = Some(self.seats[member].thread as usize);
+            let wish = Some(self.slots[member].thread as usize);
             let cheapest =
                 || (0..threads.len()).min_by_key(|&at| (more_scratch(at), threads[at].cost.to_bits()));
             let thread =
@@ -165,7 +165,7 @@ impl Ledger<'_> {
             worker.free -= more_scratch(thread);
             threads[thread].scratch = threads[thread].scratch.max(process.scratch_bytes);
             threads[thread].cost += process.cost;
-            self.seats[member] = Seat { worker: index as u32, thread: thread as u32 };
+            self.slots[member] = Slot { worker: index as u32, thread: thread as u32 };
         }
     }
 }

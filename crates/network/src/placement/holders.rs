@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::spread::Task;
-use super::{Host, Seat, WIDE};
+use super::{Host, Slot, WIDE};
 use crate::{Graph, GraphProcess};
 
 /// A byte that is heard in a datagram and journalled costs this much more than one between workers.
@@ -47,8 +47,8 @@ fn holders(graph: &Graph, hosts: &[Host]) -> Vec<(usize, Vec<usize>)> {
 }
 
 /// Whether every source that could be on one of its listeners is.
-pub fn is_on_holders(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> bool {
-    holders(graph, hosts).iter().all(|(source, holders)| holders.contains(&(seats[*source].worker as usize)))
+pub fn is_on_holders(graph: &Graph, slots: &[Slot], hosts: &[Host]) -> bool {
+    holders(graph, hosts).iter().all(|(source, holders)| holders.contains(&(slots[*source].worker as usize)))
 }
 
 /// Where one of an antenna's first stages belongs.

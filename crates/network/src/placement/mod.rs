@@ -45,7 +45,7 @@ impl Host {
 
 /// Where a process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Slot {
     /// An index into the hosts.
     pub worker: u32,
     /// A thread of that worker.
@@ -92,9 +92,9 @@ const PEER_BYTES_PER_SECOND: f64 = 60e3;
 /// Filling all of the memory counts as this part of the total cost, so that it settles ties.
 const MEMORY_WEIGHT: f64 = 0.02;
 
-/// Seats every process. `memory` has the bytes reserved for each; the largest `scratch_bytes` on each
+/// Slots every process. `memory` has the bytes reserved for each; the largest `scratch_bytes` on each
 /// thread also counts against its host.
-pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Seat>, DoesNotFit> {
+pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Slot>, DoesNotFit> {
     place_around(graph, memory, hosts, &[])
 }
 
@@ -104,7 +104,7 @@ pub fn place_around(
     memory: &[u64],
     hosts: &[Host],
     kept: &[Option<usize>],
-) -> Result<Vec<Seat>, DoesNotFit> {
+) -> Result<Vec<Slot>, DoesNotFit> {
     place_from(graph, memory, hosts, kept, false)
 }
 
@@ -115,7 +115,7 @@ pub fn rebalance(
     memory: &[u64],
     hosts: &[Host],
     kept: &[Option<usize>],
-) -> Result<Vec<Seat>, DoesNotFit> {
+) -> Result<Vec<Slot>, DoesNotFit> {
     place_from(graph, memory, hosts, kept, true)
 }
 
@@ -125,7 +125,7 @@ fn place_from(
     hosts: &[Host],
     kept: &[Option<usize>],
     may_move: bool,
-) -> Result<Vec<Seat>, DoesNotFit> {
+) -> Result<Vec<Slot>, DoesNotFit> {
     assert_eq!(memory.len(), graph.processes.len(), "each process has a reservation");
     assert!(hosts.iter().all(|host| host.threads > 0 && host.speed > 0.0), "every host can run processes");
     if hosts.is_empty() {
@@ -166,24 +166,24 @@ fn place_from(
 
 /// The work of the busiest thread, with what its crossings cost, over its speed. A job that is held up by
 /// nothing else runs in proportion to the inverse.
-pub fn bottleneck(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
+pub fn bottleneck(graph: &Graph, slots: &[Slot], hosts: &[Host]) -> f64 {
     let listening = |(host, work): (&Host, f64)| vec![work / f64::from(host.threads); host.threads as usize];
     let mut loads: Vec<_> = hosts.iter().zip(holders::loads(hosts)).map(listening).collect();
-    let mut add = |seat: Seat, work: f64| loads[seat.worker as usize][seat.thread as usize] += work;
-    graph.processes.iter().zip(seats).for_each(|(process, &seat)| add(seat, process.cost));
+    let mut add = |slot: Slot, work: f64| loads[slot.worker as usize][slot.thread as usize] += work;
+    graph.processes.iter().zip(slots).for_each(|(process, &slot)| add(slot, process.cost));
     let between_workers = Crossing::between_workers(hosts);
     let mut wide_kinds = BTreeSet::new();
-    for (process, &seat) in graph.processes.iter().zip(seats) {
+    for (process, &slot) in graph.processes.iter().zip(slots) {
         let writes = between_workers.writes(process, hosts);
-        if writes > 0.0 && wide_kinds.insert((seat, &process.kind)) {
-            add(seat, writes);
+        if writes > 0.0 && wide_kinds.insert((slot, &process.kind)) {
+            add(slot, writes);
         }
     }
     for (channel, waking) in graph.channels.iter().zip(loops::waking_work(graph)) {
-        let ends = [channel.writer, channel.reader].map(|process| seats[process as usize]);
+        let ends = [channel.writer, channel.reader].map(|process| slots[process as usize]);
         if ends[0] != ends[1] {
             let crossing = if ends[0].worker == ends[1].worker { BETWEEN_THREADS } else { between_workers };
-            ends.into_iter().for_each(|seat| add(seat, (crossing.work(channel) + waking) / 2.0));
+            ends.into_iter().for_each(|slot| add(slot, (crossing.work(channel) + waking) / 2.0));
         }
     }
     let times = loads.iter().zip(hosts).flat_map(|(loads, host)| loads.iter().map(|load| load / host.speed));
@@ -259,7 +259,7 @@ fn choose_threads(
     waking: &[f64],
     workers: &[usize],
     hosts: &[Host],
-) -> Vec<Seat> {
+) -> Vec<Slot> {
     let mut local_tasks = vec![Vec::new(); hosts.len()];
     let mut local_index = Vec::with_capacity(tasks.len());
     for (task, &worker) in tasks.iter().zip(workers) {
@@ -277,11 +277,11 @@ fn choose_threads(
         spread(&local_tasks[worker], &local_links[worker], &vec![1.0; host.threads as usize])
     };
     let threads: Vec<_> = hosts.iter().enumerate().map(on_host).collect();
-    let seat = |(&worker, index): (&usize, usize)| Seat {
+    let slot = |(&worker, index): (&usize, usize)| Slot {
         worker: worker as u32,
         thread: threads[worker][index] as u32,
     };
-    workers.iter().zip(local_index).map(seat).collect()
+    workers.iter().zip(local_index).map(slot).collect()
 }
 
 fn link(channel: &GraphChannel, crossing: Crossing, waking: f64, task_of: impl Fn(usize) -> usize) -> Link {

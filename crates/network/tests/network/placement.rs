@@ -2,11 +2,11 @@ use std::collections::BTreeSet;
 
 use kahn_kinds::{Add, ByteSize, Count, Sink, Zip};
 use kahn_network::Graph;
-use kahn_network::placement::{DoesNotFit, Host, Seat, bottleneck, place, place_around};
+use kahn_network::placement::{DoesNotFit, Host, Slot, bottleneck, place, place_around};
 
 use crate::shapes::{Sketch, StandIn, cut_channels, hosts, imbalance, observation, shares};
 
-fn place_small(graph: &Graph, hosts: &[Host]) -> Vec<Seat> {
+fn place_small(graph: &Graph, hosts: &[Host]) -> Vec<Slot> {
     place(graph, &vec![4096; graph.processes.len()], hosts).unwrap()
 }
 
@@ -36,11 +36,11 @@ fn each_chain_gets_a_thread_to_itself() {
         {
             let count = workers * threads as usize;
             let graph = chains(count, length, size, share_sink).graph();
-            let seats = place_small(&graph, &hosts(workers, threads));
+            let slots = place_small(&graph, &hosts(workers, threads));
             let case = format!("{workers} x {threads}, {length} of {size}, {share_sink}");
-            assert_eq!(cut_channels(&graph, &seats, "-"), 0, "{case}");
+            assert_eq!(cut_channels(&graph, &slots, "-"), 0, "{case}");
             assert_eq!(
-                seats[1..=count * (length + 2) - 1].iter().collect::<BTreeSet<_>>().len(),
+                slots[1..=count * (length + 2) - 1].iter().collect::<BTreeSet<_>>().len(),
                 count,
                 "{case}"
             );
@@ -54,9 +54,9 @@ fn a_short_chain_stays_together_and_a_long_one_is_pipelined() {
     assert_eq!(place_small(&short, &hosts(4, 4)).iter().collect::<BTreeSet<_>>().len(), 1);
 
     let (long, hosts) = (chains(1, 400, 4096, false).graph(), hosts(1, 4));
-    let seats = place_small(&long, &hosts);
-    assert_eq!(cut_channels(&long, &seats, ""), 3);
-    assert!(imbalance(&long, &seats, &hosts) < 1.02);
+    let slots = place_small(&long, &hosts);
+    assert_eq!(cut_channels(&long, &slots, ""), 3);
+    assert!(imbalance(&long, &slots, &hosts) < 1.02);
 }
 
 #[test]
@@ -67,9 +67,9 @@ fn groups_are_dealt_evenly_and_their_neighbours_join_them() {
     }
     let graph = sketch.graph();
     for (workers, expected) in [(40, (1, 1)), (7, (5, 6)), (50, (0, 1))] {
-        let seats = place_small(&graph, &hosts(workers, 1));
-        assert_eq!(shares(&graph, &seats, workers, "-source"), expected);
-        assert_eq!(cut_channels(&graph, &seats, ""), 0);
+        let slots = place_small(&graph, &hosts(workers, 1));
+        assert_eq!(shares(&graph, &slots, workers, "-source"), expected);
+        assert_eq!(cut_channels(&graph, &slots, ""), 0);
     }
 }
 
@@ -77,15 +77,15 @@ fn groups_are_dealt_evenly_and_their_neighbours_join_them() {
 fn an_observation_is_shared_equally_whatever_the_costs_declared() {
     for error in [1.0, 0.01, 10.0] {
         let graph = observation(error).graph();
-        let seats = place_small(&graph, &hosts(32, 1));
-        assert_eq!(seats, place_small(&graph, &hosts(32, 1)));
-        let imbalance = imbalance(&graph, &seats, &hosts(32, 1));
+        let slots = place_small(&graph, &hosts(32, 1));
+        assert_eq!(slots, place_small(&graph, &hosts(32, 1)));
+        let imbalance = imbalance(&graph, &slots, &hosts(32, 1));
         // Workers with one packer more get less else, to pay for its sockets.
         assert!(imbalance < 1.05, "{error}: {imbalance}");
-        let (antennas, tiles) = (shares(&graph, &seats, 32, "-gate"), shares(&graph, &seats, 32, "-tile"));
+        let (antennas, tiles) = (shares(&graph, &slots, 32, "-gate"), shares(&graph, &slots, 32, "-tile"));
         assert!(antennas.0 >= 35 && antennas.1 <= 40, "{error}: {antennas:?}");
         assert!(tiles.0 >= 190 && tiles.1 <= 226, "{error}: {tiles:?}");
-        assert_eq!(cut_channels(&graph, &seats, "-bank") + cut_channels(&graph, &seats, "-filter"), 0);
+        assert_eq!(cut_channels(&graph, &slots, "-bank") + cut_channels(&graph, &slots, "-filter"), 0);
     }
 }
 
@@ -110,9 +110,9 @@ fn with_scratch(count: usize, scratch: usize) -> Graph {
 fn memory_overrules_balance() {
     let graph = with_scratch(6, 0);
     let memory = [60, 50, 40, 20, 20, 10, 0, 0, 0, 0, 0, 0];
-    let seats = place(&graph, &memory, &vec![Host::new(1, 100, 1.0); 2]).unwrap();
+    let slots = place(&graph, &memory, &vec![Host::new(1, 100, 1.0); 2]).unwrap();
     assert_eq!(
-        memory.iter().zip(&seats).filter(|(_, seat)| seat.worker == 0).map(|pair| pair.0).sum::<u64>(),
+        memory.iter().zip(&slots).filter(|(_, slot)| slot.worker == 0).map(|pair| pair.0).sum::<u64>(),
         100
     );
 }
@@ -121,8 +121,8 @@ fn memory_overrules_balance() {
 fn scratch_space_counts_once_for_each_thread() {
     let graph = with_scratch(8, 40);
     let threads_used = |memory| {
-        let seats = place(&graph, &[0; 16], &[Host::new(4, memory, 1.0)]).unwrap();
-        seats[..8].iter().collect::<BTreeSet<_>>().len()
+        let slots = place(&graph, &[0; 16], &[Host::new(4, memory, 1.0)]).unwrap();
+        slots[..8].iter().collect::<BTreeSet<_>>().len()
     };
     assert_eq!([160, 100, 40].map(threads_used), [4, 2, 1]);
 }
@@ -165,10 +165,10 @@ fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
     graph.processes.iter_mut().filter(|process| process.name == "c2-zip").for_each(|zip| zip.cost *= 3.0);
     for (threads, hottest_cuts) in [(4, 0), (16, 2)] {
         let hosts = hosts(1, threads);
-        let seats = place_small(&graph, &hosts);
-        assert_eq!(cut_channels(&graph, &seats, "c0-"), hottest_cuts);
-        assert!((2..30).all(|chain| cut_channels(&graph, &seats, &format!("c{chain}-")) == 0));
-        assert!(imbalance(&graph, &seats, &hosts) < 1.1);
+        let slots = place_small(&graph, &hosts);
+        assert_eq!(cut_channels(&graph, &slots, "c0-"), hottest_cuts);
+        assert!((2..30).all(|chain| cut_channels(&graph, &slots, &format!("c{chain}-")) == 0));
+        assert!(imbalance(&graph, &slots, &hosts) < 1.1);
     }
 }
 
@@ -176,7 +176,7 @@ fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
 fn survivors_keep_their_processes_and_share_those_of_the_lost() {
     let graph = observation(1.0).graph();
     let before = place_small(&graph, &hosts(100, 1));
-    let kept: Vec<_> = before.iter().map(|seat| (seat.worker < 99).then_some(seat.worker as usize)).collect();
+    let kept: Vec<_> = before.iter().map(|slot| (slot.worker < 99).then_some(slot.worker as usize)).collect();
     let after = place_around(&graph, &vec![4096; kept.len()], &hosts(99, 1), &kept).unwrap();
     assert!(before.iter().zip(&after).all(|(before, after)| before == after || before.worker == 99));
     let slowing = bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1));
@@ -232,12 +232,12 @@ fn a_loop_of_one_token_stays_on_one_thread() {
     let graph =
         kahn_network::Network::parse(network, kahn_network::Format::Toml, &kahn_kinds::registry()).unwrap().1;
     for (workers, threads) in [(1, 4), (2, 4), (4, 1)] {
-        let seats = place_small(&graph, &hosts(workers, threads));
+        let slots = place_small(&graph, &hosts(workers, threads));
         let on_loop = graph
             .processes
             .iter()
-            .zip(seats)
+            .zip(slots)
             .filter(|(process, _)| !["numbers", "out"].contains(&&*process.name));
-        assert_eq!(on_loop.map(|(_, seat)| seat).collect::<BTreeSet<_>>().len(), 1, "{workers} x {threads}");
+        assert_eq!(on_loop.map(|(_, slot)| slot).collect::<BTreeSet<_>>().len(), 1, "{workers} x {threads}");
     }
 }

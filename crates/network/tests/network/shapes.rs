@@ -1,6 +1,6 @@
 //! Networks of stand-in stages that only declare their cost and traffic.
 
-use kahn_network::placement::{Host, Seat};
+use kahn_network::placement::{Host, Slot};
 use kahn_network::{Graph, Network, ProcessHandle};
 use kahn_process::Registry;
 use kahn_process::prelude::*;
@@ -130,10 +130,10 @@ pub fn hosts(workers: usize, threads: u32) -> Vec<Host> {
 }
 
 /// The cost on the busiest thread, over the mean.
-pub fn imbalance(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
-    let mut busy = std::collections::BTreeMap::<Seat, f64>::new();
-    for (process, &seat) in graph.processes.iter().zip(seats) {
-        *busy.entry(seat).or_default() += process.cost / hosts[seat.worker as usize].speed;
+pub fn imbalance(graph: &Graph, slots: &[Slot], hosts: &[Host]) -> f64 {
+    let mut busy = std::collections::BTreeMap::<Slot, f64>::new();
+    for (process, &slot) in graph.processes.iter().zip(slots) {
+        *busy.entry(slot).or_default() += process.cost / hosts[slot.worker as usize].speed;
     }
     let speed: f64 = hosts.iter().map(|host| host.speed * f64::from(host.threads)).sum();
     let cost: f64 = graph.processes.iter().map(|process| process.cost).sum();
@@ -141,17 +141,17 @@ pub fn imbalance(graph: &Graph, seats: &[Seat], hosts: &[Host]) -> f64 {
 }
 
 /// The fewest and the most processes with this in their names, over the workers.
-pub fn shares(graph: &Graph, seats: &[Seat], workers: usize, part: &str) -> (usize, usize) {
+pub fn shares(graph: &Graph, slots: &[Slot], workers: usize, part: &str) -> (usize, usize) {
     let mut counts = vec![0; workers];
-    for (process, seat) in graph.processes.iter().zip(seats) {
-        counts[seat.worker as usize] += usize::from(process.name.contains(part));
+    for (process, slot) in graph.processes.iter().zip(slots) {
+        counts[slot.worker as usize] += usize::from(process.name.contains(part));
     }
     counts.sort_unstable();
     (counts[0], counts[workers - 1])
 }
 
 /// How many channels into processes with this in their names join two threads.
-pub fn cut_channels(graph: &Graph, seats: &[Seat], part: &str) -> usize {
+pub fn cut_channels(graph: &Graph, slots: &[Slot], part: &str) -> usize {
     let into = graph.channels.iter().filter(|channel| graph.process(channel.reader).name.contains(part));
-    into.filter(|channel| seats[channel.writer as usize] != seats[channel.reader as usize]).count()
+    into.filter(|channel| slots[channel.writer as usize] != slots[channel.reader as usize]).count()
 }

@@ -283,7 +283,7 @@ impl Job {
                 }
             }
             RunChange::Checkpoint(checkpoint) => {
-                self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.wave);
+                self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
                 (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
                 self.set_light(self.light.clone());
             }

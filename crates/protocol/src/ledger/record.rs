@@ -412,7 +412,7 @@ pub struct LightCheckpoint {
     /// The run that took it.
     pub run: RunId,
     /// Its number in that run.
-    pub wave: u64,
+    pub number: u64,
     /// The number of the run's last durable checkpoint that had begun before it.
     pub after: u64,
     /// The offset from which each live source reads after a restore.
@@ -422,7 +422,7 @@ pub struct LightCheckpoint {
 impl LightCheckpoint {
     /// Whether it began later than a durable one.
     pub fn began_after(&self, durable: &Checkpoint) -> bool {
-        (self.run, self.after) >= (durable.run, durable.wave)
+        (self.run, self.after) >= (durable.run, durable.number)
     }
 
     /// Whether it is the better one to restore, and reads no live input that the other has freed.
@@ -438,7 +438,7 @@ pub struct Checkpoint {
     /// The run that took it.
     pub run: RunId,
     /// Its number in that run.
-    pub wave: u64,
+    pub number: u64,
     /// Each worker's manifest, or one that has them all.
     pub manifests: Vec<Extent>,
     /// The offset from which each live source reads after a restore. Earlier bytes are no longer needed.

@@ -13,7 +13,7 @@ use super::RunId;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Strays {
     /// The checkpoints whose folders may hold some.
-    pub waves: Vec<u64>,
+    pub checkpoints: Vec<u64>,
     /// By worker, the number of its last saved object. A worker's objects are committed in order. One that
     /// is shared counts as saved once anybody's output in it is.
     last_saved: BTreeMap<u32, u64>,
@@ -21,7 +21,7 @@ pub struct Strays {
 
 impl Default for Strays {
     fn default() -> Self {
-        Self { waves: vec![0], last_saved: BTreeMap::new() }
+        Self { checkpoints: vec![0], last_saved: BTreeMap::new() }
     }
 }
 
@@ -33,9 +33,9 @@ impl Strays {
         }
     }
 
-    pub(super) fn note_checkpoint(&mut self, wave: u64) {
-        if self.waves.last() != Some(&wave) {
-            self.waves = self.waves.last().copied().into_iter().chain([wave]).collect();
+    pub(super) fn note_checkpoint(&mut self, number: u64) {
+        if self.checkpoints.last() != Some(&number) {
+            self.checkpoints = self.checkpoints.last().copied().into_iter().chain([number]).collect();
         }
     }
 
@@ -47,8 +47,8 @@ impl Strays {
 }
 
 /// The folder for output that a run puts after a checkpoint has begun.
-pub fn output_folder(job_folder: &str, run: RunId, wave: u64) -> String {
-    format!("{job_folder}/output/{run}-{wave}")
+pub fn output_folder(job_folder: &str, run: RunId, number: u64) -> String {
+    format!("{job_folder}/output/{run}-{number}")
 }
 
 /// The name of one of a worker's objects there.

@@ -5,7 +5,7 @@ mod footprint;
 use std::net::SocketAddr;
 
 pub use footprint::{Footprint, largest_where};
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use crate::usage::StageId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// The shard.
-    pub seat: Seat,
+    pub slot: Slot,
     /// The index in that shard.
     pub index: u32,
 }
@@ -40,7 +40,7 @@ pub struct WorkerPlan {
     pub folder: String,
     /// The run.
     pub run: RunId,
-    /// This worker's index in `workers`, as in a [`Seat`].
+    /// This worker's index in `workers`, as in a [`Slot`].
     pub index: u32,
     /// The run's workers.
     pub workers: Vec<Contact>,
@@ -62,7 +62,7 @@ pub struct WorkerPlan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardPlan {
     /// Which thread.
-    pub seat: Seat,
+    pub slot: Slot,
     /// Its processes.
     pub processes: Vec<ProcessPlan>,
     /// Its queues.

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use kahn_ingest::Proposal;
 use kahn_network::GraphChannel;
-use kahn_network::placement::{Host, Listening, Seat, bottleneck, is_on_holders, place, rebalance};
+use kahn_network::placement::{Host, Listening, Slot, bottleneck, is_on_holders, place, rebalance};
 use kahn_radio::Observation;
 use kahn_radio::units::{CHANNELS, FULL_INTEGRATION, PACKET_ANTENNAS};
 
@@ -38,12 +38,12 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
     let placed = |speeds: &[f64], workers: usize| {
         let hosts = speeds.iter().cycle().map(|&speed| Host::new(1, 2 << 30, speed));
         let hosts: Vec<_> = hosts.take(workers).collect();
-        let seats = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
+        let slots = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
         let mut correlators = vec![0; workers];
-        for (process, seat) in graph.processes.iter().zip(&seats) {
-            correlators[seat.worker as usize] += usize::from(process.kind == "correlator");
+        for (process, slot) in graph.processes.iter().zip(&slots) {
+            correlators[slot.worker as usize] += usize::from(process.kind == "correlator");
         }
-        (bottleneck(&graph, &seats, &hosts) * hosts.iter().map(|host| host.speed).sum::<f64>(), correlators)
+        (bottleneck(&graph, &slots, &hosts) * hosts.iter().map(|host| host.speed).sum::<f64>(), correlators)
     };
     let (even, _) = placed(&[1.0], 32);
     let (mixed, _) = placed(&[1.0, 0.45, 0.7], 25);
@@ -57,19 +57,19 @@ fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relie
     let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
     let memory = vec![1 << 16; graph.processes.len()];
     let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
-    let seats = place(&graph, &memory, &hosts).unwrap();
-    let is_cut = |channel: &&GraphChannel| seats[channel.writer as usize] != seats[channel.reader as usize];
+    let slots = place(&graph, &memory, &hosts).unwrap();
+    let is_cut = |channel: &&GraphChannel| slots[channel.writer as usize] != slots[channel.reader as usize];
     let crossing: f64 = graph.channels.iter().filter(is_cut).map(|channel| channel.traffic).sum();
     assert!(crossing < 6.1e9, "{crossing} bytes a second");
 
-    let kept: Vec<_> = seats.iter().map(|seat| Some(seat.worker as usize)).collect();
-    assert_eq!(rebalance(&graph, &memory, &hosts, &kept).unwrap(), seats);
-    let usual = bottleneck(&graph, &seats, &hosts);
-    hosts[seats[graph.find("packer_7").unwrap() as usize].worker as usize].speed = 0.25;
+    let kept: Vec<_> = slots.iter().map(|slot| Some(slot.worker as usize)).collect();
+    assert_eq!(rebalance(&graph, &memory, &hosts, &kept).unwrap(), slots);
+    let usual = bottleneck(&graph, &slots, &hosts);
+    hosts[slots[graph.find("packer_7").unwrap() as usize].worker as usize].speed = 0.25;
     let relieved = rebalance(&graph, &memory, &hosts, &kept).unwrap();
     assert!(bottleneck(&graph, &relieved, &hosts) < 1.05 * usual);
-    let moved = seats.iter().zip(&relieved).filter(|(before, after)| before != after).count();
-    assert!(moved < seats.len() / 30, "{moved} processes moved");
+    let moved = slots.iter().zip(&relieved).filter(|(before, after)| before != after).count();
+    assert!(moved < slots.len() / 30, "{moved} processes moved");
 }
 
 #[test]
@@ -95,10 +95,10 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
         };
         let mut hosts: Vec<_> = addresses.iter().map(host).collect();
         let worker =
-            |seats: &[Seat], name: String| seats[graph.find(&name).unwrap() as usize].worker as usize;
-        let seats = place(&graph, &memory, &hosts).unwrap();
-        let crossing = |seats: &[Seat]| -> f64 {
-            let is_cut = |it: &&GraphChannel| seats[it.writer as usize] != seats[it.reader as usize];
+            |slots: &[Slot], name: String| slots[graph.find(&name).unwrap() as usize].worker as usize;
+        let slots = place(&graph, &memory, &hosts).unwrap();
+        let crossing = |slots: &[Slot]| -> f64 {
+            let is_cut = |it: &&GraphChannel| slots[it.writer as usize] != slots[it.reader as usize];
             graph.channels.iter().filter(is_cut).map(|channel| channel.traffic).sum()
         };
         let work = graph.processes.iter().map(|process| process.cost).sum::<f64>();
@@ -106,24 +106,24 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
         let wide = graph
             .processes
             .iter()
-            .zip(&seats)
+            .zip(&slots)
             .filter(|(it, _)| ["packer", "beamformer"].contains(&&*it.kind));
-        let wide = BTreeSet::from_iter(wide.map(|(process, seat)| (&process.kind, seat))).len() as f64;
+        let wide = BTreeSet::from_iter(wide.map(|(process, slot)| (&process.kind, slot))).len() as f64;
         let writes = wide * f64::from(machines.min(512) / 2) * 60e3;
-        let mean = (work + (listening + writes + 2.0 * crossing(&seats)) * 10e-9) / f64::from(machines);
-        let busiest = bottleneck(&graph, &seats, &hosts);
-        assert!(busiest < 1.3 * mean && crossing(&seats) < 6.3e9, "{busiest} against {mean}");
+        let mean = (work + (listening + writes + 2.0 * crossing(&slots)) * 10e-9) / f64::from(machines);
+        let busiest = bottleneck(&graph, &slots, &hosts);
+        assert!(busiest < 1.3 * mean && crossing(&slots) < 6.3e9, "{busiest} against {mean}");
         for stage in ["antenna", "gate", "dump", "weigher"] {
             let is_home = |(antenna, all): &(&u16, &Vec<_>)| {
-                addresses[worker(&seats, format!("{stage}_{antenna}"))] == all[0]
+                addresses[worker(&slots, format!("{stage}_{antenna}"))] == all[0]
             };
             assert_eq!(listeners.iter().filter(is_home).count(), 1200, "{stage}");
         }
 
         // A spare takes an owner's place.
-        hosts[worker(&seats, "antenna_21".into())].listening = Listening::default();
-        assert!(!is_on_holders(&graph, &seats, &hosts));
-        let kept: Vec<_> = seats.iter().map(|seat| Some(seat.worker as usize)).collect();
+        hosts[worker(&slots, "antenna_21".into())].listening = Listening::default();
+        assert!(!is_on_holders(&graph, &slots, &hosts));
+        let kept: Vec<_> = slots.iter().map(|slot| Some(slot.worker as usize)).collect();
         let after = rebalance(&graph, &memory, &hosts, &kept).unwrap();
         for stage in ["antenna", "gate"] {
             assert_eq!(addresses[worker(&after, format!("{stage}_21"))], listeners[&21][1]);
@@ -138,10 +138,10 @@ fn each_gate_shares_a_thread_with_its_antenna() {
     for (workers, crossing) in [(32, 1e-9), (400, 8e-9), (950, 8e-9)] {
         let host = |n: usize| Host { crossing, ..Host::new(1, 2 << 30, 0.6 + (n * 7 % 10) as f64 / 20.0) };
         let hosts: Vec<_> = (0..workers).map(host).collect();
-        let seats = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
-        let seat = |stage: &str, n: usize| seats[graph.find(&format!("{stage}_{n}")).unwrap() as usize];
+        let slots = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
+        let slot = |stage: &str, n: usize| slots[graph.find(&format!("{stage}_{n}")).unwrap() as usize];
         let is_apart =
-            |&n: &usize| ["raw_fork", "gate"].iter().any(|stage| seat(stage, n) != seat("antenna", n));
+            |&n: &usize| ["raw_fork", "gate"].iter().any(|stage| slot(stage, n) != slot("antenna", n));
         assert_eq!((0..1200).filter(is_apart).count(), 0, "on {workers} workers");
     }
 }

@@ -48,7 +48,7 @@ impl Hosted {
     ) -> (Time, Option<Box<Firing>>) {
         if let Some(seed) = self.seed.take() {
             let address = |worker: u32| self.workers[worker as usize].address.ip();
-            let own = address(seed.plan.seat.worker);
+            let own = address(seed.plan.slot.worker);
             let shard = self.shard.insert(Shard::new(*seed, &lanes.registry, &entering));
             shard.pack_tokens(|worker| address(worker) != own);
         }
@@ -95,17 +95,17 @@ impl Hosted {
     /// Empties the outbox, with one write for each worker. Returns the shard's next alarm.
     fn deliver(&mut self, lanes: &Lanes) -> Time {
         let Self { run, shard: Some(shard), workers, connections, .. } = self else { return NEVER };
-        let (run, own, outbox) = (*run, shard.seat(), shard.outbox());
+        let (run, own, outbox) = (*run, shard.slot(), shard.outbox());
         let mut messages = outbox.messages.drain(..).peekable();
         while let Some(&(to, _)) = messages.peek() {
             if to.worker == own.worker {
-                let messages = std::iter::from_fn(|| messages.next_if(|(seat, _)| *seat == to));
+                let messages = std::iter::from_fn(|| messages.next_if(|(slot, _)| *slot == to));
                 lanes.post(to.thread, messages.map(|(_, message)| Mail::Message(run, message)));
             } else {
-                let messages = std::iter::from_fn(|| messages.next_if(|(seat, _)| seat.worker == to.worker));
+                let messages = std::iter::from_fn(|| messages.next_if(|(slot, _)| slot.worker == to.worker));
                 let connect = || lanes.peers.connection(run, workers, to.worker);
                 let connection = connections.entry(to.worker).or_insert_with(connect);
-                lanes.peers.send(connection, run, messages.map(|(seat, message)| (seat.thread, message)));
+                lanes.peers.send(connection, run, messages.map(|(slot, message)| (slot.thread, message)));
             }
         }
         drop(messages);

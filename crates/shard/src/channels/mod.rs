@@ -15,7 +15,7 @@ use std::ops::Index;
 
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_process::engine::{Ending, Queue};
 use kahn_process::{Registry, Token};
 use kahn_protocol::finding::Evidence;
@@ -134,7 +134,7 @@ impl End {
 }
 
 pub(crate) struct Channels {
-    seat: Seat,
+    slot: Slot,
     /// Apart from `ends`, so that a firing can borrow them all.
     queues: IndexVec<QueueIndex, Queue>,
     ends: IndexVec<QueueIndex, End>,
@@ -192,7 +192,7 @@ impl Channels {
             queue
         });
         Self {
-            seat: plan.seat,
+            slot: plan.slot,
             queues: queues.collect(),
             ends,
             owed_credit: vec![],

@@ -7,7 +7,7 @@ use kahn_protocol::ledger::SinkPosition;
 use super::consumed::InputSum;
 use super::{Channels, End, Far};
 use crate::index::QueueIndex;
-use crate::message::{Hunger, Output, Report};
+use crate::message::{JournalRead, Output, Report};
 use crate::outbox::Outbox;
 use crate::staging::{Staging, Waiter};
 
@@ -136,7 +136,7 @@ impl Channels {
         let Far::Journal(journal) = &mut end.far else { panic!("only a live source reads the journal") };
         if 2 * queue.weight() <= end.share && !std::mem::replace(&mut journal.is_asking, true) {
             let token_bytes = end.footprint.sizes.heaviest();
-            outbox.reports.push(Report::Hungry(Hunger {
+            outbox.reports.push(Report::ReadJournal(JournalRead {
                 end: index.raw(),
                 process: journal.process,
                 source: journal.source.clone(),

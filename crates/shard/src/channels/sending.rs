@@ -45,7 +45,7 @@ impl Channels {
     pub fn pack_only_for(&mut self, is_elsewhere: impl Fn(u32) -> bool) {
         for end in &mut self.ends {
             if let Far::Reader(outbound) = &mut end.far {
-                outbound.codec.take_if(|_| !is_elsewhere(outbound.reader.seat.worker));
+                outbound.codec.take_if(|_| !is_elsewhere(outbound.reader.slot.worker));
             }
         }
     }
@@ -107,7 +107,7 @@ impl Channels {
             queue.drop_below(first + count);
             let weight = before - queue.weight();
             outbound.sent_weight += weight;
-            if outbound.reader.seat.worker != self.seat.worker {
+            if outbound.reader.slot.worker != self.slot.worker {
                 self.token_bytes += weight;
             }
             held.add_weight(index, weight);

@@ -28,13 +28,13 @@ use self::allowance::Allowance;
 pub(crate) use self::homes::{HOMES, Homes};
 pub(crate) use self::older::Older;
 use self::process::ProcessState;
-use self::tokens::{Duty, QueueState};
+use self::tokens::{Pending, QueueState};
 use crate::alarms::{Alarm, Alarms};
 use crate::capacity::Capacity;
 use crate::channels::Channels;
 use crate::flush::Urgency;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::{ChannelMessage, Report, WaveMessage};
+use crate::message::{ChannelMessage, CheckpointMessage, Report};
 use crate::outbox::Outbox;
 use crate::processes::Processes;
 use crate::staging::Staging;
@@ -196,7 +196,7 @@ impl Snapshots {
 
     fn clear(&mut self, is_pending: bool) {
         for (index, queue) in self.queues.iter_mut_enumerated() {
-            if queue.duty != Duty::None {
+            if queue.pending != Pending::None {
                 self.effects.push_back(Effect::ReleaseQueue(index));
             }
             if queue.until.is_some() {
@@ -240,20 +240,20 @@ impl Snapshots {
     }
 
     /// Takes a message from the other end of a channel.
-    pub fn receive(&mut self, cx: &mut Context, queue: QueueIndex, number: u64, message: WaveMessage) {
+    pub fn receive(&mut self, cx: &mut Context, queue: QueueIndex, number: u64, message: CheckpointMessage) {
         if !self.join(cx.now, number) {
             return;
         }
         match message {
-            WaveMessage::Marker(position) | WaveMessage::Handoff(position) => {
+            CheckpointMessage::Marker(position) | CheckpointMessage::Handoff(position) => {
                 self.take_marker(cx, queue, position)
             }
-            WaveMessage::Hurry => self.hurry(cx, queue),
-            WaveMessage::SaveRest if self.queues[queue].duty == Duty::Sending => {
-                self.tell(cx, queue, WaveMessage::Handoff(cx.channels.queue(queue).head()));
+            CheckpointMessage::Hurry => self.hurry(cx, queue),
+            CheckpointMessage::SaveRest if self.queues[queue].pending == Pending::Sending => {
+                self.tell(cx, queue, CheckpointMessage::Handoff(cx.channels.queue(queue).head()));
                 self.begin_saving(cx, queue);
             }
-            WaveMessage::SaveRest => {}
+            CheckpointMessage::SaveRest => {}
         }
     }
 
@@ -274,15 +274,20 @@ impl Snapshots {
                 self.processes[writer].is_hurried = true;
                 self.consider(writer);
             }
-            None => self.tell(cx, queue, WaveMessage::Hurry),
+            None => self.tell(cx, queue, CheckpointMessage::Hurry),
         }
     }
 
-    fn tell(&self, cx: &mut Context, queue: QueueIndex, message: WaveMessage) {
+    fn tell(&self, cx: &mut Context, queue: QueueIndex, message: CheckpointMessage) {
         let far = cx.channels[queue].far_place().expect("the channel has another end");
-        cx.outbox.held.hold(queue, far, ChannelMessage::Wave(self.home, self.checkpoint.number, message));
+        cx.outbox.held.hold(
+            queue,
+            far,
+            ChannelMessage::Checkpoint(self.home, self.checkpoint.number, message),
+        );
         // A marker travels with the tokens around it. Every other message frees a process that is held.
-        let urgency = if matches!(message, WaveMessage::Marker(_)) { Urgency::Soon } else { Urgency::Now };
+        let urgency =
+            if matches!(message, CheckpointMessage::Marker(_)) { Urgency::Soon } else { Urgency::Now };
         cx.outbox.held.schedule(cx.now, queue, urgency);
     }
 
@@ -294,7 +299,7 @@ impl Snapshots {
         piece: Piece,
         bytes: u64,
     ) {
-        let (home, wave, process) = (self.home, self.checkpoint.number, cx.processes[process].id);
+        let (home, number, process) = (self.home, self.checkpoint.number, cx.processes[process].id);
         let staged = match home {
             Home::Durable => Some(cx.staging.charge(bytes)),
             Home::Light if self.checkpoint.lacks_piece => return,
@@ -305,7 +310,7 @@ impl Snapshots {
             return self.report_spoiled(cx);
         };
         self.checkpoint.allowance.spend(tokens.as_ref().map_or(0, |tokens| tokens.weight));
-        cx.outbox.reports.push(Report::Piece { home, wave, process, tokens, piece, staged });
+        cx.outbox.reports.push(Report::Piece { home, number, process, tokens, piece, staged });
     }
 
     fn report_spoiled(&self, cx: &mut Context) {
@@ -315,13 +320,17 @@ impl Snapshots {
 
     fn finish_one(&mut self, cx: &mut Context) {
         let checkpoint = &mut self.checkpoint;
-        assert!(checkpoint.is_active && checkpoint.unfinished > 0, "each duty is counted once");
+        assert!(checkpoint.is_active && checkpoint.unfinished > 0, "each task is counted once");
         checkpoint.unfinished -= 1;
         if checkpoint.unfinished == 0 {
             checkpoint.is_active = false;
             let fed = std::mem::take(&mut checkpoint.fed);
             if !checkpoint.lacks_piece {
-                cx.outbox.reports.push(Report::WaveDone { home: self.home, wave: checkpoint.number, fed });
+                cx.outbox.reports.push(Report::CheckpointDone {
+                    home: self.home,
+                    number: checkpoint.number,
+                    fed,
+                });
             }
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kahn_protocol::budget::{Budget, Staged};
-use kahn_protocol::checkpoint::Cut;
+use kahn_protocol::checkpoint::Snapshot;
 use kahn_protocol::light::Home;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
@@ -31,7 +31,7 @@ const MOST_SEEDED: usize = 4096;
 const LEAST_TOKENS: u64 = 4;
 
 /// A process at an earlier firing boundary.
-pub(crate) struct Snapshot {
+pub(crate) struct OlderSnapshot {
     pub inputs: Vec<u64>,
     pub outputs: Vec<u64>,
     pub state: Bytes,
@@ -41,7 +41,7 @@ pub(crate) struct Snapshot {
 #[derive(Default)]
 struct History {
     /// Oldest first, each with the last time at which the process was there.
-    snapshots: VecDeque<(Time, Arc<Snapshot>)>,
+    snapshots: VecDeque<(Time, Arc<OlderSnapshot>)>,
     /// So many come before one that a durable checkpoint has had. Live input may be freed up to that.
     superseded: usize,
     wanted_at: Time,
@@ -83,12 +83,12 @@ impl Older {
     }
 
     /// Starts a history with a restored snapshot, since the backlog that it left out is about to come back.
-    pub fn seed(&mut self, now: Time, index: ProcessIndex, cut: &Cut) {
-        if cut.ending.is_none() && self.order.len() <= MOST_SEEDED && self.order.contains(&index) {
-            let [inputs, outputs] =
-                [&cut.inputs, &cut.outputs].map(|ports| ports.iter().map(|port| port.position).collect());
+    pub fn seed(&mut self, now: Time, index: ProcessIndex, snapshot: &Snapshot) {
+        if snapshot.ending.is_none() && self.order.len() <= MOST_SEEDED && self.order.contains(&index) {
+            let [inputs, outputs] = [&snapshot.inputs, &snapshot.outputs]
+                .map(|ports| ports.iter().map(|port| port.position).collect());
             self.histories.insert(index, History { wanted_at: now, ..History::default() });
-            self.add(now, index, inputs, outputs, Bytes::copy_from_slice(&cut.state));
+            self.add(now, index, inputs, outputs, Bytes::copy_from_slice(&snapshot.state));
         }
     }
 
@@ -123,9 +123,9 @@ impl Older {
 
     pub fn add(&mut self, now: Time, index: ProcessIndex, inputs: Vec<u64>, outputs: Vec<u64>, state: Bytes) {
         let snapshots = &mut self.histories.get_mut(&index).expect("it has a history").snapshots;
-        let bytes = state.len() + 8 * (inputs.len() + outputs.len()) + 2 * size_of::<Snapshot>();
+        let bytes = state.len() + 8 * (inputs.len() + outputs.len()) + 2 * size_of::<OlderSnapshot>();
         if let Some(charge) = self.budget.stage_light(bytes as u64) {
-            snapshots.push_back((now, Snapshot { inputs, outputs, state, _charge: charge }.into()));
+            snapshots.push_back((now, OlderSnapshot { inputs, outputs, state, _charge: charge }.into()));
         }
     }
 
@@ -139,7 +139,7 @@ impl Older {
     }
 
     /// A durable checkpoint has this snapshot of a process, or else a fresh one. No later one may go back further.
-    pub fn note_durable(&mut self, index: ProcessIndex, taken: Option<&Arc<Snapshot>>) {
+    pub fn note_durable(&mut self, index: ProcessIndex, taken: Option<&Arc<OlderSnapshot>>) {
         if let Some(History { snapshots, superseded, .. }) = self.histories.get_mut(&index) {
             let is_taken = |(_, snapshot): &(_, _)| taken.is_some_and(|taken| Arc::ptr_eq(taken, snapshot));
             *superseded = snapshots.iter().position(is_taken).unwrap_or(snapshots.len());
@@ -154,13 +154,13 @@ impl Older {
         processes: &Processes,
         channels: &Channels,
         is_pending: impl Fn(ProcessIndex) -> bool,
-    ) -> Vec<(ProcessIndex, Arc<Snapshot>)> {
+    ) -> Vec<(ProcessIndex, Arc<OlderSnapshot>)> {
         // By queue: how far back its writer can go, and then how far back it must.
         let (mut earliest, mut latest) = (BTreeMap::new(), BTreeMap::new());
         let mut usable = vec![];
         for &index in self.order.iter().filter(|&&index| is_pending(index)) {
             let (Some(history), process) = (self.histories.get(&index), &processes[index]) else { continue };
-            let is_fed = |snapshot: &&Arc<Snapshot>| {
+            let is_fed = |snapshot: &&Arc<OlderSnapshot>| {
                 process.inputs().zip(&snapshot.inputs).all(|(queue, position)| {
                     !channels[queue].is_channel()
                         || earliest.get(&queue).is_some_and(|first| first <= position)
@@ -183,8 +183,9 @@ impl Older {
             };
             let limits: Vec<u64> = processes[index].outputs().map(limit).collect();
             if limits.iter().any(|&limit| limit < u64::MAX) {
-                let fits =
-                    |snapshot: &&Arc<Snapshot>| snapshot.outputs.iter().zip(&limits).all(|(a, b)| a <= b);
+                let fits = |snapshot: &&Arc<OlderSnapshot>| {
+                    snapshot.outputs.iter().zip(&limits).all(|(a, b)| a <= b)
+                };
                 let snapshot = snapshots.into_iter().rfind(fits).expect("the earliest is within every limit");
                 latest.extend(processes[index].inputs().zip(snapshot.inputs.iter().copied()));
                 chosen.push((index, snapshot.clone()));

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kahn_protocol::checkpoint::{Cut, Piece, PortCut};
+use kahn_protocol::checkpoint::{Piece, PortSnapshot, Snapshot};
 use kahn_protocol::light::Home;
 
-use super::older::Snapshot;
-use super::tokens::Duty;
+use super::older::OlderSnapshot;
+use super::tokens::Pending;
 use super::{Context, Effect, Snapshots};
 use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::WaveMessage;
+use crate::message::CheckpointMessage;
 use crate::staging::Waiter;
 
 /// Saving this little is cheaper than waiting for it to be read.
@@ -25,7 +25,7 @@ pub(super) struct ProcessState {
     /// A reader cannot go on without its marker.
     pub is_hurried: bool,
     /// It gives this, in place of a fresh snapshot.
-    older: Option<Arc<Snapshot>>,
+    older: Option<Arc<OlderSnapshot>>,
     is_candidate: bool,
     awaits_staging: bool,
     /// The inputs before this one need no more waiting for.
@@ -183,12 +183,12 @@ impl Snapshots {
             cx.older.note_durable(index, older.as_ref());
         }
         let (process, channels, capacity) = (&cx.processes[index], cx.channels, cx.capacity);
-        let input = |queue: QueueIndex| PortCut {
+        let input = |queue: QueueIndex| PortSnapshot {
             position: channels.queue(queue).head(),
             grown_share: capacity.grown_share(channels, queue),
             checksum: Some(channels.reader_checksum(self.home, queue)),
         };
-        let output = |queue: QueueIndex| PortCut {
+        let output = |queue: QueueIndex| PortSnapshot {
             position: channels.queue(queue).pushed(),
             checksum: channels.writer_checksum(queue),
             grown_share: if channels[queue].reader.is_none() {
@@ -198,7 +198,7 @@ impl Snapshots {
             },
         };
         let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
-        let mut cut = Cut {
+        let mut snapshot = Snapshot {
             ending: process.ending(),
             inputs: process.inputs().map(input).collect(),
             outputs: process.outputs().map(output).collect(),
@@ -206,23 +206,24 @@ impl Snapshots {
             state,
         };
         if let Some(older) = &older {
-            cut.ending = None;
-            let ports = cut.inputs.iter_mut().chain(&mut cut.outputs);
+            snapshot.ending = None;
+            let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);
             ports.zip(older.inputs.iter().chain(&older.outputs)).for_each(|(port, &at)| port.position = at);
             // Its readers had passed these positions before they could know to sum what they read.
-            cut.inputs.iter_mut().chain(&mut cut.outputs).for_each(|port| port.checksum = None);
+            snapshot.inputs.iter_mut().chain(&mut snapshot.outputs).for_each(|port| port.checksum = None);
         }
-        let [read, written] = [&cut.inputs, &cut.outputs]
+        let [read, written] = [&snapshot.inputs, &snapshot.outputs]
             .map(|ports| ports.iter().map(|port| port.position).collect::<Vec<_>>());
-        let bytes = cut.state.len() + size_of::<PortCut>() * (cut.inputs.len() + cut.outputs.len());
-        self.report_piece(cx, index, None, Piece::Cut(cut), bytes as u64);
+        let bytes = snapshot.state.len()
+            + size_of::<PortSnapshot>() * (snapshot.inputs.len() + snapshot.outputs.len());
+        self.report_piece(cx, index, None, Piece::Snapshot(snapshot), bytes as u64);
 
         for (queue, marker) in process.outputs().zip(written) {
             match channels[queue].far {
                 Far::Nothing => self.take_marker(cx, queue, marker),
                 Far::Reader(_) => {
-                    self.tell(cx, queue, WaveMessage::Marker(marker));
-                    (self.queues[queue].until, self.queues[queue].duty) = (Some(marker), Duty::Sending);
+                    self.tell(cx, queue, CheckpointMessage::Marker(marker));
+                    (self.queues[queue].until, self.queues[queue].pending) = (Some(marker), Pending::Sending);
                     self.checkpoint.unfinished += 1;
                     self.save_tokens(cx, queue);
                 }

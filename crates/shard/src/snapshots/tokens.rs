@@ -9,7 +9,7 @@ use kahn_protocol::light::Home;
 
 use super::{Context, Effect, Snapshots};
 use crate::index::QueueIndex;
-use crate::message::{Report, WaveMessage};
+use crate::message::{CheckpointMessage, Report};
 use crate::staging::Waiter;
 
 /// How much a process may read past its snapshot while it lacks a marker. All of it must be restored at once.
@@ -25,7 +25,7 @@ const KEPT_WEIGHT: u64 = 16 << 10;
 pub(super) struct QueueState {
     /// It saves no token from here on: the marker, or where the writer took over.
     pub until: Option<u64>,
-    pub duty: Duty,
+    pub pending: Pending,
     has_asked: bool,
     awaits_staging: bool,
     /// A checkpoint in which it saved tokens, and up to where.
@@ -33,7 +33,7 @@ pub(super) struct QueueState {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Duty {
+pub(super) enum Pending {
     #[default]
     None,
     /// The writer has taken its snapshot. What it sends becomes the reader's to save.
@@ -52,7 +52,7 @@ impl QueueState {
 
     /// The first token in the queue that must be saved before it leaves.
     fn first_unsaved(&self, queue: &Queue) -> Option<u64> {
-        let Duty::Saving { next, .. } = self.duty else { return None };
+        let Pending::Saving { next, .. } = self.pending else { return None };
         (next < queue.pushed().min(self.until.unwrap_or(u64::MAX))).then_some(next)
     }
 }
@@ -67,7 +67,7 @@ impl Snapshots {
     pub(super) fn holds_reader(&mut self, cx: &mut Context, index: QueueIndex) -> bool {
         let (state, queue) = (&self.queues[index], cx.channels.queue(index));
         let next_read = cx.channels[index].footprint.read_weight();
-        let lacks_marker = matches!(state.duty, Duty::Saving { consumed_before, .. } if state.until.is_none()
+        let lacks_marker = matches!(state.pending, Pending::Saving { consumed_before, .. } if state.until.is_none()
             && queue.consumed_weight() - consumed_before + next_read > LOGGED_WEIGHT);
         if lacks_marker {
             self.hurry(cx, index);
@@ -91,17 +91,17 @@ impl Snapshots {
             && state.saved.1 > next
             && queue.weight() >= KEPT_WEIGHT
         {
-            let (wave, process) = (self.checkpoint.number, cx.processes[end.owner()].id);
-            cx.outbox.reports.push(Report::Keep { wave, process, channel: end.channel, first: next });
+            let (number, process) = (self.checkpoint.number, cx.processes[end.owner()].id);
+            cx.outbox.reports.push(Report::Keep { number, process, channel: end.channel, first: next });
             next = state.saved.1;
         }
-        state.duty = Duty::Saving { next, consumed_before: queue.consumed_weight() };
+        state.pending = Pending::Saving { next, consumed_before: queue.consumed_weight() };
         self.save_tokens(cx, index);
     }
 
     /// Saves the tokens that are this queue's to save, as far as they have come and there is room.
     pub fn save_tokens(&mut self, cx: &mut Context, index: QueueIndex) {
-        if self.queues[index].duty == Duty::None {
+        if self.queues[index].pending == Pending::None {
             return;
         }
         let (end, queue) = (&cx.channels[index], cx.channels.queue(index));
@@ -116,7 +116,7 @@ impl Snapshots {
             let most = PIECE_WEIGHT.min(cx.staging.budget().staging_limit() / 32);
             let batch = queue.copy(first, state.until.unwrap_or(u64::MAX), 1, most);
             let indexes = first..first + batch.len();
-            if let Duty::Saving { next, .. } = &mut state.duty {
+            if let Pending::Saving { next, .. } = &mut state.pending {
                 *next = indexes.end;
             }
             let weight =
@@ -127,12 +127,12 @@ impl Snapshots {
         }
         let state = &mut self.queues[index];
         let Some(until) = state.until else { return };
-        let done_up_to = if let Duty::Saving { next, .. } = state.duty { next } else { queue.head() };
+        let done_up_to = if let Pending::Saving { next, .. } = state.pending { next } else { queue.head() };
         if done_up_to >= until {
-            if state.duty != Duty::Sending {
+            if state.pending != Pending::Sending {
                 state.saved = (self.checkpoint.number, done_up_to);
             }
-            state.duty = Duty::None;
+            state.pending = Pending::None;
             if let Some(reader) = end.reader {
                 self.processes[reader].saving -= 1;
             }
@@ -142,19 +142,19 @@ impl Snapshots {
             && !std::mem::replace(&mut state.has_asked, true)
         {
             // The rest may never get credit, so the writer must save it.
-            self.tell(cx, index, WaveMessage::SaveRest);
+            self.tell(cx, index, CheckpointMessage::SaveRest);
         }
     }
 
     /// A reader that goes away between its snapshot and the saving of its input takes needed tokens with it.
     pub fn close(&mut self, cx: &mut Context, index: QueueIndex) {
-        match self.queues[index].duty {
-            Duty::None => {}
-            Duty::Sending => {
-                self.queues[index].duty = Duty::None;
+        match self.queues[index].pending {
+            Pending::None => {}
+            Pending::Sending => {
+                self.queues[index].pending = Pending::None;
                 self.finish_one(cx);
             }
-            Duty::Saving { .. } => {
+            Pending::Saving { .. } => {
                 self.report_spoiled(cx);
                 self.abandon(cx.now, self.checkpoint.number);
             }

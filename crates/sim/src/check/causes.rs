@@ -88,8 +88,8 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
         GrowthReason::Deadlock => {
             // One growth can leave a fork blocked on its next output, and a shard can prove and break that
             // deadlock too within the same call, unseen.
-            let seat = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
-            let is_local = cycle.iter().all(|process| seat(process) == seat(&cycle[0]));
+            let slot = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
+            let is_local = cycle.iter().all(|process| slot(process) == slot(&cycle[0]));
             let may_be_unseen = follows_another && is_local;
             // So can slack, which is not reported. Both queues are then seen to rise together.
             let follows_slack = |episode: &Episode| {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
-use kahn_protocol::checkpoint::{Cut, Piece, PieceEntry};
+use kahn_protocol::checkpoint::{Piece, PieceEntry, Snapshot};
 use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record, RunChange, SavedObject,
 };
@@ -202,43 +202,49 @@ impl Checker<'_> {
             self.needed.insert(entry.extent.object);
         }
         self.restores.durable = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
-        let (count, cuts) = (pieces.len(), self.check_pieces(pieces));
-        let has_ended = |(source, _): &&(u32, u64)| cuts[source].ending == Some(Ending::Ended);
+        let (count, snapshots) = (pieces.len(), self.check_pieces(pieces));
+        let has_ended = |(source, _): &&(u32, u64)| snapshots[source].ending == Some(Ending::Ended);
         self.read_to.extend(checkpoint.fed.iter().filter(has_ended).copied());
         let keeps_tokens = self.needed.intersection(&needed_before).next().is_some();
         for (id, sink) in &self.job().sinks {
-            assert!(cuts[id].written.bytes <= sink.position.bytes, "a checkpoint is ahead of {}", sink.name);
+            assert!(
+                snapshots[id].written.bytes <= sink.position.bytes,
+                "a checkpoint is ahead of {}",
+                sink.name
+            );
         }
         let is_merged = checkpoint.manifests[0].object.ends_with("-all");
         self.tally.add(if is_merged { "checkpoints merged" } else { "checkpoints" }, 1);
         self.tally.add("checkpoints that keep earlier tokens", keeps_tokens.into());
-        self.tally.add("checkpoints with tokens", (count > cuts.len()).into());
+        self.tally.add("checkpoints with tokens", (count > snapshots.len()).into());
     }
 
     /// Returns the snapshots, by process.
-    pub(super) fn check_pieces(&mut self, pieces: Vec<(ProcessId, Piece)>) -> BTreeMap<ProcessId, Cut> {
-        let (mut cuts, mut spans) = (BTreeMap::new(), vec![]);
+    pub(super) fn check_pieces(&mut self, pieces: Vec<(ProcessId, Piece)>) -> BTreeMap<ProcessId, Snapshot> {
+        let (mut snapshots, mut spans) = (BTreeMap::new(), vec![]);
         for (process, piece) in pieces {
             match piece {
-                Piece::Cut(cut) => assert!(cuts.insert(process, cut).is_none(), "a process is cut twice"),
+                Piece::Snapshot(snapshot) => {
+                    assert!(snapshots.insert(process, snapshot).is_none(), "a process has two snapshots")
+                }
                 Piece::Tokens { channel, first, batch } => {
                     self.right_tokens.check(channel, first, &batch);
                     spans.push((channel, first..first + batch.len()));
                 }
             }
         }
-        assert_eq!(cuts.len(), self.workload.graph.processes.len(), "a checkpoint lacks cuts");
+        assert_eq!(snapshots.len(), self.workload.graph.processes.len(), "a checkpoint lacks snapshots");
         spans.sort_by_key(|(_, span)| span.start);
         for (id, channel) in (0..).zip(&self.workload.graph.channels) {
-            let written = cuts[&channel.writer].outputs[channel.writer_port as usize].position;
-            let read = cuts[&channel.reader].inputs[channel.reader_port as usize].position;
+            let written = snapshots[&channel.writer].outputs[channel.writer_port as usize].position;
+            let read = snapshots[&channel.reader].inputs[channel.reader_port as usize].position;
             let saved = spans
                 .iter()
                 .filter(|(of, _)| *of == id)
                 .fold(read, |end, (_, span)| if span.start <= end { end.max(span.end) } else { end });
             assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
         }
-        cuts
+        snapshots
     }
 
     fn has_ended(&self) -> bool {

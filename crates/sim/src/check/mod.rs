@@ -25,12 +25,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kahn_network::ProcessId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::{Job, Ledger, RunId};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
-use kahn_shard::{ChannelMessage, Message, Shard, WaveMessage};
+use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
 
 pub use self::availability::Availability;
 use self::outages::Outage;
@@ -55,7 +55,7 @@ pub struct Checker<'a> {
     pub begun: Vec<RunId>,
     runs: BTreeMap<RunId, Picture<'a>>,
     /// The writers' ends that have been sent credit.
-    credited: BTreeSet<(RunId, Seat, u32)>,
+    credited: BTreeSet<(RunId, Slot, u32)>,
     ledger: Ledger,
     /// The objects of the committed checkpoint.
     needed: BTreeSet<String>,
@@ -134,10 +134,10 @@ impl<'a> Checker<'a> {
     }
 
     /// A first credit makes the writer drop what the reader already has, so it must not be saving that by then.
-    pub fn note_message(&mut self, now: Time, run: RunId, to: Seat, message: &Message) {
+    pub fn note_message(&mut self, now: Time, run: RunId, to: Slot, message: &Message) {
         match *message {
             Message::Channel(end, ChannelMessage::Credit(_)) => drop(self.credited.insert((run, to, end))),
-            Message::Channel(end, ChannelMessage::Wave(.., WaveMessage::SaveRest)) => assert!(
+            Message::Channel(end, ChannelMessage::Checkpoint(.., CheckpointMessage::SaveRest)) => assert!(
                 self.credited.contains(&(run, to, end)),
                 "a writer is asked to save tokens before it knows where its reader is"
             ),

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_protocol::budget::Budget;
 use kahn_protocol::plan::{Footprint, ShardPlan};
@@ -25,7 +25,7 @@ pub struct Process {
     pub held_at: Option<Time>,
     /// For a sink: since when the audits have found it starved by a queue that has room to grow.
     pub starved_since: Option<Time>,
-    pub host: Option<(Seat, Arc<Budget>)>,
+    pub host: Option<(Slot, Arc<Budget>)>,
     is_going: bool,
 }
 
@@ -120,7 +120,7 @@ impl<'a> Picture<'a> {
 
     pub fn place(&mut self, plan: &ShardPlan, budget: Arc<Budget>) {
         for process in &plan.processes {
-            self.processes[process.id as usize].host = Some((plan.seat, budget.clone()));
+            self.processes[process.id as usize].host = Some((plan.slot, budget.clone()));
         }
     }
 

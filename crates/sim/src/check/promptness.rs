@@ -162,13 +162,13 @@ fn check_budgets(picture: &Picture) {
             [spec.writer, spec.reader].map(|process| picture.processes[process as usize].host.as_ref());
         let [Some(writer), Some(reader)] = hosts else { continue };
         let ends = if writer.0 == reader.0 { 1 } else { 2 };
-        for ((seat, budget), end) in [writer, reader].into_iter().zip(channel.ends).take(ends) {
-            let sum = reserved.entry(seat.worker).or_insert(0);
+        for ((slot, budget), end) in [writer, reader].into_iter().zip(channel.ends).take(ends) {
+            let sum = reserved.entry(slot.worker).or_insert(0);
             *sum += end.reserved;
             assert!(
                 *sum <= budget.limit() - budget.room(),
                 "worker {} has queues outside its budget",
-                seat.worker
+                slot.worker
             );
         }
     }

@@ -25,15 +25,16 @@ pub(super) fn checksum(piece: &Piece) -> u32 {
 }
 
 impl Checker<'_> {
-    pub fn note_reported(&mut self, run: RunId, home: Home, wave: u64, process: ProcessId, piece: &Piece) {
+    pub fn note_reported(&mut self, run: RunId, home: Home, number: u64, process: ProcessId, piece: &Piece) {
         if home == Home::Light {
             let bytes = piece.encode().concat().into();
-            self.restores.reported.entry((run, wave)).or_default().push((process, bytes));
+            self.restores.reported.entry((run, number)).or_default().push((process, bytes));
         }
-        let (Piece::Cut(cut), outputs) = (piece, &self.workload.graph.process(process).outputs) else {
+        let (Piece::Snapshot(snapshot), outputs) = (piece, &self.workload.graph.process(process).outputs)
+        else {
             return;
         };
-        let mut ports = outputs.iter().zip(&cut.outputs);
+        let mut ports = outputs.iter().zip(&snapshot.outputs);
         let is_older = ports.any(|(&channel, port)| {
             port.position + 8 < self.runs[&run].channels[channel as usize].ends[0].pushed
         });
@@ -48,15 +49,16 @@ impl Checker<'_> {
     }
 
     pub(super) fn check_light(&mut self, light: &LightCheckpoint) {
-        let id = (light.run, light.wave);
+        let id = (light.run, light.number);
         let reported = self.restores.reported.remove(&id).expect("a light checkpoint has pieces");
         self.restores.reported.retain(|&other, _| other > id);
         let decode =
             |(process, bytes): &(_, Bytes)| (*process, Piece::decode(bytes).expect("a piece can be read"));
         let pieces: Vec<_> = reported.iter().map(decode).collect();
         self.restores.light = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
-        let cuts = self.check_pieces(pieces);
-        let is_ahead = self.job().sinks.iter().any(|(id, sink)| cuts[id].written.bytes > sink.position.bytes);
+        let snapshots = self.check_pieces(pieces);
+        let is_ahead =
+            self.job().sinks.iter().any(|(id, sink)| snapshots[id].written.bytes > sink.position.bytes);
         self.tally.add("light checkpoints", 1);
         self.tally.add("light checkpoints with unsaved output", is_ahead.into());
     }

@@ -206,7 +206,7 @@ impl World<'_> {
                     self.trace,
                     self.now,
                     "run {run} {:?} gets {:.400}",
-                    shard.seat(),
+                    shard.slot(),
                     format!("{message:?}")
                 );
                 shard.receive(clock.now(), message);
@@ -220,27 +220,27 @@ impl World<'_> {
         run: RunId,
         Hosted { shard, workers, connections, .. }: &mut Hosted,
     ) {
-        let own = shard.seat();
-        for (seat, message) in shard.outbox().messages.drain(..) {
+        let own = shard.slot();
+        for (slot, message) in shard.outbox().messages.drain(..) {
             if matches!(message, Message::Detector(_)) {
                 self.occasion(Occasion::Probe, Some(index));
             }
             let now = self.now;
-            self.checker(run).note_message(now, run, seat, &message);
-            if seat.worker == own.worker {
-                self.post(index, seat.thread, Mail::Message(run, message));
+            self.checker(run).note_message(now, run, slot, &message);
+            if slot.worker == own.worker {
+                self.post(index, slot.thread, Mail::Message(run, message));
             } else {
-                let connect = || self.connection_to(index, workers[seat.worker as usize]);
-                let connection = *connections.entry(seat.worker).or_insert_with(connect);
-                self.send_message(connection, run, seat, message);
+                let connect = || self.connection_to(index, workers[slot.worker as usize]);
+                let connection = *connections.entry(slot.worker).or_insert_with(connect);
+                self.send_message(connection, run, slot, message);
             }
         }
         for report in shard.outbox().reports.drain(..) {
             match &report {
                 Report::Ready => self.occasion(Occasion::Ready, Some(index)),
                 Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
-                Report::Piece { home, wave, process, piece, .. } => {
-                    self.checker(run).note_reported(run, *home, *wave, *process, piece);
+                Report::Piece { home, number, process, piece, .. } => {
+                    self.checker(run).note_reported(run, *home, *number, *process, piece);
                     self.checkers.iter_mut().for_each(|checker| checker.note_piece(self.now));
                     self.occasion(Occasion::Piece, Some(index));
                 }

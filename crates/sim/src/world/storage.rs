@@ -113,7 +113,7 @@ impl World<'_> {
                     .is_some_and(|&start| offset < start)
                 {
                     true => Err("that part of the journal is trimmed".into()),
-                    false => Ok(Reply::fed(
+                    false => Ok(Reply::tokens(
                         &[feed.bytes[range.clone()].to_vec().into()],
                         least,
                         range.end as u64 == total,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use kahn_core::io::{Input, Link};
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
@@ -89,13 +89,13 @@ impl World<'_> {
         connection
     }
 
-    pub(super) fn send_message(&mut self, index: usize, run: RunId, seat: Seat, message: Message) {
+    pub(super) fn send_message(&mut self, index: usize, run: RunId, slot: Slot, message: Message) {
         let connection = &mut self.connections[index];
         if let (true, Some(sender)) = (connection.is_known_broken, connection.workers[0]) {
-            return self.give(sender, Input::PeerLost(run, seat.worker));
+            return self.give(sender, Input::PeerLost(run, slot.worker));
         }
-        connection.users.insert(run, seat.worker);
-        self.transmit(index, 0, Packet::Message(run, seat.thread, message));
+        connection.users.insert(run, slot.worker);
+        self.transmit(index, 0, Packet::Message(run, slot.thread, message));
     }
 
     fn message_delay(&mut self) -> Time {

@@ -177,7 +177,7 @@ impl World<'_> {
             Action::StartRun(run, workers) => drop(self.worker(index).runs.insert(run, workers.into())),
             Action::StartShard(run, seed) => {
                 self.occasion(Occasion::Start, Some(index));
-                let (thread, workers) = (seed.plan.seat.thread, self.worker(index).runs[&run].clone());
+                let (thread, workers) = (seed.plan.slot.thread, self.worker(index).runs[&run].clone());
                 self.post(index, thread, Mail::Start(run, Box::new(seed), workers));
             }
             Action::Order(run, thread, order) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::{News, RunReport};
 use kahn_protocol::limits::SILENCE;
@@ -71,18 +71,18 @@ impl Adoption {
     }
 
     pub fn finish(self, scope: &Scope) -> Adopted {
-        let (mut seats, mut assignment) = (vec![Seat::default(); self.processes], Assignment::default());
+        let (mut slots, mut assignment) = (vec![Slot::default(); self.processes], Assignment::default());
         for report in self.reports.values() {
             assignment.merge(&report.assignment);
             for (&thread, processes) in &report.processes {
                 processes
                     .iter()
-                    .for_each(|&process| seats[process as usize] = Seat { worker: report.index, thread });
+                    .for_each(|&process| slots[process as usize] = Slot { worker: report.index, thread });
             }
         }
         let links = self.reports.iter().map(|(&link, report)| (link, report.index as usize)).collect();
         Adopted {
-            roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), seats }, links),
+            roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), slots }, links),
             assignment,
             age: self.reports.values().filter_map(|report| report.age).max(),
             news: self.deferred,

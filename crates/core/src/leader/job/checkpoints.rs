@@ -118,7 +118,7 @@ impl Checkpoints {
                 (self.number, self.began, self.state) =
                     (self.number + 1, now, State::Gathering(BTreeMap::new()));
                 Some(Directive::Checkpoint {
-                    wave: self.number,
+                    number: self.number,
                     committed: self.committed,
                     workers: self.workers as u32,
                 })
@@ -129,7 +129,7 @@ impl Checkpoints {
 
     pub fn take_part(&mut self, run: RunId, link: Link, part: Part) -> Option<Complete> {
         let State::Gathering(parts) = &mut self.state else { return None };
-        if part.wave == self.number {
+        if part.number == self.number {
             parts.insert(link, part);
         }
         if parts.len() < self.workers {
@@ -137,7 +137,7 @@ impl Checkpoints {
         }
         let parts = std::mem::take(parts);
         self.state = State::Committing(parts.values().map(|part| part.bytes).max().unwrap_or(0));
-        let checkpoint = Checkpoint { run, wave: self.number, manifests: vec![], fed: vec![] };
+        let checkpoint = Checkpoint { run, number: self.number, manifests: vec![], fed: vec![] };
         let mut complete = Complete { checkpoint, objects: BTreeSet::new(), pieces: vec![] };
         for part in parts.into_values() {
             complete.checkpoint.manifests.push(part.manifest);

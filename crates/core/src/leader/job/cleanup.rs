@@ -96,7 +96,7 @@ impl Cleanup {
                 *offset = tokens.indexes.start.saturating_mul(token_bytes as u64).min(*offset);
             }
         }
-        self.begin(scope, &used, Obsolete::Before(last.run, last.wave, objects));
+        self.begin(scope, &used, Obsolete::Before(last.run, last.number, objects));
     }
 
     /// Every sink has ended.
@@ -127,7 +127,7 @@ impl Cleanup {
             self.requests.ask(scope.io, request, Step::Checkpoints(obsolete));
         }
         for (&run, strays) in job.strays.range(..scope.run).filter(|_| !is_sweeping) {
-            self.sweep(scope, run, strays.waves.clone(), vec![]);
+            self.sweep(scope, run, strays.checkpoints.clone(), vec![]);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::placement::{Host, Listening, Seat};
+use kahn_network::placement::{Host, Listening, Slot};
 use kahn_network::{ChannelId, Graph, GraphProcess};
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::time::{MICROSECOND, SECOND, Time};
@@ -117,22 +117,22 @@ impl Costs {
         now: Time,
         graph: &mut Graph,
         window: &Window,
-        seats: &[Seat],
+        slots: &[Slot],
         workers: &[Machine],
     ) {
-        let speeds = self.speeds_in(window, seats, workers);
-        let cost = |(index, seat): (usize, &Seat)| {
-            let worker = seat.worker as usize;
+        let speeds = self.speeds_in(window, slots, workers);
+        let cost = |(index, slot): (usize, &Slot)| {
+            let worker = slot.worker as usize;
             let busy = window.process(index).nanoseconds as f64 / SECOND as f64 / window.seconds();
             busy * workers[worker].speed * speeds[worker].unwrap_or(self.speed(workers[worker].id, now))
         };
-        let mut costs: Vec<f64> = seats.iter().enumerate().map(cost).collect();
+        let mut costs: Vec<f64> = slots.iter().enumerate().map(cost).collect();
         self.leave_out_caches(&mut costs, graph, window);
         let (measured, declared) = (costs.iter().sum::<f64>(), self.declared_costs.iter().sum::<f64>());
         if measured == 0.0 {
             return;
         }
-        let machines = self.learn_machines(graph, window, seats, workers, &costs);
+        let machines = self.learn_machines(graph, window, slots, workers, &costs);
         for ((worker, by_firings), by_machine) in workers.iter().zip(speeds).zip(machines) {
             self.speeds
                 .extend(by_machine.or(by_firings).map(|speed| (worker.id, (speed.max(LEAST_SPEED), now))));
@@ -153,16 +153,16 @@ impl Costs {
         &mut self,
         graph: &Graph,
         window: &Window,
-        seats: &[Seat],
+        slots: &[Slot],
         workers: &[Machine],
         costs: &[f64],
     ) -> Vec<Option<f64>> {
         let (mut work, mut bytes) =
             (vec![0.0; workers.len()], Vec::from_iter(workers.iter().map(|it| it.listening.traffic())));
-        seats.iter().zip(costs).for_each(|(seat, cost)| work[seat.worker as usize] += cost);
+        slots.iter().zip(costs).for_each(|(slot, cost)| work[slot.worker as usize] += cost);
         for (index, channel) in graph.channels.iter().enumerate() {
             let ends =
-                [channel.writer, channel.reader].map(|process| seats[process as usize].worker as usize);
+                [channel.writer, channel.reader].map(|process| slots[process as usize].worker as usize);
             if ends[0] != ends[1] {
                 ends.into_iter()
                     .for_each(|end| bytes[end] += window.written(index) as f64 / window.seconds());
@@ -215,11 +215,11 @@ impl Costs {
 
     /// Compares the time that each worker took over its firings with what like ones took elsewhere. Short firings
     /// count only for the worker that holds the job up: they are longer wherever bursts are short.
-    pub fn speeds_in(&self, window: &Window, seats: &[Seat], workers: &[Machine]) -> Vec<Option<f64>> {
+    pub fn speeds_in(&self, window: &Window, slots: &[Slot], workers: &[Machine]) -> Vec<Option<f64>> {
         let mut sums = BTreeMap::<u32, BTreeMap<usize, (f64, f64)>>::new();
         let mut all = vec![0.0; workers.len()];
-        for (index, seat) in seats.iter().enumerate() {
-            let (load, worker) = (window.process(index), seat.worker as usize);
+        for (index, slot) in slots.iter().enumerate() {
+            let (load, worker) = (window.process(index), slot.worker as usize);
             let work = load.nanoseconds as f64 * workers[worker].speed;
             all[worker] += work;
             if load.firings > 0 {
@@ -302,14 +302,14 @@ mod tests {
         let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
         let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };
         let (mut costs, mut gauge) = (Costs::new(&graph), Gauge::new(4));
-        let seats = [0, 1, 2, 3].map(|worker| Seat { worker, thread: 0 });
+        let slots = [0, 1, 2, 3].map(|worker| Slot { worker, thread: 0 });
         for seconds in [0, 1] {
             gauge.begin(seconds * SECOND, &graph);
-            for (seat, (firings, milliseconds)) in seats.into_iter().zip(firings_and_milliseconds) {
+            for (slot, (firings, milliseconds)) in slots.into_iter().zip(firings_and_milliseconds) {
                 let (firings, busy) = (seconds * firings, seconds * milliseconds * SECOND / 1000);
-                let processes = vec![(seat.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
-                let written = vec![(seat.worker, seconds * bytes)];
-                let load = Load { seat, elapsed: seconds * SECOND, busy, is_late: None, processes, written };
+                let processes = vec![(slot.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
+                let written = vec![(slot.worker, seconds * bytes)];
+                let load = Load { slot, elapsed: seconds * SECOND, busy, is_late: None, processes, written };
                 let time =
                     |busy: Option<u64>| Some(MachineTime { busy: seconds * busy?, all: seconds * 1000 });
                 gauge.take(load, || machines.map(time).into(), SECOND);
@@ -317,7 +317,7 @@ mod tests {
         }
         let workers =
             [0, 1, 2, 3].map(|id| Machine { id, threads: 1, speed: 1.0, listening: Listening::default() });
-        costs.learn(0, &mut graph, &gauge.whole(), &seats, &workers);
+        costs.learn(0, &mut graph, &gauge.whole(), &slots, &workers);
         (graph, costs)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kahn_network::Graph;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::load::{Load, MachineTime, ProcessLoad};
 use kahn_protocol::time::{SECOND, Time};
 
@@ -22,7 +22,7 @@ const ALWAYS_TELLING: Time = 10 * SECOND;
 pub(super) struct Reading {
     pub at: Time,
     /// Each shard's time in all, and busy.
-    shards: BTreeMap<Seat, (Time, Time)>,
+    shards: BTreeMap<Slot, (Time, Time)>,
     /// By worker, for those that have a machine to themselves.
     machines: Vec<Option<MachineTime>>,
     is_late: Option<bool>,
@@ -82,9 +82,9 @@ impl Window {
 
     /// How busy each shard was. Unless the job keeps up, whatever else takes its machine's time counts too.
     pub fn loads(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.1.shards.iter().map(|(seat, &(elapsed, busy))| {
+        self.1.shards.iter().map(|(slot, &(elapsed, busy))| {
             let (before, worker) =
-                (self.0.shards.get(seat).copied().unwrap_or_default(), seat.worker as usize);
+                (self.0.shards.get(slot).copied().unwrap_or_default(), slot.worker as usize);
             let own = busy.saturating_sub(before.1) as f64 / elapsed.saturating_sub(before.0).max(1) as f64;
             (worker, own.max(self.machine(worker).filter(|_| self.is_late() != Some(false)).unwrap_or(0.0)))
         })
@@ -158,7 +158,7 @@ impl Gauge {
         horizon: Time,
     ) -> bool {
         let Some(reading) = &mut self.partial else { return false };
-        reading.shards.insert(load.seat, (load.elapsed, load.busy));
+        reading.shards.insert(load.slot, (load.elapsed, load.busy));
         reading.is_late = reading.is_late.max(load.is_late);
         load.processes.into_iter().for_each(|(id, process)| reading.processes[id as usize] = process);
         load.written.into_iter().for_each(|(id, weight)| reading.written[id as usize] = weight);

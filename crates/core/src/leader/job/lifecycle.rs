@@ -224,8 +224,8 @@ impl Lifecycle {
     }
 
     /// Keeps a job that is on its workers paused in the log, for just as long as something keeps it from saving.
-    pub fn review(&mut self, scope: &mut Scope, hindrance: Option<String>, running_on: Option<&[Contact]>) {
-        match (hindrance, running_on) {
+    pub fn review(&mut self, scope: &mut Scope, pause_cause: Option<String>, running_on: Option<&[Contact]>) {
+        match (pause_cause, running_on) {
             (Some(cause), _) => self.wait(scope, Wait::HeldUp(cause)),
             (None, Some(workers)) if self.wait.is_some() || self.outage.is_some() => {
                 self.note_running(scope, workers)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::checkpoint::{PieceEntry, TokenSpan};
 use kahn_protocol::control::LightPart;
 use kahn_protocol::directive::Directive;
@@ -86,7 +86,10 @@ impl Lights {
                 (self.number, self.after, self.began) = (self.number + 1, durable, now);
                 self.state = State::Gathering(BTreeMap::new());
                 let committed = job.light.as_ref().filter(|last| last.run == scope.run);
-                Some(Directive::Light { wave: self.number, committed: committed.map_or(0, |last| last.wave) })
+                Some(Directive::Light {
+                    number: self.number,
+                    committed: committed.map_or(0, |last| last.number),
+                })
             }
             _ => None,
         }
@@ -95,7 +98,7 @@ impl Lights {
     /// Returns the checkpoint, once every part has its copy.
     pub fn take_part(&mut self, run: RunId, link: Link, part: LightPart) -> Option<LightCheckpoint> {
         let State::Gathering(parts) = &mut self.state else { return None };
-        if part.wave == self.number {
+        if part.number == self.number {
             parts.insert(link, part);
         }
         if parts.len() < self.workers {
@@ -104,7 +107,7 @@ impl Lights {
         let parts = std::mem::take(parts);
         self.state = State::Committing(parts.values().map(|part| part.bytes).max().unwrap_or(0));
         let fed = parts.into_values().flat_map(|part| part.fed).collect();
-        Some(LightCheckpoint { run, wave: self.number, after: self.after, fed })
+        Some(LightCheckpoint { run, number: self.number, after: self.after, fed })
     }
 
     /// `crossing` is what a byte costs at each end of a connection, in CPU seconds.
@@ -161,7 +164,7 @@ pub(super) struct Whole {
 impl Whole {
     pub fn find(scope: &Scope, processes: usize) -> Option<Self> {
         let light = scope.job.light.as_ref()?;
-        let id = |worker| PartId { run: light.run, wave: light.wave, worker };
+        let id = |worker| PartId { run: light.run, number: light.number, worker };
         let (mut holders, mut summaries) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (_, member) in scope.members.iter() {
             for (&id, summary) in member.parts.range(id(0)..=id(u32::MAX)) {
@@ -188,9 +191,9 @@ impl Whole {
 
     /// Where the processes were, if the log still has the workers of the run that took it.
     pub fn layout(&self, job: &Job) -> Option<Layout> {
-        let seats = self.places.iter().map(|&(part, thread)| Seat { worker: part.worker, thread });
+        let slots = self.places.iter().map(|&(part, thread)| Slot { worker: part.worker, thread });
         (self.places.first()?.0.run == job.started_run)
-            .then(|| Layout { workers: job.workers.clone(), seats: seats.collect() })
+            .then(|| Layout { workers: job.workers.clone(), slots: slots.collect() })
     }
 
     /// Has a plan that was made from [`Whole::pieces`] restore from the parts.
@@ -213,9 +216,9 @@ pub(in crate::leader) fn is_part_needed<'a>(jobs: impl Iterator<Item = &'a Job>)
     let (mut runs, mut committed) = (BTreeSet::new(), BTreeSet::new());
     for job in jobs.filter(|job| !job.state.has_stopped()) {
         runs.insert(job.run);
-        committed.extend(job.light.as_ref().map(|light| (light.run, light.wave)));
+        committed.extend(job.light.as_ref().map(|light| (light.run, light.number)));
     }
-    move |id| runs.contains(&id.run) || committed.contains(&(id.run, id.wave))
+    move |id| runs.contains(&id.run) || committed.contains(&(id.run, id.number))
 }
 
 #[cfg(test)]

@@ -62,7 +62,7 @@ impl Manifests {
         // A job whose sinks have all ended needs no checkpoint, and may have lost it already.
         let is_needed = scope.job.sinks.values().any(|sink| sink.ending.is_none());
         let last = scope.job.checkpoint.as_ref().filter(|_| is_needed);
-        let id = last.map_or((0, 0), |last| (last.run, last.wave));
+        let id = last.map_or((0, 0), |last| (last.run, last.number));
         if let Some(next) = self.next.take().filter(|(next, _)| *next == id) {
             self.known = next;
         } else if self.known.0 != id {
@@ -81,9 +81,10 @@ impl Manifests {
     pub fn note_committed(&mut self, scope: &mut Scope, layout: &Layout) {
         self.known = self.next.take().expect("a checkpoint is complete before it is committed");
         let Some(last) = &scope.job.checkpoint else { return };
-        assert_eq!(self.known.0, (last.run, last.wave), "one checkpoint is taken at a time");
+        assert_eq!(self.known.0, (last.run, last.number), "one checkpoint is taken at a time");
         if last.manifests.len() > 1 && self.merges.pending().next().is_none() {
-            let name = format!("{}/checkpoints/{}-{}-all", scope.job.submission.folder, last.run, last.wave);
+            let name =
+                format!("{}/checkpoints/{}-{}-all", scope.job.submission.folder, last.run, last.number);
             let bytes = checkpoint::encode(&(&self.known.1, layout));
             let merged = Checkpoint { manifests: vec![Extent::whole(name.clone(), &bytes)], ..last.clone() };
             self.merges.ask(scope.io, Request::Put { name, chunks: vec![bytes] }, merged);
@@ -100,7 +101,7 @@ impl Manifests {
         if self.merges.owns(ticket) {
             if let Some((merged, Reply::Done)) = self.merges.answer(scope.io, ticket, result)
                 && self.next.is_none()
-                && (merged.run, merged.wave) == self.known.0
+                && (merged.run, merged.number) == self.known.0
             {
                 scope.commit(RunChange::Checkpoint(merged));
             }

@@ -316,7 +316,7 @@ impl Job {
             (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
                 run.lights.note_committed(scope.io.now, placement.costs.crossing());
                 let (roster, replay) = (&run.roster, scope.io.now - run.lights.began);
-                let Some(Whole { pieces, .. }) = &Whole::find(scope, roster.layout.seats.len()) else {
+                let Some(Whole { pieces, .. }) = &Whole::find(scope, roster.layout.slots.len()) else {
                     return;
                 };
                 let balance = run.balance.as_mut().expect("the run has started");
@@ -462,8 +462,8 @@ impl Job {
             run.checkpoints.urge(scope.io.now);
         }
         if !is_audit {
-            let hindrance = run.store_waits.hindrance(scope);
-            self.lifecycle.review(scope, hindrance, run.is_started().then_some(&run.roster.layout.workers));
+            let pause_cause = run.store_waits.pause_cause(scope);
+            self.lifecycle.review(scope, pause_cause, run.is_started().then_some(&run.roster.layout.workers));
         }
         let outcome = run.advance(scope, placement, is_audit);
         self.take_outcome(scope, outcome);
@@ -486,7 +486,7 @@ impl Job {
             }
             Outcome::Checkpoint(Complete { mut checkpoint, objects, pieces }) => {
                 light::keep_input(scope.job, &mut checkpoint);
-                self.manifests.note_complete((checkpoint.run, checkpoint.wave), pieces);
+                self.manifests.note_complete((checkpoint.run, checkpoint.number), pieces);
                 let then = OnCommit::FollowCheckpoint(objects);
                 run.changes.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(then));
             }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::Graph;
-use kahn_network::placement::{Host, Seat, bottleneck, is_on_holders, place, rebalance, station_of};
+use kahn_network::placement::{Host, Slot, bottleneck, is_on_holders, place, rebalance, station_of};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::JobState;
@@ -192,14 +192,14 @@ impl Placement {
 
     /// Whether the worker with this index was far slower than it was taken to be.
     pub fn has_slowed(&self, scope: &Scope, layout: &Layout, window: &Window, worker: usize) -> bool {
-        let speed = self.costs.speeds_in(window, &layout.seats, &self.machines(scope, layout))[worker];
+        let speed = self.costs.speeds_in(window, &layout.slots, &self.machines(scope, layout))[worker];
         speed.is_some_and(|speed| speed < SLOW * self.costs.speed(layout.workers[worker].id, scope.io.now))
     }
 
     /// Puts the costs of a window in the place of those known so far.
     pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) {
         let machines = self.machines(scope, layout);
-        self.costs.learn(scope.io.now, &mut self.loaded.graph, window, &layout.seats, &machines);
+        self.costs.learn(scope.io.now, &mut self.loaded.graph, window, &layout.slots, &machines);
     }
 
     pub fn forget_costs(&mut self) {
@@ -256,7 +256,7 @@ impl Placement {
         // A move must never be what runs a job out of memory, nor read a large backlog back from the store.
         let mut restored = vec![0; present.workers.len()];
         for piece in pieces {
-            let worker = present.seats[piece.process as usize].worker as usize;
+            let worker = present.slots[piece.process as usize].worker as usize;
             restored[worker] += piece.tokens.as_ref().map_or(0, |tokens| tokens.weight);
         }
         let most_restored = restored.into_iter().max().unwrap_or(0);
@@ -271,7 +271,7 @@ impl Placement {
         let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
         let has_spares = workers.len() == present.workers.len() && workers != present.workers;
         let same =
-            (has_spares && is_on_holders(graph, &present.seats, &hosts)).then(|| present.seats.clone());
+            (has_spares && is_on_holders(graph, &present.slots, &hosts)).then(|| present.slots.clone());
         let others = chosen.iter().all(is_roomy).then(|| {
             [
                 rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),
@@ -284,18 +284,18 @@ impl Placement {
             self.costs.host(machine.id, host, scope.io.now)
         };
         let old_hosts: Vec<_> = self.machines(scope, present).into_iter().map(old_host).collect();
-        let before = bottleneck(graph, &present.seats, &old_hosts);
+        let before = bottleneck(graph, &present.slots, &old_hosts);
         let mut best = (before, None);
         // The model knows less of what spreading costs than of a share that has been seen to run.
         let spreading_gain = if same.is_some() { GAIN_OVER_SPARES } else { LEAST_GAIN };
-        let others = others.into_iter().flatten().flatten().map(|seats| (seats, spreading_gain));
-        for (seats, gain) in same.map(|seats| (seats, LEAST_GAIN)).into_iter().chain(others) {
-            let time = bottleneck(graph, &seats, &hosts);
+        let others = others.into_iter().flatten().flatten().map(|slots| (slots, spreading_gain));
+        for (slots, gain) in same.map(|slots| (slots, LEAST_GAIN)).into_iter().chain(others) {
+            let time = bottleneck(graph, &slots, &hosts);
             if time <= best.0 * (1.0 - gain) {
-                best = (time, Some(seats));
+                best = (time, Some(slots));
             }
         }
-        let layout = Layout { workers, seats: best.1? };
+        let layout = Layout { workers, slots: best.1? };
         self.fits(scope, &layout, pieces).then(|| (layout, 1.0 - best.0 / before))
     }
 
@@ -376,9 +376,9 @@ impl Placement {
         is_audit: bool,
     ) -> Result<Plans, Refusal> {
         let wished =
-            self.wish.as_ref().and_then(|wish| Some((among(&candidates, &wish.workers)?, &wish.seats)));
+            self.wish.as_ref().and_then(|wish| Some((among(&candidates, &wish.workers)?, &wish.slots)));
         if let Some(plans) =
-            wished.and_then(|(chosen, seats)| self.plan_exactly(scope, &chosen, seats, pieces))
+            wished.and_then(|(chosen, slots)| self.plan_exactly(scope, &chosen, slots, pieces))
         {
             return Ok(plans);
         }
@@ -406,8 +406,8 @@ impl Placement {
             may_overdraw: !is_shared && !is_short_handed,
             ..self.planner(scope, &workers, &hosts, pieces)
         };
-        let seats = self.last.as_ref().and_then(|last| seats_after(last, self.graph(), &workers, &hosts));
-        match planner.plan(seats.as_deref()) {
+        let slots = self.last.as_ref().and_then(|last| slots_after(last, self.graph(), &workers, &hosts));
+        match planner.plan(slots.as_deref()) {
             Ok(planned) => {
                 let speeds = || hosts.iter().map(|host| host.speed).collect::<Vec<_>>();
                 tracing::debug!("{} is placed on workers of speeds {:.2?}", scope.name, speeds());
@@ -444,29 +444,29 @@ impl Placement {
         &self,
         scope: &Scope,
         chosen: &Chosen,
-        seats: &[Seat],
+        slots: &[Slot],
         pieces: &[PieceEntry],
     ) -> Option<Plans> {
         let (workers, hosts) = (contacts(chosen), self.hosts(scope, chosen));
-        let planned = self.planner(scope, &workers, &hosts, pieces).plan(Some(seats)).ok()?;
-        Some(Plans::new(chosen, planned)).filter(|plans| plans.layout.seats == seats)
+        let planned = self.planner(scope, &workers, &hosts, pieces).plan(Some(slots)).ok()?;
+        Some(Plans::new(chosen, planned)).filter(|plans| plans.layout.slots == slots)
     }
 
     /// Whether a run could be restored with just this layout. A move is only made to one that could.
     pub fn fits(&self, scope: &Scope, layout: &Layout, pieces: &[PieceEntry]) -> bool {
         let chosen = among(&Self::candidates(scope, true), &layout.workers);
-        chosen.is_some_and(|chosen| self.plan_exactly(scope, &chosen, &layout.seats, pieces).is_some())
+        chosen.is_some_and(|chosen| self.plan_exactly(scope, &chosen, &layout.slots, pieces).is_some())
     }
 
     /// Where the processes would go now, if that gives work to a worker that the last run didn't have.
     pub fn with_newcomers(&self, scope: &Scope) -> Option<Layout> {
         let (last, chosen) = (self.last.as_ref()?, self.choose(scope, Self::candidates(scope, false)));
         let workers = contacts(&chosen);
-        let seats = seats_after(last, self.graph(), &workers, &self.hosts(scope, &chosen))?;
-        seats
+        let slots = slots_after(last, self.graph(), &workers, &self.hosts(scope, &chosen))?;
+        slots
             .iter()
-            .any(|seat| seat.worker as usize >= last.workers.len())
-            .then_some(Layout { workers, seats })
+            .any(|slot| slot.worker as usize >= last.workers.len())
+            .then_some(Layout { workers, slots })
     }
 
     /// Says why, if the job could not go on with only these workers. `queued` is by process.
@@ -492,7 +492,7 @@ impl Plans {
         Self {
             layout: Layout {
                 workers: contacts(chosen),
-                seats: layout.places.iter().map(|place| place.seat).collect(),
+                slots: layout.places.iter().map(|place| place.slot).collect(),
             },
             parts: parts.map(|((&(link, _), reserved), plan)| (link, reserved, plan)).collect(),
         }
@@ -510,10 +510,10 @@ fn among<'a>(candidates: &Chosen<'a>, workers: &[Contact]) -> Option<Chosen<'a>>
     workers.iter().map(|worker| by_contact.get(worker).copied()).collect()
 }
 
-/// The seats of a run's successor on these workers.
-fn seats_after(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> Option<Vec<Seat>> {
+/// The slots of a run's successor on these workers.
+fn slots_after(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> Option<Vec<Slot>> {
     if can_succeed(last, graph, workers, hosts) {
-        return Some(last.seats.clone());
+        return Some(last.slots.clone());
     }
     let memory = reservations(graph, true);
     let (staying, fresh) =
@@ -531,18 +531,18 @@ fn kept(last: &Layout, workers: &[Contact]) -> Vec<Option<usize>> {
         indexes.get(worker).copied().or_else(|| has_newcomer().then_some(at))
     };
     let successors: Vec<_> = last.workers.iter().enumerate().map(successor).collect();
-    last.seats.iter().map(|seat| successors[seat.worker as usize]).collect()
+    last.slots.iter().map(|slot| successors[slot.worker as usize]).collect()
 }
 
 /// Whether each worker is the one that had its place, or has as many threads and the usual speed, and no
 /// antenna's source would be away from its listeners.
 fn can_succeed(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> bool {
-    if workers.len() != last.workers.len() || !is_on_holders(graph, &last.seats, hosts) {
+    if workers.len() != last.workers.len() || !is_on_holders(graph, &last.slots, hosts) {
         return false;
     }
     let mut threads = vec![0; workers.len()];
-    for seat in &last.seats {
-        threads[seat.worker as usize] = threads[seat.worker as usize].max(seat.thread + 1);
+    for slot in &last.slots {
+        threads[slot.worker as usize] = threads[slot.worker as usize].max(slot.thread + 1);
     }
     let usual = speeds::median(hosts.iter().map(|host| host.speed).collect());
     (0..workers.len()).all(|at| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
-use kahn_network::placement::Seat;
+use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::io::{Io, Link};
 
-/// Workers, and each process's seat among them. It is stored after a merged manifest.
+/// Workers, and each process's slot among them. It is stored after a merged manifest.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Layout {
     pub workers: Vec<Contact>,
-    pub seats: Vec<Seat>,
+    pub slots: Vec<Slot>,
 }
 
 pub(super) struct Roster {
@@ -29,9 +29,9 @@ pub(super) struct Roster {
 
 impl Roster {
     pub fn new(run: RunId, layout: Layout, links: BTreeMap<Link, usize>) -> Self {
-        let busy = BTreeSet::from_iter(layout.seats.iter().map(|seat| seat.worker as usize));
+        let busy = BTreeSet::from_iter(layout.slots.iter().map(|slot| slot.worker as usize));
         assert!(busy == links.values().copied().collect(), "each worker that has processes has a link");
-        Self { run, shards: BTreeSet::from_iter(&layout.seats).len(), layout, links }
+        Self { run, shards: BTreeSet::from_iter(&layout.slots).len(), layout, links }
     }
 
     pub fn worker(&self, link: Link) -> Option<Contact> {
@@ -39,7 +39,7 @@ impl Roster {
     }
 
     pub fn index_of(&self, process: ProcessId) -> usize {
-        self.layout.seats[process as usize].worker as usize
+        self.layout.slots[process as usize].worker as usize
     }
 
     pub fn host_of(&self, process: ProcessId) -> Contact {

@@ -87,7 +87,7 @@ pub(super) fn save(scope: &mut Scope, output: SavedObject) {
 
 impl Run {
     pub fn new(scope: &Scope, roster: Roster) -> Self {
-        let (now, processes) = (scope.io.now, roster.layout.seats.len());
+        let (now, processes) = (scope.io.now, roster.layout.slots.len());
         Self {
             phase: Phase::Starting {
                 unready: roster.links.keys().copied().collect(),
@@ -134,7 +134,7 @@ impl Run {
     /// Brings every worker up to what any of them was told by an earlier leader.
     pub fn adopt(&mut self, scope: &mut Scope, assignment: &Assignment) {
         let committed = scope.job.checkpoint.as_ref().filter(|last| last.run == scope.run);
-        self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.wave));
+        self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.number));
         let abandon = self.lights.adopt(assignment.last_light());
         assignment
             .directives()

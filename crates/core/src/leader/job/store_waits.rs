@@ -61,7 +61,7 @@ impl StoreWaits {
     }
 
     /// Why the job saves nothing, if the store is the reason.
-    pub fn hindrance(&mut self, scope: &mut Scope) -> Option<String> {
+    pub fn pause_cause(&mut self, scope: &mut Scope) -> Option<String> {
         let unwritten = self.journal_trouble(scope);
         let cause = self.open.values().next().map(|(_, cause)| cause.clone()).or(unwritten);
         cause.filter(|_| scope.io.now >= self.moving_until)

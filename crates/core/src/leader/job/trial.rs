@@ -21,7 +21,7 @@ pub(super) struct Trial {
 
 impl Trial {
     pub fn new(layout: Layout, window: &Window) -> Self {
-        let loads = || (0..layout.seats.len()).map(|index| window.process(index));
+        let loads = || (0..layout.slots.len()).map(|index| window.process(index));
         let all = loads().map(|load| load.nanoseconds).sum::<Time>().max(1) as f64;
         let paces =
             loads().map(|load| (load.firings as f64 / window.seconds(), load.nanoseconds as f64 / all));

@@ -113,9 +113,9 @@ impl Parts {
         Some(Control::Holds(gained.map(|(summary, _)| summary.clone()).collect(), lost))
     }
 
-    /// Drops the parts of a run's checkpoints before `wave`, but for the committed one.
-    pub(super) fn supersede(&mut self, run: RunId, wave: u64, committed: u64) {
-        self.held.retain(|id, _| id.run != run || id.wave >= wave || id.wave == committed);
+    /// Drops the parts of a run's checkpoints before `number`, but for the committed one.
+    pub(super) fn supersede(&mut self, run: RunId, number: u64, committed: u64) {
+        self.held.retain(|id, _| id.run != run || id.number >= number || id.number == committed);
     }
 
     pub fn drop_parts(&mut self, ids: &[PartId]) {
@@ -198,7 +198,7 @@ impl Parts {
         match message {
             Transfer::Fragments(number, fragments) => self.take_fragments(io.now, link, number, fragments),
             Transfer::Keep(number, summary, committed) => {
-                self.supersede(summary.id.run, summary.id.wave, committed);
+                self.supersede(summary.id.run, summary.id.number, committed);
                 let Some(contents) = self.arriving.remove(&(link, number)).flatten() else {
                     return reply(io, Transfer::Refused(number));
                 };

@@ -33,7 +33,7 @@ pub(in crate::worker) struct Restoring {
 impl Restoring {
     pub fn new(plan: &mut WorkerPlan) -> Self {
         let places = plan.shards.iter().flat_map(|shard| {
-            shard.processes.iter().zip(0..).map(|(process, index)| (process.id, (shard.seat.thread, index)))
+            shard.processes.iter().zip(0..).map(|(process, index)| (process.id, (shard.slot.thread, index)))
         });
         Self {
             places: places.collect(),

@@ -18,7 +18,7 @@ use crate::io::Io;
 
 #[derive(Default)]
 struct Open {
-    wave: u64,
+    number: u64,
     committed: u64,
     unfinished_shards: usize,
     contents: Contents,
@@ -52,14 +52,14 @@ impl Taking {
         }
     }
 
-    pub fn begin(&mut self, io: &Io, parts: &mut Parts, wave: u64, committed: u64) {
-        parts.supersede(self.run, wave, committed);
+    pub fn begin(&mut self, io: &Io, parts: &mut Parts, number: u64, committed: u64) {
+        parts.supersede(self.run, number, committed);
         self.unsaved.is_kept = !parts.is_abstaining(io.now);
-        self.open = Some(Open { wave, committed, unfinished_shards: self.shards, ..Open::default() });
+        self.open = Some(Open { number, committed, unfinished_shards: self.shards, ..Open::default() });
     }
 
-    pub fn abandon(&mut self, wave: u64) {
-        self.open.take_if(|open| open.wave == wave);
+    pub fn abandon(&mut self, number: u64) {
+        self.open.take_if(|open| open.number == number);
     }
 
     /// Gives its memory back. The checkpoint under way is spoiled.
@@ -77,16 +77,16 @@ impl Taking {
 
     pub fn add_piece(
         &mut self,
-        wave: u64,
+        number: u64,
         (process, thread): (ProcessId, u32),
         tokens: Option<TokenSpan>,
         piece: &Piece,
         staged: Staged,
     ) {
-        let Some(open) = self.open.as_mut().filter(|open| open.wave == wave) else { return };
-        if let Piece::Cut(cut) = piece {
+        let Some(open) = self.open.as_mut().filter(|open| open.number == number) else { return };
+        if let Piece::Snapshot(snapshot) = piece {
             open.processes.push((process, thread));
-            open.written.push((process, cut.written));
+            open.written.push((process, snapshot.written));
         }
         if let Some(tokens) = tokens {
             *open.tokens.entry((process, tokens.channel)).or_default() += tokens.weight;
@@ -95,8 +95,8 @@ impl Taking {
         open.contents.charges.push(staged.into());
     }
 
-    pub fn finish_shard(&mut self, wave: u64, fed: Vec<(ProcessId, u64)>) {
-        if let Some(open) = self.open.as_mut().filter(|open| open.wave == wave) {
+    pub fn finish_shard(&mut self, number: u64, fed: Vec<(ProcessId, u64)>) {
+        if let Some(open) = self.open.as_mut().filter(|open| open.number == number) {
             open.unfinished_shards -= 1;
             open.fed.extend(fed);
         }
@@ -104,23 +104,23 @@ impl Taking {
 
     /// Sends the copy once the part is whole. Returns news for the leader, if there is any.
     pub fn advance(&mut self, io: &mut Io, parts: &mut Parts) -> Option<News> {
-        let spoiled = |wave| News::Notice(Notice::LightSpoiled(wave));
+        let spoiled = |number| News::Notice(Notice::LightSpoiled(number));
         if let Some(outcome) = self.copying.as_ref().and_then(|&(call, _)| parts.poll(io, call)) {
             let (_, part) = self.copying.take()?;
-            return Some(if outcome.is_ok() { News::LightPart(part) } else { spoiled(part.wave) });
+            return Some(if outcome.is_ok() { News::LightPart(part) } else { spoiled(part.number) });
         }
         let is_whole = |open: &Open| open.unfinished_shards == 0 && self.copying.is_none();
         let mut open = self.open.take_if(|open| is_whole(open) || !self.unsaved.is_kept)?;
-        let Open { wave, contents, written, .. } = &mut open;
+        let Open { number, contents, written, .. } = &mut open;
         let has_output = self.unsaved.is_kept
             && written.iter().all(|&(process, written)| self.unsaved.add_to(contents, process, written));
-        let Some(partner) = self.partner.filter(|_| has_output) else { return Some(spoiled(*wave)) };
+        let Some(partner) = self.partner.filter(|_| has_output) else { return Some(spoiled(*number)) };
         let summary = PartSummary {
-            id: PartId { run: self.run, wave: open.wave, worker: self.worker },
+            id: PartId { run: self.run, number: open.number, worker: self.worker },
             processes: open.processes,
             tokens: open.tokens.into_iter().map(|((id, channel), weight)| (id, channel, weight)).collect(),
         };
-        let part = LightPart { wave: open.wave, bytes: open.contents.bytes(), fed: open.fed };
+        let part = LightPart { number: open.number, bytes: open.contents.bytes(), fed: open.fed };
         self.copying = Some((parts.share(io, (summary, open.contents), partner, open.committed), part));
         None
     }
