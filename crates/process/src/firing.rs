@@ -36,7 +36,7 @@ impl Reads<'_> {
         }
         let input = &self.ports.inputs[port.number];
         let queue = &mut self.queues[input.queue];
-        if queue.taken() == queue.len() {
+        if queue.taken() == queue.readable() {
             return self.read_empty(port.number).map(|()| None);
         }
         assert!(
@@ -54,7 +54,7 @@ impl Reads<'_> {
     pub fn read_row<T: Element>(&mut self, first: In<T>, count: usize) -> Read<Vec<Token<T>>> {
         // Looking first spares taking and dropping the earlier tokens each time that a later one is late.
         let row = first.number..first.number + count;
-        let is_empty = |queue: &Queue| queue.taken() == queue.len();
+        let is_empty = |queue: &Queue| queue.taken() == queue.readable();
         if let Some(port) =
             row.into_iter().find(|&port| is_empty(&self.queues[self.ports.inputs[port].queue]))
         {
@@ -77,7 +77,7 @@ impl Reads<'_> {
 
     fn read_empty(&mut self, port: usize) -> Read<()> {
         let queue = &mut self.queues[self.ports.inputs[port].queue];
-        self.halted = Some(match queue.ending() {
+        self.halted = Some(match queue.ending().filter(|_| queue.hole().is_empty()) {
             Some(Ending::Ended) => return Ok(()),
             Some(Ending::Stuck) => Blocked::Stuck,
             None => {

@@ -1,6 +1,7 @@
 //! The tokens of one channel that are held in one place.
 
 mod checksums;
+mod hole;
 mod pages;
 mod reading;
 mod sizes;
@@ -35,8 +36,13 @@ pub enum Ending {
 
 #[derive(Debug)]
 enum Segment {
-    Page { bytes: Vec<u8>, last_run: usize },
+    Page {
+        bytes: Vec<u8>,
+        last_run: usize,
+    },
     Whole(Buffer),
+    /// Stands for tokens that are elsewhere. No cursor passes it.
+    Hole,
 }
 
 /// A place between two tokens.
@@ -67,6 +73,9 @@ pub struct Queue {
     /// Where the last copy stopped, so that copying a backlog in pieces walks it only once: a token's
     /// index, and its place counting the freed segments.
     bookmark: Cell<(u64, Cursor)>,
+    hole: Range<u64>,
+    /// The place of [`Segment::Hole`], counting the freed segments.
+    hole_segment: usize,
     head: u64,
     pushed: u64,
     written_weight: u64,
@@ -97,6 +106,8 @@ impl Queue {
             front: Cursor::default(),
             freed_segments: 0,
             bookmark: Cell::default(),
+            hole: hole::NO_HOLE,
+            hole_segment: 0,
             head: 0,
             pushed: 0,
             written_weight: 0,
@@ -128,7 +139,7 @@ impl Queue {
         self.pushed
     }
 
-    /// How many tokens it holds.
+    /// How many tokens it holds, with those in its [hole](Queue::hole).
     #[inline(always)]
     pub fn len(&self) -> u64 {
         self.pushed.saturating_sub(self.head)
@@ -236,7 +247,7 @@ impl Queue {
         }));
     }
 
-    /// The tokens held, in order.
+    /// The tokens held, in order, up to any hole.
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         let mut cursor = self.front;
         std::iter::from_fn(move || {

@@ -28,7 +28,7 @@ impl Queue {
                 Segment::Whole(buffer) if buffer.len() <= RELOCATE_UP_TO => {
                     *buffer = Buffer::from_bytes(buffer)
                 }
-                Segment::Whole(_) => {}
+                Segment::Whole(_) | Segment::Hole => {}
             }
         }
     }
@@ -108,6 +108,7 @@ impl Queue {
             match self.segments.get(cursor.segment)? {
                 Segment::Whole(buffer) if cursor.passed == 0 => return Some(Run::Whole(buffer)),
                 Segment::Whole(_) => {}
+                Segment::Hole => return None,
                 Segment::Page { bytes, last_run } => {
                     let (len, count) = run_header(bytes, cursor.run);
                     let (start, end) =

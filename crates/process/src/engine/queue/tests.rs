@@ -115,3 +115,44 @@ fn it_can_be_closed_in_the_middle_of_a_read_phase() {
     queue.drop_below(u64::MAX);
     assert_eq!((queue.len(), queue.weight(), queue.consumed_weight()), (0, 0, 24));
 }
+
+#[test]
+fn tokens_come_back_from_a_hole_in_order() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let lengths = [&[8][..], &[0, 3, 8, 700], &[8, 2000], &[2000]][seed as usize % 4];
+        let mut queue = Queue::new(TokenSizes { largest: 2000, uniform: false });
+        let (mut tokens, mut away) = (VecDeque::new(), VecDeque::new());
+        for _ in 0..300 {
+            match random.u32(..4) {
+                0 => {
+                    for _ in 0..random.u32(..60) {
+                        let token = vec![queue.pushed() as u8; lengths[random.usize(..lengths.len())]];
+                        queue.push(Token::from_slice(&token));
+                        tokens.push_back(token);
+                    }
+                }
+                1 => {
+                    for _ in 0..random.u64(..=queue.readable().min(40)) {
+                        assert_eq!(queue.take()[..], tokens.pop_front().unwrap());
+                    }
+                    queue.consume();
+                }
+                2 => {
+                    let opening = queue.index_after(random.u64(..3000)).max(queue.head() + 1);
+                    let first = if away.is_empty() { opening } else { queue.hole().end };
+                    if first < queue.pushed() {
+                        let (batch, weight) = queue.take_out(first, random.u64(..6000));
+                        queue.discount(weight);
+                        away.push_back(batch);
+                    }
+                }
+                _ => away.pop_front().iter().for_each(|batch| queue.put_back(batch)),
+            }
+            let here = tokens.iter().zip(queue.head()..).filter(|(_, index)| !queue.hole().contains(index));
+            assert_eq!(queue.weight(), here.map(|(token, _)| queue.weigh(token.len())).sum::<u64>());
+            let front = queue.copy(queue.head(), u64::MAX, 0, u64::MAX);
+            assert!(front.tokens().eq(tokens.iter().take(queue.readable() as usize)));
+        }
+    }
+}
