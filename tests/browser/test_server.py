@@ -13,6 +13,7 @@ import pytest
 
 TOKEN = "a-token-of-enough-letters"
 DATA = ["/api/view", "/api/episode?job=uneven&id=0", "/api/why?job=uneven&process=out", "/metrics"]
+DATA += ["/api/figures?job=uneven"]
 
 
 def fetch(address, path, method="GET", **headers):

@@ -1,6 +1,5 @@
 """One verdict on the page, in its title, in `kahn status` and in the metrics."""
 
-import json
 import re
 import signal
 import socket
@@ -8,23 +7,9 @@ import subprocess
 
 from playwright.sync_api import expect
 
+from verdicts import expect_verdict
+
 SINK = {"out": {"kind": "sink"}}
-
-
-def expect_verdict(scene, page, job, health, reason="^$"):
-    words = health.replace("_", " ")
-    expect(page.locator("#verdict")).to_have_text(words)
-    expect(page).to_have_title(f"{words} · {job} · kahn")
-    expect(page.locator("#alerts")).to_contain_text(re.compile(reason))
-
-    def is_in_status():
-        verdict = json.loads(scene.run("status", job, "--json").stdout)["verdict"]
-        return verdict["health"] == health and re.search(reason, "; ".join(verdict["reasons"]))
-
-    scene.eventually(is_in_status)
-    scene.eventually(lambda: f"verdict  {words}" in scene.run("status", job).stdout)
-    series = f'kahn_job_verdict{{kahn_job="{job}",verdict="{health}"}} 1'
-    scene.eventually(lambda: series in page.request.get(page.url + "metrics").text())
 
 
 def test_a_stall_lasts_from_when_input_stops_until_it_returns(scene, page):

@@ -49,6 +49,7 @@ mod kind;
 mod port;
 mod registry;
 mod token;
+pub mod view;
 
 pub use anyhow::{Error, Result};
 pub use buffer::{Buffer, Filling};

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use schemars::{Schema, SchemaGenerator};
 
 use crate::engine::{Instance, Process};
+use crate::view::View;
 use crate::{Codec, Declaration, Kind, PortCounts, Result, fingerprint};
 
 /// A process's parameters: the keys of its table in a network file, other than `kind` and `group`.
@@ -49,11 +50,15 @@ pub struct Yardstick {
     pub prepare: fn() -> Box<dyn FnMut()>,
 }
 
+/// Makes a process's view from its parameters.
+type MakeView = fn(&Params) -> Result<Box<dyn View>>;
+
 /// The kinds that a build knows.
 #[derive(Clone, Default)]
 pub struct Registry {
     kinds: BTreeMap<&'static str, KindEntry>,
     yardsticks: Vec<Yardstick>,
+    views: BTreeMap<&'static str, MakeView>,
 }
 
 impl Registry {
@@ -105,6 +110,17 @@ impl Registry {
     pub fn add_yardstick(&mut self, yardstick: Yardstick) -> &mut Self {
         self.yardsticks.push(yardstick);
         self
+    }
+
+    /// Has the web page show the view of each process of this kind.
+    pub fn add_view<K: Kind + View>(&mut self) -> &mut Self {
+        self.views.insert(K::NAME, |params| Ok(Box::new(K::deserialize(params)?)));
+        self
+    }
+
+    /// How to make the view of the kind with this name, if it has one.
+    pub fn view(&self, kind: &str) -> Option<MakeView> {
+        self.views.get(kind).copied()
     }
 
     /// Every yardstick.

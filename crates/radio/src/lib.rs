@@ -26,6 +26,7 @@ mod search;
 pub mod sky;
 mod spares;
 pub mod units;
+mod view;
 mod yardstick;
 
 pub use antenna::rfi_filter::Flagging;
@@ -61,7 +62,8 @@ pub fn register(registry: &mut Registry) {
         .add::<search::filter::BoxcarFilter>()
         .add::<search::verifier::Verifier>()
         .add::<search::sifter::Sifter>()
-        .add::<observation::Instrument>();
+        .add::<Instrument>()
+        .add_view::<Instrument>();
     yardstick::register(registry);
 }
 

@@ -2,6 +2,7 @@
 
 import { NeedsToken, ask, hasToken, keepToken } from "./api.js";
 import { byId, html, show } from "./dom.js";
+import { showFigures } from "./figures.js";
 import { clock, counted, duration, moment, sum, words } from "./format.js";
 import { showGraph } from "./graph.js";
 import { showJobs } from "./jobs.js";
@@ -13,11 +14,19 @@ import { ofEvent, ofWhy, showWaits } from "./waits.js";
 import { showWorkers } from "./workers.js";
 
 const POLL_MS = 2000;
-const LEVELS = { healthy: "good", finished: "note", waiting: "warning", catching_up: "warning" };
+const FIGURES_MS = 5000;
+const LEVELS = {
+  healthy: "good",
+  finished: "note",
+  waiting: "warning",
+  catching_up: "warning",
+  bad_data: "warning",
+};
 const FAILURES = ["deadlocked", "out_of_memory", "failed"];
 
 let view = null;
 let timer = null;
+let figuresTimer = null;
 // When the page was opened, by the server's clock, and the job that it stays on unless the address names one.
 let openedAt = null;
 let firstJob = null;
@@ -32,8 +41,13 @@ async function poll() {
   try {
     const answer = await ask("view", job ? { job } : {});
     if (job !== wantedJob()) return;
-    if (answer.job?.name !== view?.job?.name) chosen = {};
+    const isOtherJob = answer.job?.name !== view?.job?.name;
     view = answer;
+    if (isOtherJob) {
+      chosen = {};
+      showFigures(null);
+      pollFigures();
+    }
     openedAt ??= view.cluster.time;
     firstJob = view.cluster.jobs.some(({ name }) => name === firstJob) ? firstJob : view.job?.name;
     showLogin(false);
@@ -50,6 +64,21 @@ async function poll() {
   }
   clearTimeout(timer);
   timer = setTimeout(poll, POLL_MS);
+}
+
+// Figures may be slow to read, so the rest of the page doesn't wait for them.
+async function pollFigures() {
+  const wanted = () => JSON.stringify([view.job?.name, byId("choice").value]);
+  const asked = wanted();
+  const failed = (error) => ({ figures: [], choices: [], troubles: [`No figures: ${error.message}`] });
+  if (!document.hidden && !document.body.classList.contains("stale")) {
+    const query = { job: view.job?.name, choice: byId("choice").value };
+    const sight = view.job?.has_views && (await ask("figures", query).catch(failed));
+    if (asked !== wanted()) return;
+    showFigures(sight);
+  }
+  clearTimeout(figuresTimer);
+  figuresTimer = setTimeout(pollFigures, FIGURES_MS);
 }
 
 function showLogin(isNeeded) {
@@ -173,6 +202,7 @@ onSubmit("why", () => {
 });
 byId("job-search").oninput = draw;
 byId("measure").onchange = draw;
+byId("choice").onchange = pollFigures;
 byId("stage-close").onclick = () => choose({ stage: null });
 byId("waits-close").onclick = () => choose({ episode: null, waits: null });
 window.onpopstate = poll;

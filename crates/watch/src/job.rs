@@ -9,16 +9,17 @@ use std::time::Duration;
 use anyhow::Result;
 use kahn_client::{Client, Cursor, Status};
 use kahn_ingest::Progress;
+use kahn_process::Registry;
 use kahn_protocol::ledger::{Event, Job, JobState, RunId};
 use kahn_protocol::usage::{QueueUsage, StageId, StageUsage, Usage};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
 
 use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
-use crate::{Lag, Loss, Sample, Trend, Verdict};
+use crate::{Lag, Loss, Sample, Trend, Verdict, Views};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -53,6 +54,13 @@ pub struct JobView {
     pub is_history_whole: bool,
     #[serde(skip)]
     pub outline: Arc<Outline>,
+    /// Its views, and the record that says what they can read. The page is told only whether it has any.
+    #[serde(rename = "has_views", serialize_with = "is_some")]
+    pub views: Option<(Arc<Views>, Arc<Job>)>,
+}
+
+fn is_some<T, S: Serializer>(value: &Option<T>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bool(value.is_some())
 }
 
 #[derive(Serialize)]
@@ -89,6 +97,7 @@ struct Moment {
 
 pub struct JobWatch {
     outline: Arc<Outline>,
+    pub views: Option<Arc<Views>>,
     run: RunId,
     usage: Window<Usage>,
     /// By stage.
@@ -109,17 +118,30 @@ pub struct Reading<'a> {
     pub usage: Option<&'a Usage>,
     /// Set if it has live sources, and their journal could be read.
     pub journal: Option<BTreeMap<String, Progress>>,
+    pub views: Option<(Arc<Views>, Arc<Job>)>,
 }
 
 impl JobWatch {
-    pub async fn new(client: &Client, job: &Job) -> Result<Self> {
-        let outline = Arc::new(Outline::of(&client.network(job).await?)?);
+    pub async fn new(client: &Client, job: &Job, registry: &Registry) -> Result<Self> {
+        let network = client.network(job).await?;
+        let (outline, views) = (Arc::new(Outline::of(&network)?), Views::of(&network, registry));
         let (usage, saved, samples, trend, history, cursor) = Default::default();
-        Ok(Self { outline, run: job.run, usage, saved, samples, trend, history, cursor, reading: None })
+        Ok(Self {
+            outline,
+            views,
+            run: job.run,
+            usage,
+            saved,
+            samples,
+            trend,
+            history,
+            cursor,
+            reading: None,
+        })
     }
 
     /// Reads the new events. What is missed is read the next time.
-    pub async fn read_events(&mut self, client: &Rc<Client>, job: &Job) {
+    pub async fn read_events(&mut self, client: &Arc<Client>, job: &Job) {
         if self.reading.is_none() && self.cursor != Cursor::after_events(job) {
             let (client, job, history, mut cursor) =
                 (client.clone(), job.clone(), self.history.clone(), self.cursor);
@@ -141,7 +163,7 @@ impl JobWatch {
         }
     }
 
-    pub fn view(&mut self, Reading { time, job, status, usage, journal }: Reading) -> JobView {
+    pub fn view(&mut self, Reading { time, job, status, usage, journal, views }: Reading) -> JobView {
         let fed = journal.as_ref().map(|sources| total(sources.values()));
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
             self.usage = Window::default();
@@ -159,7 +181,8 @@ impl JobWatch {
         }
         self.saved.push(time, saved.clone());
 
-        let now = Sample::new(time, job, usage.cloned(), journal);
+        let alarms = self.views.as_ref().map(|views| views.known_alarms()).unwrap_or_default();
+        let now = Sample { alarms, ..Sample::new(time, job, usage.cloned(), journal) };
         self.samples.push(time, now.clone());
         let (earlier, lag) = (self.samples.earlier(), now.lag);
         let journal_rate = |bytes| now.rate_since(earlier?, bytes);
@@ -211,6 +234,7 @@ impl JobWatch {
             is_history_whole: self.cursor == Cursor::after_events(job),
             band: self.outline.band.clone(),
             outline: self.outline.clone(),
+            views,
         }
     }
 

@@ -18,6 +18,7 @@ mod observer;
 mod outline;
 mod server;
 mod verdict;
+mod views;
 mod window;
 mod workers;
 
@@ -27,3 +28,4 @@ pub use loss::Loss;
 pub use outline::Outline;
 pub use server::serve;
 pub use verdict::{Health, Sample, Trend, Verdict};
+pub use views::Views;

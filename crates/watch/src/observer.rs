@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use kahn_client::{Client, NO_WORKER};
 use kahn_ingest::{DiskStatus, Journal};
+use kahn_process::Registry;
 use kahn_protocol::ledger::JobState;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::usage::Usage;
@@ -22,6 +22,8 @@ use crate::workers::{Worker, WorkerRates};
 const FRESH_FOR: Duration = Duration::from_secs(1);
 /// A page must be able to say that the store is down, and a scrape has 10 s.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Alarms that take longer to read are shown at the next look.
+const ALARM_PATIENCE: Duration = Duration::from_millis(500);
 /// A job that nobody has asked about for this long is no longer followed.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
@@ -75,8 +77,9 @@ struct Followed {
 
 pub struct Observer {
     client: Client,
-    /// For reading old events, while the other goes on following the log.
-    archive: Rc<Client>,
+    /// For reading events and output, while the other goes on following the log.
+    archive: Arc<Client>,
+    registry: Registry,
     journal: Journal,
     cluster: Arc<Cluster>,
     looked_at: Option<Instant>,
@@ -86,16 +89,17 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub async fn open(location: &str) -> Result<Self> {
+    pub async fn open(location: &str, registry: Registry) -> Result<Self> {
         let client = Client::open_or_create(location).await?;
         let (archive, journal) =
-            (Rc::new(Client::open(location).await?), Journal::new(client.store().clone()));
+            (Arc::new(Client::open(location).await?), Journal::new(client.store().clone()));
         let (cluster, worker_rates, followed) = Default::default();
-        Ok(Self { client, archive, journal, cluster, looked_at: None, worker_rates, followed })
+        Ok(Self { client, archive, registry, journal, cluster, looked_at: None, worker_rates, followed })
     }
 
-    pub fn client(&self) -> &Client {
-        &self.client
+    /// A client of the same store, which doesn't follow the log.
+    pub fn archive(&self) -> &Arc<Client> {
+        &self.archive
     }
 
     pub async fn snapshot(&mut self, wanted: Wanted) -> Snapshot {
@@ -176,8 +180,9 @@ impl Observer {
         let (job, status) = (self.client.job(name)?, self.client.status(name)?);
         let folder = &job.submission.folder;
         if !self.followed.contains_key(folder) {
-            let watch =
-                promptly(JobWatch::new(&self.client, job)).await.context("cannot read the network")?;
+            let watch = promptly(JobWatch::new(&self.client, job, &self.registry))
+                .await
+                .context("cannot read the network")?;
             self.followed.insert(folder.clone(), Followed { watch, view: None, wanted_at: Instant::now() });
         }
         let followed = self.followed.get_mut(folder).expect("it was just added");
@@ -191,7 +196,12 @@ impl Observer {
             false => promptly(self.journal.progress(folder)).await.ok(),
         };
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
-        let view = followed.watch.view(Reading { time: self.cluster.time, job, status, usage, journal });
+        let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
+        if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
+            _ = timeout(ALARM_PATIENCE, views.read_alarms(&self.archive, job)).await;
+        }
+        let view =
+            followed.watch.view(Reading { time: self.cluster.time, job, status, usage, journal, views });
         Ok(followed.view.insert(Arc::new(view)).clone())
     }
 }

@@ -12,10 +12,10 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use kahn_client::{BadInput, NO_WORKER};
+use kahn_client::{BadInput, Client, NO_WORKER};
 use kahn_network::did_you_mean;
+use kahn_process::Registry;
 use kahn_protocol::ledger::EventKind;
-use kahn_store::Store;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -37,8 +37,8 @@ const ASSETS: &[(&str, &str, &str)] = &assets! {
     "text/html": "index.html";
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
-    "text/javascript": "main.js" "api.js" "dom.js" "format.js" "graph.js" "jobs.js" "layout.js" "losses.js" "stage.js" "tiles.js"
-        "timeline.js" "waits.js" "workers.js";
+    "text/javascript": "main.js" "api.js" "dom.js" "figures.js" "format.js" "graph.js" "jobs.js" "layout.js"
+        "losses.js" "stage.js" "tiles.js" "timeline.js" "waits.js" "workers.js";
 };
 
 /// The page runs only its own scripts, which cannot turn text into markup.
@@ -60,20 +60,18 @@ type Refusal = (StatusCode, String);
 #[derive(Clone)]
 struct Server {
     observer: mpsc::Sender<(Wanted, oneshot::Sender<Snapshot>)>,
-    store: Store,
+    client: Arc<Client>,
     /// A question about waits sends a probe through the job, so viewers take turns.
     asking: Arc<Semaphore>,
 }
 
-/// Serves the page and the metrics of the cluster at `store`. It returns only if it fails.
-pub async fn serve(listener: TcpListener, access: Access, store: &str) -> Result<()> {
-    let mut observer = open_patiently(store).await?;
+/// Serves the page and the metrics of the cluster at `store`. It returns only if it fails. Of the registry
+/// it uses only the views.
+pub async fn serve(listener: TcpListener, access: Access, store: &str, registry: &Registry) -> Result<()> {
+    let mut observer = open_patiently(store, registry).await?;
     let (sender, mut requests) = mpsc::channel(MOST_WAITING_REQUESTS);
-    let server = Server {
-        observer: sender,
-        store: observer.client().store().clone(),
-        asking: Arc::new(Semaphore::new(1)),
-    };
+    let server =
+        Server { observer: sender, client: observer.archive().clone(), asking: Arc::new(Semaphore::new(1)) };
     let observing = async {
         while let Some((wanted, reply)) = requests.recv().await {
             if !reply.is_closed() {
@@ -89,9 +87,9 @@ pub async fn serve(listener: TcpListener, access: Access, store: &str) -> Result
 }
 
 /// Like a worker, the server may be started before its store, or while that is down.
-async fn open_patiently(store: &str) -> Result<Observer> {
+async fn open_patiently(store: &str, registry: &Registry) -> Result<Observer> {
     loop {
-        match Observer::open(store).await {
+        match Observer::open(store, registry.clone()).await {
             Err(error) if !error.is::<BadInput>() => tracing::warn!("{error:#}"),
             result => return result,
         }
@@ -103,6 +101,7 @@ fn routes(server: Server, access: Access) -> Router {
     let mut router = Router::new()
         .route("/api/view", get(view))
         .route("/api/episode", get(episode))
+        .route("/api/figures", get(figures))
         .route("/api/why", get(why))
         .route("/metrics", get(scrape))
         .route_layer(middleware::from_fn_with_state(access, guard));
@@ -190,6 +189,24 @@ async fn episode(
 }
 
 #[derive(Deserialize)]
+struct FiguresQuery {
+    job: String,
+    #[serde(default)]
+    choice: String,
+}
+
+async fn figures(
+    State(server): State<Server>,
+    Query(query): Query<FiguresQuery>,
+) -> Result<Response, Refusal> {
+    let (_, job) = server.job(query.job).await?;
+    let (views, job) = job.views.as_ref().ok_or((StatusCode::NOT_FOUND, "the job has no views".into()))?;
+    let sight = views.sight(&server.client, job, query.choice).await;
+    Ok(Json(&*sight.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?)
+        .into_response())
+}
+
+#[derive(Deserialize)]
 struct WhyQuery {
     job: String,
     process: String,
@@ -203,7 +220,13 @@ async fn why(State(server): State<Server>, Query(query): Query<WhyQuery>) -> Res
     }
     let _turn = server.asking.acquire().await;
     let answer = async {
-        kahn_runtime::why(&server.store, cluster.leader.context(NO_WORKER)?, &job.name, &query.process).await
+        kahn_runtime::why(
+            server.client.store(),
+            cluster.leader.context(NO_WORKER)?,
+            &job.name,
+            &query.process,
+        )
+        .await
     };
     let why = answer.await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))?;
     let stages = stages(&job, why.waits.iter().map(|wait| &wait.process));

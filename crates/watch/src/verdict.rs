@@ -25,6 +25,8 @@ pub enum Health {
     Waiting,
     /// It runs, and keeps up.
     Healthy,
+    /// It keeps up, but one of its views raises an alarm.
+    BadData,
     /// It is behind, and gaining.
     CatchingUp,
     /// It is behind, and not gaining.
@@ -40,9 +42,9 @@ pub enum Health {
 }
 
 impl Health {
-    pub(crate) const ALL: [Self; 8] = {
+    pub(crate) const ALL: [Self; 9] = {
         use Health::*;
-        [Waiting, Healthy, CatchingUp, FallingBehind, LosingInput, Stalled, Stopped, Finished]
+        [Waiting, Healthy, BadData, CatchingUp, FallingBehind, LosingInput, Stalled, Stopped, Finished]
     };
 }
 
@@ -66,6 +68,8 @@ pub struct Sample {
     pub journal: Option<BTreeMap<String, Progress>>,
     /// How far behind it is.
     pub lag: Lag,
+    /// What its views find wrong with its data.
+    pub alarms: Vec<String>,
 }
 
 /// What tells which way a job is going.
@@ -85,7 +89,7 @@ impl Sample {
         usage: Option<Usage>,
         journal: Option<BTreeMap<String, Progress>>,
     ) -> Self {
-        Self { time, lag: Lag::of(job, usage.as_ref(), journal.as_ref()), usage, journal }
+        Self { time, lag: Lag::of(job, usage.as_ref(), journal.as_ref()), usage, journal, alarms: vec![] }
     }
 
     /// Whether a verdict depends on which way the job is going.
@@ -131,7 +135,8 @@ impl Verdict {
             Health::Healthy => {
                 let findings =
                     [deadlock(status), stall(job, status), loss(now, trend), lateness(status, now, trend)];
-                let (healths, reasons): (Vec<_>, _) = findings.into_iter().flatten().unzip();
+                let alarms = now.alarms.iter().map(|alarm| (Health::BadData, alarm.clone()));
+                let (healths, reasons): (Vec<_>, _) = findings.into_iter().flatten().chain(alarms).unzip();
                 (healths.first().copied().unwrap_or(Health::Healthy), reasons)
             }
             health => (health, cause()),

@@ -1,14 +1,17 @@
 //! `status`, `events` and `jobs`: what the log says.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use clap::Args;
-use kahn_client::ledger::Event;
+use kahn_client::ledger::{Event, JobState};
 use kahn_client::{Client, Cursor};
-use kahn_network::ByteSize;
-use kahn_watch::{Lag, Loss, Outline, Sample, Trend, Verdict};
+use kahn_network::{ByteSize, Network};
+use kahn_process::Registry;
+use kahn_watch::{Lag, Loss, Outline, Sample, Trend, Verdict, Views};
 use serde::Serialize;
+use tokio::time::timeout;
 
 use super::ask::usage_now;
 use super::{JobArgument, StoreArgument};
@@ -17,6 +20,7 @@ use crate::terminal::{Output, local_time, note, print, print_json, sink_table, s
 
 /// Counters change once a second.
 const TREND_SPAN: Duration = Duration::from_secs(2);
+const ALARM_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_LOSSES: usize = 10;
 
 #[derive(Args)]
@@ -41,18 +45,23 @@ struct FullStatus<'a> {
 }
 
 impl Status {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, registry: &Registry) -> Result<()> {
         let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
         let (mut journal, mut now) = sample(&client, name).await?;
         let mut before = None;
-        // A network that cannot be read costs only the trend.
-        if now.needs_trend(&client.status(name)?)
-            && let (Ok(network), ()) =
-                tokio::join!(client.network(client.job(name)?), tokio::time::sleep(TREND_SPAN))
-        {
-            before = Some((now, Outline::of(&network)?));
-            client.refresh().await?;
-            (journal, now) = sample(&client, name).await?;
+        let (is_running, needs_trend) =
+            (client.status(name)?.state == JobState::Running, now.needs_trend(&client.status(name)?));
+        let later = tokio::time::sleep(TREND_SPAN);
+        // A network that cannot be read costs only the trend and the alarms.
+        if is_running && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await {
+            let alarms = alarms(&client, name, &network, registry).await?;
+            if needs_trend {
+                later.await;
+                before = Some((now, Outline::of(&network)?));
+                client.refresh().await?;
+                (journal, now) = sample(&client, name).await?;
+            }
+            now.alarms = alarms;
         }
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
         let (status, lag) = (client.status(name)?, now.lag);
@@ -99,6 +108,15 @@ async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample)> 
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     let sample = Sample::new(time, job, usage, journal.sources().cloned());
     Ok((journal, sample))
+}
+
+async fn alarms(client: &Client, name: &str, network: &Network, registry: &Registry) -> Result<Vec<String>> {
+    let Some(views) = Views::of(network, registry) else { return Ok(vec![]) };
+    let (reader, job) = (Arc::new(client.clone()), Arc::new(client.job(name)?.clone()));
+    if !matches!(timeout(ALARM_PATIENCE, views.read_alarms(&reader, &job)).await, Ok(Ok(()))) {
+        note("the job's latest output could not be read in time, so the verdict says nothing of its data");
+    }
+    Ok(views.known_alarms())
 }
 
 fn loss_table(losses: &[Loss]) -> String {

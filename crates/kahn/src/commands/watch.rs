@@ -10,6 +10,7 @@ use std::process::{Child, Command};
 use anyhow::{Context, Result};
 use clap::Args;
 use kahn_client::bad_input;
+use kahn_process::Registry;
 use kahn_watch::Access;
 
 use super::StoreArgument;
@@ -34,7 +35,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(self, registry: &Registry) -> Result<()> {
         let (listener, token) = match self.parent {
             Some(parent) => {
                 die_with(parent)?;
@@ -48,7 +49,7 @@ impl Watch {
         };
         let access = Access::new(listener.local_addr()?, token.as_deref())?;
         listener.set_nonblocking(true)?;
-        kahn_watch::serve(listener.try_into()?, access, &self.store.location).await
+        kahn_watch::serve(listener.try_into()?, access, &self.store.location, registry).await
     }
 }
 

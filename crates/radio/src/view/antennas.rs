@@ -1,0 +1,153 @@
+//! The state of each antenna, from the RFI log and the gains.
+
+use kahn_process::prelude::*;
+use kahn_process::view::{Axis, Chart, Figure, Point, Saved};
+
+use crate::elements::{Cf32, Quality, RfiEvent};
+use crate::{Band, Manifest, median};
+
+/// Each antenna reports at least every 10 s, so this much of the log has all of them.
+const RECENT_SECONDS: f64 = 20.0;
+const MOST_EVENTS: usize = 1 << 20;
+/// An antenna whose latest gap has lasted this long is dead.
+const DEAD_SECONDS: f64 = 5.0;
+const MOST_NAMED: usize = 8;
+
+/// What one antenna has reported lately.
+#[derive(Clone, Default)]
+struct Tally {
+    blocks: u64,
+    gap_blocks: u64,
+    /// Outside its gaps.
+    flagged: u64,
+    is_dead: bool,
+}
+
+pub struct Antennas<'a> {
+    manifest: &'a Manifest,
+    tallies: Vec<Tally>,
+}
+
+impl<'a> Antennas<'a> {
+    pub fn read(manifest: &'a Manifest, band: Band, saved: &mut dyn Saved) -> Result<Self> {
+        let blocks = |seconds: f64| (seconds / band.block_seconds()).ceil() as u32;
+        let mut tallies = vec![Tally::default(); manifest.positions.len()];
+        let events = recent_events(saved, blocks(RECENT_SECONDS))?;
+        for spell in events.iter().filter(|event| event.class != RfiEvent::NARROWBAND) {
+            let tally = tallies.get_mut(usize::from(spell.antenna)).context("an unknown antenna reports")?;
+            let is_gap = spell.class == RfiEvent::GAP;
+            tally.blocks += u64::from(spell.blocks);
+            match is_gap {
+                true => tally.gap_blocks += u64::from(spell.blocks),
+                false => tally.flagged += u64::from(spell.flagged),
+            }
+            // The last report of a long gap, and of an observation, is cut short.
+            tally.is_dead = is_gap && (tally.is_dead || u32::from(spell.blocks) >= blocks(DEAD_SECONDS));
+        }
+        Ok(Self { manifest, tallies })
+    }
+
+    pub fn alarms(&self) -> Vec<String> {
+        let flagged = self.flagged(&self.tallies).filter(|&percent| percent > 50.0);
+        let storm = flagged.map(|percent| format!("{percent:.0}% of the data is flagged as interference"));
+        let dead = self.dead().map(|dead| format!("only zeros or saturated samples come from {dead}"));
+        dead.into_iter().chain(storm).collect()
+    }
+
+    pub fn maps(&self) -> [Figure; 2] {
+        let gaps = |tallies: &[Tally]| percent(tallies, |tally| tally.gap_blocks, |tally| tally.blocks);
+        let note = |percent: Option<f32>, what| {
+            percent.map_or("no report yet".into(), |percent| format!("{percent:.1}% {what}"))
+        };
+        let dead = self.dead().map(|dead| format!("; dead: {dead}")).unwrap_or_default();
+        let each = || self.tallies.chunks(1);
+        let gap_values = each().map(|one| (gaps(one), one[0].is_dead));
+        let flags = each().map(|one| self.flagged(one));
+        let flag_values = flags.map(|flagged| (flagged, flagged.is_some_and(|percent| percent > 50.0)));
+        [
+            Figure {
+                title: "Gaps".into(),
+                note: note(gaps(&self.tallies), "of blocks") + &dead,
+                chart: map(self.manifest, Axis::new(0.0..100.0, "%"), gap_values),
+            },
+            Figure {
+                title: "Flags".into(),
+                note: note(self.flagged(&self.tallies), "of the data is flagged"),
+                chart: map(self.manifest, Axis::new(0.0..25.0, "%"), flag_values),
+            },
+        ]
+    }
+
+    fn flagged(&self, tallies: &[Tally]) -> Option<f32> {
+        let channels = self.manifest.channels as u64;
+        percent(tallies, |tally| tally.flagged, |tally| (tally.blocks - tally.gap_blocks) * channels)
+    }
+
+    fn dead(&self) -> Option<String> {
+        named((0..self.tallies.len()).filter(|&antenna| self.tallies[antenna].is_dead))
+    }
+}
+
+fn percent(tallies: &[Tally], part: impl Fn(&Tally) -> u64, whole: impl Fn(&Tally) -> u64) -> Option<f32> {
+    let (part, whole): (u64, u64) = (tallies.iter().map(part).sum(), tallies.iter().map(whole).sum());
+    (whole > 0).then(|| 100.0 * part as f32 / whole as f32)
+}
+
+/// The events that end in the log's last `blocks` blocks.
+fn recent_events(saved: &mut dyn Saved, blocks: u32) -> Result<Vec<RfiEvent>> {
+    let mut count = 256;
+    loop {
+        let (unread, mut events) = saved.last_rows::<RfiEvent>("rfi_log", 1, count)?;
+        let since = events.last().map_or(0, |last| last.end_block.saturating_sub(blocks));
+        let earlier = events.partition_point(|event| event.end_block <= since);
+        if earlier > 0 || unread == 0 || count >= MOST_EVENTS {
+            return Ok(events.split_off(earlier));
+        }
+        count *= 2;
+    }
+}
+
+/// Each antenna's median amplitude, over the channels that are solved.
+pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
+    let (antennas, channels) = (manifest.positions.len(), manifest.channels);
+    let (_, gains) = saved.last_rows::<Cf32>("gains", antennas * channels, 1)?;
+    let (_, qualities) = saved.last_rows::<Quality>("gain_quality", antennas * channels, 1)?;
+    let amplitude = |(gains, qualities): (&[Cf32], &[Quality])| {
+        let solved = gains.iter().zip(qualities).filter(|(_, quality)| quality.is_solved());
+        let mut amplitudes = Vec::from_iter(solved.map(|(gain, _)| gain.0.norm()));
+        median(&mut amplitudes).filter(|_| 4 * amplitudes.len() > channels)
+    };
+    let mut amplitudes =
+        Vec::from_iter(gains.chunks(channels).zip(qualities.chunks(channels)).map(amplitude));
+    amplitudes.resize(antennas, None);
+    let is_any_solved = amplitudes.iter().any(Option::is_some);
+    let note = match named((0..antennas).filter(|&antenna| amplitudes[antenna].is_none())) {
+        None => "all are solved".into(),
+        Some(unsolved) if is_any_solved => format!("unsolved: {unsolved}"),
+        Some(_) => "none is solved".into(),
+    };
+    let values = amplitudes.iter().map(|&amplitude| (amplitude, amplitude.is_none() && is_any_solved));
+    Ok(Figure { title: "Gains".into(), note, chart: map(manifest, Axis::new(0.5..1.5, ""), values) })
+}
+
+/// Takes each antenna's value, and whether that is bad.
+fn map(manifest: &Manifest, value: Axis, values: impl Iterator<Item = (Option<f32>, bool)>) -> Chart {
+    let points = manifest.positions.iter().zip(values).enumerate().map(|(number, (&[x, y, _], one))| Point {
+        name: format!("antenna {number}"),
+        x,
+        y,
+        value: one.0,
+        is_bad: one.1,
+    });
+    Chart::Map { value, points: points.collect() }
+}
+
+fn named(antennas: impl Iterator<Item = usize>) -> Option<String> {
+    let names = Vec::from_iter(antennas.map(|antenna| antenna.to_string()));
+    Some(match names.len() {
+        0 => return None,
+        1 => format!("antenna {}", names[0]),
+        2..=MOST_NAMED => format!("antennas {}", names.join(", ")),
+        count => format!("antennas {} and {} more", names[..MOST_NAMED].join(", "), count - MOST_NAMED),
+    })
+}

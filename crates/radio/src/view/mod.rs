@@ -1,0 +1,51 @@
+//! What the web page shows of an observation, from the ends of its sinks.
+
+mod antennas;
+mod beam;
+
+use kahn_process::prelude::*;
+use kahn_process::view::{Chart, Figure, Saved, View};
+
+use self::antennas::Antennas;
+use crate::Instrument;
+use crate::elements::Candidate;
+
+const CANDIDATES_READ: usize = 1000;
+const PULSES_LISTED: usize = 50;
+
+impl View for Instrument {
+    fn figures(&self, saved: &mut dyn Saved, beam: usize) -> Result<Vec<Figure>> {
+        let manifest = self.manifest()?;
+        let mut figures = Vec::from(Antennas::read(&manifest, self.band, saved)?.maps());
+        figures.push(antennas::gain_map(&manifest, saved)?);
+        figures.extend(beam::figures(&manifest, self.band, beam, saved)?);
+        figures.push(pulses(saved)?);
+        Ok(figures)
+    }
+
+    fn choices(&self) -> Vec<String> {
+        (0..self.field.beams()).map(|beam| format!("beam {beam}")).collect()
+    }
+
+    fn alarms(&self, saved: &mut dyn Saved) -> Result<Vec<String>> {
+        Ok(Antennas::read(&self.manifest()?, self.band, saved)?.alarms())
+    }
+}
+
+/// The newest first.
+fn pulses(saved: &mut dyn Saved) -> Result<Figure> {
+    let (unread, candidates) = saved.last_rows::<Candidate>("candidates", 1, CANDIDATES_READ)?;
+    let pulses = Vec::from_iter(candidates.iter().rev().filter(|candidate| candidate.confirmed == 1));
+    let row = |Candidate { time, beam, measure, snr, .. }: &Candidate| {
+        vec![format!("{time:.3} s"), beam.to_string(), format!("{measure:.0}"), format!("{snr:.1}")]
+    };
+    let which = if unread > 0 { "the last " } else { "" };
+    Ok(Figure {
+        title: "Pulses".into(),
+        note: format!("{} confirmed, of {which}{} candidates", pulses.len(), candidates.len()),
+        chart: Chart::Table {
+            headings: ["At", "Beam", "DM", "S/N"].map(String::from).into(),
+            rows: pulses.into_iter().take(PULSES_LISTED).map(row).collect(),
+        },
+    })
+}

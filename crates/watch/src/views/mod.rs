@@ -1,0 +1,143 @@
+//! Running a job's [`View`]s, for all viewers at once.
+
+mod lines;
+mod tails;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use kahn_client::Client;
+use kahn_network::{Network, stage_of};
+use kahn_process::Registry;
+use kahn_process::view::{Figure, Saved, View};
+use kahn_protocol::ledger::Job;
+use serde::Serialize;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use self::tails::Tails;
+
+/// Each look costs the store a few calls, and a sink's end moves on little in this time.
+const FRESH_FOR: Duration = Duration::from_secs(4);
+const MOST_VIEWS: usize = 16;
+
+/// The views of one job's processes.
+pub struct Views {
+    /// Each with its process's name.
+    views: Vec<(String, Box<dyn View>)>,
+    /// Views take turns, so a slow one never has more than one thread.
+    memory: Arc<tokio::sync::Mutex<Memory>>,
+    alarms: Mutex<Vec<String>>,
+}
+
+#[derive(Default)]
+struct Memory {
+    tails: Tails,
+    alarms_at: Option<Instant>,
+    /// By choice.
+    sights: BTreeMap<String, (Instant, Arc<Sight>)>,
+}
+
+/// What the page is sent.
+#[derive(Default, Serialize)]
+pub struct Sight {
+    figures: Vec<Figure>,
+    choices: Vec<String>,
+    /// The errors of views that drew nothing.
+    troubles: Vec<String>,
+}
+
+impl Views {
+    /// Returns `None` if the network has no view that this build knows.
+    pub fn of(network: &Network, registry: &Registry) -> Option<Arc<Self>> {
+        let views = network.processes.iter().filter_map(|process| {
+            let view = match process.kind == "sink" && lines::SINKS.contains(&&*stage_of(&process.name)) {
+                true => Box::new(lines::Lines),
+                false => registry.view(&process.kind)?(&process.params).ok()?,
+            };
+            Some((process.name.clone(), view))
+        });
+        let (views, (memory, alarms)) = (Vec::from_iter(views.take(MOST_VIEWS)), Default::default());
+        (!views.is_empty()).then(|| Arc::new(Self { views, memory, alarms }))
+    }
+
+    /// The alarms as [`Views::read_alarms`] last found them.
+    pub fn known_alarms(&self) -> Vec<String> {
+        self.alarms.lock().expect("nothing panics with it").clone()
+    }
+
+    /// Looks for alarms, unless that has just been done.
+    pub async fn read_alarms(self: &Arc<Self>, client: &Arc<Client>, job: &Arc<Job>) -> Result<()> {
+        let (views, client, job) = (self.clone(), client.clone(), job.clone());
+        self.in_turn(move |memory| {
+            if memory.alarms_at.is_none_or(|at| at.elapsed() >= FRESH_FOR) {
+                let found = views.each(&mut memory.tails, &client, &job, |view, saved| view.alarms(saved));
+                // The page shows a view's errors beside its figures.
+                *views.alarms.lock().expect("nothing panics with it") =
+                    found.into_iter().flatten().flatten().collect();
+                memory.alarms_at = Some(Instant::now());
+            }
+        })
+        .await
+    }
+
+    /// A view that doesn't offer the choice draws its first.
+    pub(crate) async fn sight(
+        self: &Arc<Self>,
+        client: &Arc<Client>,
+        job: &Arc<Job>,
+        choice: String,
+    ) -> Result<Arc<Sight>> {
+        let (views, client, job) = (self.clone(), client.clone(), job.clone());
+        self.in_turn(move |Memory { tails, sights, .. }| {
+            let mut sight = Sight::default();
+            sight.choices.extend(views.views.iter().flat_map(|(_, view)| view.choices()));
+            let choice = if sight.choices.contains(&choice) { choice } else { String::new() };
+            sights.retain(|_, (drawn_at, _)| drawn_at.elapsed() < FRESH_FOR);
+            let (_, sight) = sights.entry(choice).or_insert_with_key(|choice| {
+                let draw = |view: &dyn View, saved: &mut dyn Saved| {
+                    view.figures(saved, view.choices().iter().position(|name| name == choice).unwrap_or(0))
+                };
+                for drawn in views.each(tails, &client, &job, draw) {
+                    match drawn {
+                        Ok(figures) => sight.figures.extend(figures),
+                        Err(error) => sight.troubles.push(format!("{error:#}")),
+                    }
+                }
+                (Instant::now(), Arc::new(sight))
+            });
+            sight.clone()
+        })
+        .await
+    }
+
+    fn each<T>(
+        &self,
+        tails: &mut Tails,
+        client: &Client,
+        job: &Job,
+        ask: impl Fn(&dyn View, &mut dyn Saved) -> Result<T>,
+    ) -> Vec<Result<T>> {
+        let ask = |(process, view): &(String, Box<dyn View>)| {
+            ask(&**view, &mut tails.reader(client, job, process))
+                .with_context(|| format!("the view of `{process}`"))
+        };
+        self.views.iter().map(ask).collect()
+    }
+
+    /// The work goes on even if the caller gives up. Its thread has no name, so a panic there ends only it.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Memory) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (mut memory, runtime) = (self.memory.clone().lock_owned().await, Handle::current());
+        let (done, outcome) = oneshot::channel();
+        std::thread::Builder::new().spawn(move || {
+            let _entered = runtime.enter();
+            _ = done.send(work(&mut memory));
+        })?;
+        outcome.await.ok().context("a view has panicked; the server's log says where")
+    }
+}
