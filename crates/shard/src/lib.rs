@@ -137,7 +137,7 @@ impl Shard {
             closing: vec![],
             agenda: Agenda::new(processes.len()),
             staging: Staging::new(budget.clone()),
-            older: Older::new(&plan, &processes, &channels, budget.clone()),
+            older: Older::new(&processes, &channels, budget.clone()),
             capacity: Capacity::new(&plan, account),
             snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),

@@ -82,7 +82,14 @@ pub enum ChannelMessage {
     Window(u64),
     /// To the writer, before the first credit: the reader's part of the checksum of what it is ahead by.
     Resume(u64),
+    /// To the reader: the writer can give older snapshots.
+    Rewindable,
+    /// To such a writer: the reader has a backlog, or feeds one.
+    Rewind(Rewind),
 }
+
+/// For each [`Home`], the position at or before which a writer should put its markers, or `u64::MAX` for any.
+pub type Rewind = [u64; 2];
 
 /// How the two ends of a channel agree on what a checkpoint saves.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,6 +102,8 @@ pub enum CheckpointMessage {
     SaveRest,
     /// To the reader: the writer saves the tokens from this index on.
     Handoff(u64),
+    /// To the reader: the writer gave an older snapshot, from this position.
+    OlderMarker(u64),
 }
 
 /// What a worker tells one of its shards.

@@ -38,6 +38,10 @@ impl Shard {
                 let useless = self.close(queue);
                 self.end_processes(useless.into_iter().collect());
             }
+            ChannelMessage::Rewindable => {
+                self.older.note_rewindable(queue, &self.processes, &self.channels, &mut self.outbox)
+            }
+            ChannelMessage::Rewind(rewind) => _ = self.older.note_asked(queue, rewind),
             ChannelMessage::Checkpoint(home, number, message) => {
                 self.with_snapshots(home, |snapshots, cx| snapshots.receive(cx, queue, number, message))
             }

@@ -113,7 +113,7 @@ impl Shard {
         let Phase::Restoring(restore) = &mut self.phase else { return };
         while let Some((process, snapshot, _staged)) = restore.pop_snapshot() {
             restore.place_ports(process, &self.processes[process], &snapshot, &mut self.channels);
-            self.older.seed(self.now, process, &snapshot);
+            self.older.seed(self.now, process, &self.processes[process], &snapshot);
             entering(self.processes[process].id);
             if snapshot.ending.is_none()
                 && let Err(error) = self.processes.restore(process, &snapshot.state)
@@ -168,15 +168,13 @@ impl Shard {
     }
 
     fn take_older_snapshots(&mut self, entering: impl Fn(ProcessId)) {
-        for index in self.older.review(self.now, &self.processes, &self.channels) {
+        for index in self.older.review(self.now, &self.processes, &self.channels, &mut self.outbox) {
             entering(self.processes[index].id);
             let state = match self.processes.save(index) {
                 Ok(state) => state,
                 Err(error) => return self.fail(index, &error),
             };
-            let inputs = self.processes[index].inputs().map(|queue| self.channels.queue(queue).head());
-            let outputs = self.processes[index].outputs().map(|queue| self.channels.queue(queue).pushed());
-            self.older.add(self.now, index, inputs.collect(), outputs.collect(), state.into());
+            self.older.add(self.now, index, &self.processes[index], &self.channels, state.into());
         }
     }
 

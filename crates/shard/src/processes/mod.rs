@@ -41,6 +41,8 @@ pub(crate) enum Wait {
 pub(crate) struct Process {
     pub id: ProcessId,
     pub is_sink: bool,
+    /// Its kind is not checked as it runs. Known once it is open.
+    pub is_trusted: bool,
     /// It reads the journal.
     is_live: bool,
     pub ports: Ports,
@@ -148,6 +150,7 @@ impl Processes {
             Process {
                 id: plan.id,
                 is_sink: plan.outputs.iter().any(|index| matches!(end(index).1.beyond, Beyond::Store { .. })),
+                is_trusted: false,
                 is_live: plan
                     .inputs
                     .iter()

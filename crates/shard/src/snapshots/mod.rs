@@ -12,6 +12,7 @@ mod allowance;
 mod homes;
 mod older;
 mod process;
+mod rewindable;
 mod tokens;
 
 use std::collections::VecDeque;
@@ -248,6 +249,10 @@ impl Snapshots {
             CheckpointMessage::Marker(position) | CheckpointMessage::Handoff(position) => {
                 self.take_marker(cx, queue, position)
             }
+            CheckpointMessage::OlderMarker(position) => {
+                self.queues[queue].is_rewound = true;
+                self.take_marker(cx, queue, position)
+            }
             CheckpointMessage::Hurry => self.hurry(cx, queue),
             CheckpointMessage::SaveRest if self.queues[queue].pending == Pending::Sending => {
                 self.tell(cx, queue, CheckpointMessage::Handoff(cx.channels.queue(queue).head()));
@@ -286,8 +291,11 @@ impl Snapshots {
             ChannelMessage::Checkpoint(self.home, self.checkpoint.number, message),
         );
         // A marker travels with the tokens around it. Every other message frees a process that is held.
-        let urgency =
-            if matches!(message, CheckpointMessage::Marker(_)) { Urgency::Soon } else { Urgency::Now };
+        let urgency = if matches!(message, CheckpointMessage::Marker(_) | CheckpointMessage::OlderMarker(_)) {
+            Urgency::Soon
+        } else {
+            Urgency::Now
+        };
         cx.outbox.held.schedule(cx.now, queue, urgency);
     }
 

@@ -1,8 +1,8 @@
-//! Older snapshots, which keep a backlog out of a checkpoint if this shard alone can write it again.
+//! Older snapshots, which keep a backlog out of a checkpoint if its writers can cheaply write it again.
 //!
-//! A process can be *rewound* if everything upstream of it is in this shard. While such a process feeds a backlog,
-//! it and all those upstream are saved twice a second. A checkpoint then takes a snapshot from before the reader's
-//! position. All the other readers are ahead of that, which is always allowed.
+//! While a [rewindable](super::rewindable) process feeds a backlog, it and all those upstream are saved twice a
+//! second. A checkpoint then takes a snapshot from before the reader's position. All the other readers are ahead of
+//! that, which is always allowed. Writers in other shards are told beforehand how far back to go.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,84 +11,144 @@ use bytes::Bytes;
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_protocol::checkpoint::Snapshot;
 use kahn_protocol::light::Home;
-use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
+use super::HOMES;
+use super::rewindable::{Rewindable, is_small};
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::processes::Processes;
+use crate::message::{ChannelMessage, Rewind};
+use crate::outbox::Outbox;
+use crate::processes::{Process, Processes, Wait};
 
 const PERIOD: Time = 500 * MILLISECOND;
 const PERIOD_PER_PROCESS: Time = 50 * MICROSECOND;
-/// A backlog that is older than this is saved, so that a replay stays short and live input is freed.
-const LONGEST_REWIND: Time = 20 * SECOND;
+/// Snapshots are kept this long, since a backlog may yet build.
+const KEPT: Time = 20 * SECOND;
+/// One that a backlog needs is kept longer, but not for ever, so that live input is freed...
+const LONGEST_REWIND: Time = 120 * SECOND;
+/// ...and only until its process has written one of so many parts of the worker's memory.
+const REWOUND_MEMORY_PARTS: u64 = 4;
+/// A light checkpoint is there to keep a replay short, so it rewinds no process by more firing time than this.
+const LONGEST_LIGHT_REPLAY: Time = SECOND;
 /// A process is still saved for this long after its backlog has gone.
 const LINGER: Time = 5 * SECOND;
-const LARGEST_STATE: u64 = 64 << 10;
-/// A run begins with a snapshot of each process that can be rewound, unless there are more than this.
+/// A run begins with a snapshot of each process that may be rewindable, unless there are more than this.
 const MOST_SEEDED: usize = 4096;
-/// Fewer tokens than this are just on their way.
+/// Fewer tokens than this are just on their way, unless their reader waits for another input.
 const LEAST_TOKENS: u64 = 4;
+const ANY: u64 = u64::MAX;
 
 /// A process at an earlier firing boundary.
 pub(crate) struct OlderSnapshot {
     pub inputs: Vec<u64>,
     pub outputs: Vec<u64>,
     pub state: Bytes,
+    at: Time,
+    /// How long the process had fired in this run, and the weight that it had written.
+    busy: Time,
+    written: u64,
     _charge: Staged,
+}
+
+impl OlderSnapshot {
+    /// Whether it has written no more than this on each output.
+    fn is_within(&self, limits: &[u64]) -> bool {
+        self.outputs.iter().zip(limits).all(|(position, limit)| position <= limit)
+    }
 }
 
 #[derive(Default)]
 struct History {
-    /// Oldest first, each with the last time at which the process was there.
-    snapshots: VecDeque<(Time, Arc<OlderSnapshot>)>,
+    /// Oldest first.
+    snapshots: VecDeque<Arc<OlderSnapshot>>,
     /// So many come before one that a durable checkpoint has had. Live input may be freed up to that.
     superseded: usize,
     wanted_at: Time,
 }
 
+impl History {
+    /// Drops the old snapshots, but for those from `needed` on.
+    fn expire(&mut self, now: Time, needed: Time) {
+        let is_expired = |at: Time| now >= at + if at >= needed { LONGEST_REWIND } else { KEPT };
+        while self.snapshots.pop_front_if(|snapshot| is_expired(snapshot.at)).is_some() {
+            self.superseded = self.superseded.saturating_sub(1);
+        }
+    }
+}
+
 pub(crate) struct Older {
-    /// The processes that can be rewound, writers first.
-    order: Vec<ProcessIndex>,
+    rewindable: Rewindable,
+    is_seeded: bool,
     histories: BTreeMap<ProcessIndex, History>,
+    /// For the ends of channels between shards: what the reader last asked of the writer, if anything.
+    asked: BTreeMap<QueueIndex, Rewind>,
     budget: Arc<Budget>,
     due_at: Time,
 }
 
+fn written_weight(process: &Process, channels: &Channels) -> u64 {
+    process.outputs().map(|queue| channels.queue(queue).written_weight()).sum()
+}
+
 impl Older {
-    pub fn new(plan: &ShardPlan, processes: &Processes, channels: &Channels, budget: Arc<Budget>) -> Self {
-        let channel_inputs = |index: ProcessIndex| {
-            processes[index].inputs().filter(|&queue| channels[queue].is_channel()).count()
-        };
-        let mut unordered: Vec<usize> = processes.indexes().map(channel_inputs).collect();
-        let mut ready: Vec<_> = processes.indexes().filter(|index| unordered[index.index()] == 0).collect();
-        let mut order = vec![];
-        while let Some(index) = ready.pop() {
-            if processes[index].is_sink || plan.processes[index.index()].state_bytes > LARGEST_STATE {
-                continue;
-            }
-            order.push(index);
-            for reader in processes[index].outputs().filter_map(|queue| channels[queue].reader) {
-                unordered[reader.index()] -= 1;
-                ready.extend((unordered[reader.index()] == 0).then_some(reader));
-            }
+    pub fn new(processes: &Processes, channels: &Channels, budget: Arc<Budget>) -> Self {
+        Self {
+            rewindable: Rewindable::new(processes, channels),
+            is_seeded: processes.iter().filter(|process| is_small(process)).count() <= MOST_SEEDED,
+            histories: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            budget,
+            due_at: 0,
         }
-        Self { order, histories: BTreeMap::new(), budget, due_at: 0 }
     }
 
-    /// A light checkpoint is taken often, so it avoids smaller backlogs than a durable one.
-    fn has_backlog(&self, channels: &Channels, queue: QueueIndex, home: Home) -> bool {
+    /// A queue's writer, in another shard, can be rewound.
+    pub fn note_rewindable(
+        &mut self,
+        queue: QueueIndex,
+        processes: &Processes,
+        channels: &Channels,
+        outbox: &mut Outbox,
+    ) {
+        self.rewindable.note_far_writer(channels, queue);
+        self.rewindable.extend(processes, channels, outbox);
+    }
+
+    /// Notes what a queue's reader asks for. Returns whether that has changed.
+    pub fn note_asked(&mut self, queue: QueueIndex, rewind: Rewind) -> bool {
+        if rewind == [ANY; 2] {
+            self.asked.remove(&queue).is_some()
+        } else {
+            self.asked.insert(queue, rewind) != Some(rewind)
+        }
+    }
+
+    /// The position that a queue's writer must go back to, to leave out its backlog. A light checkpoint is taken
+    /// often, so it avoids smaller ones than a durable one does.
+    fn backlog_start(
+        &self,
+        processes: &Processes,
+        channels: &Channels,
+        index: QueueIndex,
+        home: Home,
+    ) -> u64 {
         let least = (self.budget.limit() / 256).min(if home == Home::Light { 256 << 10 } else { 4 << 20 });
-        channels.queue(queue).len() >= LEAST_TOKENS && channels.queue(queue).weight() >= least
+        let queue = channels.queue(index);
+        let waits_for_other = |reader| matches!(processes[reader].wait, Wait::Read(input) if input != index);
+        let stands = queue.len() >= LEAST_TOKENS || channels[index].reader.is_some_and(waits_for_other);
+        let own = if stands && queue.weight() >= least { queue.head() } else { ANY };
+        let asked = self.asked.get(&index).filter(|_| channels[index].reader.is_none());
+        asked.map_or(own, |asked| own.min(asked[home as usize]))
     }
 
     /// Starts a history with a restored snapshot, since the backlog that it left out is about to come back.
-    pub fn seed(&mut self, now: Time, index: ProcessIndex, snapshot: &Snapshot) {
-        if snapshot.ending.is_none() && self.order.len() <= MOST_SEEDED && self.order.contains(&index) {
-            let [inputs, outputs] = [&snapshot.inputs, &snapshot.outputs]
+    pub fn seed(&mut self, now: Time, index: ProcessIndex, process: &Process, snapshot: &Snapshot) {
+        if snapshot.ending.is_none() && self.is_seeded && is_small(process) {
+            let positions = [&snapshot.inputs, &snapshot.outputs]
                 .map(|ports| ports.iter().map(|port| port.position).collect());
             self.histories.insert(index, History { wanted_at: now, ..History::default() });
-            self.add(now, index, inputs, outputs, Bytes::copy_from_slice(&snapshot.state));
+            self.push(now, index, positions, (0, 0), Bytes::copy_from_slice(&snapshot.state));
         }
     }
 
@@ -97,35 +157,111 @@ impl Older {
         now >= self.due_at
     }
 
-    /// Forgets what is no longer needed, and returns the processes that should be saved now.
-    pub fn review(&mut self, now: Time, processes: &Processes, channels: &Channels) -> Vec<ProcessIndex> {
-        // A backlog that builds from the start needs a snapshot from then.
-        let wants_all = self.due_at == 0 && self.order.len() <= MOST_SEEDED;
-        self.due_at = now + PERIOD.max(self.order.len() as Time * PERIOD_PER_PROCESS);
-        for &index in self.order.iter().rev() {
+    /// Tells writers in other shards how far back to go, and forgets what is no longer needed. Returns the
+    /// processes that should be saved now.
+    pub fn review(
+        &mut self,
+        now: Time,
+        processes: &Processes,
+        channels: &Channels,
+        outbox: &mut Outbox,
+    ) -> Vec<ProcessIndex> {
+        self.rewindable.extend(processes, channels, outbox);
+        let mut due = vec![];
+        // A backlog that builds from the start needs a snapshot from then, before other shards have been heard.
+        if self.due_at == 0 && self.is_seeded {
+            let is_seed = |&index: &ProcessIndex| is_small(&processes[index]) && processes[index].is_trusted;
+            due.extend(processes.indexes().filter(is_seed).chain(self.rewindable.order().iter().copied()));
+            due.iter().for_each(|&index| self.histories.entry(index).or_default().wanted_at = now);
+        }
+        self.due_at = now + PERIOD.max(self.rewindable.order().len() as Time * PERIOD_PER_PROCESS);
+        for &index in self.rewindable.order().iter().rev() {
             let is_wanted = processes[index].outputs().any(|queue| {
                 let history = channels[queue].reader.and_then(|reader| self.histories.get(&reader));
                 history.is_some_and(|history| history.wanted_at == now)
-                    || self.has_backlog(channels, queue, Home::Light)
+                    || self.backlog_start(processes, channels, queue, Home::Light) != ANY
             });
-            if is_wanted || wants_all {
+            if is_wanted {
                 self.histories.entry(index).or_default().wanted_at = now;
             }
         }
         self.histories.retain(|_, history| now < history.wanted_at + LINGER);
-        for history in self.histories.values_mut() {
-            while history.snapshots.pop_front_if(|(at, _)| now >= *at + LONGEST_REWIND).is_some() {
-                history.superseded = history.superseded.saturating_sub(1);
-            }
+        if !self.histories.is_empty() || !self.rewindable.far_inputs().is_empty() {
+            let chosen = HOMES.map(|home| self.choose(home, processes, channels, |_| true, |_| Some(0)));
+            self.ask_far_writers(&chosen, processes, channels, outbox);
+            self.expire(now, &chosen, processes, channels);
         }
-        self.histories.keys().copied().filter(|&index| processes[index].is_open()).collect()
+        due.extend(self.rewindable.order().iter().filter(|index| self.histories.contains_key(index)));
+        due.sort();
+        due.dedup();
+        due.retain(|&index| processes[index].is_open());
+        due
     }
 
-    pub fn add(&mut self, now: Time, index: ProcessIndex, inputs: Vec<u64>, outputs: Vec<u64>, state: Bytes) {
+    fn ask_far_writers(
+        &mut self,
+        chosen: &[Chosen; 2],
+        processes: &Processes,
+        channels: &Channels,
+        outbox: &mut Outbox,
+    ) {
+        for queue in self.rewindable.far_inputs().to_vec() {
+            let reader = channels[queue].owner();
+            let rewind = HOMES.map(|home| match chosen[home as usize].get(&reader) {
+                Some(snapshot) => {
+                    let port = processes[reader].inputs().position(|input| input == queue);
+                    snapshot.inputs[port.expect("a queue is an input of its reader")]
+                }
+                None => self.backlog_start(processes, channels, queue, home),
+            });
+            if self.note_asked(queue, rewind) && !channels[queue].closed {
+                channels.tell(queue, ChannelMessage::Rewind(rewind), outbox);
+            }
+        }
+    }
+
+    fn expire(&mut self, now: Time, chosen: &[Chosen; 2], processes: &Processes, channels: &Channels) {
+        let most = self.budget.limit() / REWOUND_MEMORY_PARTS;
+        for (index, history) in &mut self.histories {
+            let needed = chosen.iter().filter_map(|chosen| chosen.get(index));
+            let needed = needed
+                .filter(|snapshot| written_weight(&processes[*index], channels) <= snapshot.written + most);
+            history.expire(now, needed.map(|snapshot| snapshot.at).min().unwrap_or(now));
+        }
+    }
+
+    /// Adds a snapshot of a process as it is now.
+    pub fn add(
+        &mut self,
+        now: Time,
+        index: ProcessIndex,
+        process: &Process,
+        channels: &Channels,
+        state: Bytes,
+    ) {
+        let inputs = process.inputs().map(|queue| channels.queue(queue).head()).collect();
+        let outputs = process.outputs().map(|queue| channels.queue(queue).pushed()).collect();
+        self.push(
+            now,
+            index,
+            [inputs, outputs],
+            (process.load.nanoseconds, written_weight(process, channels)),
+            state,
+        );
+    }
+
+    fn push(
+        &mut self,
+        at: Time,
+        index: ProcessIndex,
+        [inputs, outputs]: [Vec<u64>; 2],
+        (busy, written): (Time, u64),
+        state: Bytes,
+    ) {
         let snapshots = &mut self.histories.get_mut(&index).expect("it has a history").snapshots;
         let bytes = state.len() + 8 * (inputs.len() + outputs.len()) + 2 * size_of::<OlderSnapshot>();
-        if let Some(charge) = self.budget.stage_light(bytes as u64) {
-            snapshots.push_back((now, OlderSnapshot { inputs, outputs, state, _charge: charge }.into()));
+        if let Some(_charge) = self.budget.stage_light(bytes as u64) {
+            snapshots.push_back(OlderSnapshot { inputs, outputs, state, at, busy, written, _charge }.into());
         }
     }
 
@@ -141,56 +277,70 @@ impl Older {
     /// A durable checkpoint has this snapshot of a process, or else a fresh one. No later one may go back further.
     pub fn note_durable(&mut self, index: ProcessIndex, taken: Option<&Arc<OlderSnapshot>>) {
         if let Some(History { snapshots, superseded, .. }) = self.histories.get_mut(&index) {
-            let is_taken = |(_, snapshot): &(_, _)| taken.is_some_and(|taken| Arc::ptr_eq(taken, snapshot));
+            let is_taken = |snapshot| taken.is_some_and(|taken| Arc::ptr_eq(taken, snapshot));
             *superseded = snapshots.iter().position(is_taken).unwrap_or(snapshots.len());
         }
     }
 
+    /// A chosen snapshot, and then its process's later ones.
+    pub fn since<'a>(
+        &'a self,
+        index: ProcessIndex,
+        chosen: &'a Arc<OlderSnapshot>,
+    ) -> impl Iterator<Item = &'a Arc<OlderSnapshot>> {
+        let snapshots = self.histories.get(&index).into_iter().flat_map(|history| &history.snapshots);
+        [chosen].into_iter().chain(snapshots.filter(|snapshot| snapshot.at > chosen.at))
+    }
+
     /// The latest snapshots that leave the backlogs out, among processes that are still to be saved. None of them
-    /// is behind its writer's, since the tokens between the two are gone.
+    /// is behind its writer's, since the tokens between the two are gone. `far_back` is how far back a writer in
+    /// another shard goes, if it does.
     pub fn choose(
         &self,
         home: Home,
         processes: &Processes,
         channels: &Channels,
         is_pending: impl Fn(ProcessIndex) -> bool,
-    ) -> Vec<(ProcessIndex, Arc<OlderSnapshot>)> {
+        far_back: impl Fn(QueueIndex) -> Option<u64>,
+    ) -> Chosen {
         // By queue: how far back its writer can go, and then how far back it must.
-        let (mut earliest, mut latest) = (BTreeMap::new(), BTreeMap::new());
+        let far = self.rewindable.far_inputs().iter().filter_map(|&queue| Some((queue, far_back(queue)?)));
+        let (mut earliest, mut latest) = (BTreeMap::from_iter(far), BTreeMap::new());
         let mut usable = vec![];
-        for &index in self.order.iter().filter(|&&index| is_pending(index)) {
+        for &index in self.rewindable.order().iter().filter(|&&index| is_pending(index)) {
             let (Some(history), process) = (self.histories.get(&index), &processes[index]) else { continue };
-            let is_fed = |snapshot: &&Arc<OlderSnapshot>| {
-                process.inputs().zip(&snapshot.inputs).all(|(queue, position)| {
-                    !channels[queue].is_channel()
-                        || earliest.get(&queue).is_some_and(|first| first <= position)
-                })
+            let is_usable = |snapshot: &OlderSnapshot| {
+                (home == Home::Durable || process.load.nanoseconds <= snapshot.busy + LONGEST_LIGHT_REPLAY)
+                    && process.inputs().zip(&snapshot.inputs).all(|(queue, position)| {
+                        !channels[queue].is_channel()
+                            || earliest.get(&queue).is_some_and(|first| first <= position)
+                    })
             };
-            let allowed =
-                history.snapshots.range(if home == Home::Durable { history.superseded } else { 0 }..);
-            let snapshots: Vec<_> = allowed.map(|(_, snapshot)| snapshot).filter(is_fed).collect();
-            if let Some(first) = snapshots.first() {
-                earliest.extend(process.outputs().zip(first.outputs.iter().copied()));
-                usable.push((index, snapshots));
+            // If one is usable, so are all after it.
+            let first = history.snapshots.partition_point(|snapshot| !is_usable(snapshot));
+            let first = if home == Home::Durable { first.max(history.superseded) } else { first };
+            if let Some(snapshot) = history.snapshots.get(first) {
+                earliest.extend(process.outputs().zip(snapshot.outputs.iter().copied()));
+                usable.push((index, history.snapshots.range(first..)));
             }
         }
-        let mut chosen = vec![];
-        for (index, snapshots) in usable.into_iter().rev() {
+        let mut chosen = Chosen::new();
+        for (index, mut snapshots) in usable.into_iter().rev() {
             let limit = |queue: QueueIndex| {
-                let head = channels.queue(queue).head();
-                let is_avoidable = self.has_backlog(channels, queue, home) && earliest[&queue] <= head;
-                latest.get(&queue).copied().or(is_avoidable.then_some(head)).unwrap_or(u64::MAX)
+                let start = self.backlog_start(processes, channels, queue, home);
+                latest.get(&queue).copied().unwrap_or(if earliest[&queue] <= start { start } else { ANY })
             };
             let limits: Vec<u64> = processes[index].outputs().map(limit).collect();
-            if limits.iter().any(|&limit| limit < u64::MAX) {
-                let fits = |snapshot: &&Arc<OlderSnapshot>| {
-                    snapshot.outputs.iter().zip(&limits).all(|(a, b)| a <= b)
-                };
-                let snapshot = snapshots.into_iter().rfind(fits).expect("the earliest is within every limit");
+            if limits.iter().any(|&limit| limit < ANY) {
+                let snapshot = snapshots.rfind(|snapshot| snapshot.is_within(&limits));
+                let snapshot = snapshot.expect("the earliest is within every limit");
                 latest.extend(processes[index].inputs().zip(snapshot.inputs.iter().copied()));
-                chosen.push((index, snapshot.clone()));
+                chosen.insert(index, snapshot.clone());
             }
         }
         chosen
     }
 }
+
+/// The processes that give older snapshots.
+pub(crate) type Chosen = BTreeMap<ProcessIndex, Arc<OlderSnapshot>>;

@@ -77,6 +77,10 @@ impl Snapshots {
             {
                 continue;
             }
+            if !self.settle_older(cx, index) {
+                continue;
+            }
+            let state = &self.processes[index];
             if state.is_hurried || state.older.is_some() || !cx.processes[index].is_open() {
                 return Some((index, false));
             }
@@ -85,6 +89,28 @@ impl Snapshots {
             }
         }
         None
+    }
+
+    /// A process may give an older snapshot only if its writers have given theirs, from no later. So one that was
+    /// chosen to waits for its markers, and may then have to make do with a later snapshot. Returns whether it
+    /// need not wait.
+    fn settle_older(&mut self, cx: &Context, index: ProcessIndex) -> bool {
+        let Some(chosen) = &self.processes[index].older else { return true };
+        let inputs = || {
+            let inputs = cx.processes[index].inputs().enumerate();
+            inputs
+                .filter(|&(_, queue)| cx.channels[queue].is_channel())
+                .map(|(port, queue)| (port, &self.queues[queue]))
+        };
+        if !self.processes[index].is_hurried && inputs().any(|(_, queue)| queue.until.is_none()) {
+            return false;
+        }
+        let is_fed = |snapshot: &&Arc<OlderSnapshot>| {
+            inputs().all(|(port, queue)| queue.is_rewound && queue.until <= Some(snapshot.inputs[port]))
+        };
+        let older = cx.older.since(index, chosen).find(is_fed).cloned();
+        self.processes[index].older = older;
+        true
     }
 
     fn has_reached_markers(&mut self, cx: &Context, index: ProcessIndex) -> bool {
@@ -113,7 +139,11 @@ impl Snapshots {
     pub(super) fn rewind(&mut self, cx: &Context) {
         self.checkpoint.has_rewound = true;
         let is_pending = |index: ProcessIndex| self.processes[index].is_pending;
-        for (index, snapshot) in cx.older.choose(self.home, cx.processes, cx.channels, is_pending) {
+        let far_back = |queue: QueueIndex| {
+            let state = &self.queues[queue];
+            state.until.map_or(Some(0), |marker| state.is_rewound.then_some(marker))
+        };
+        for (index, snapshot) in cx.older.choose(self.home, cx.processes, cx.channels, is_pending, far_back) {
             self.processes[index].older = Some(snapshot);
             self.consider(index);
         }
@@ -149,6 +179,10 @@ impl Snapshots {
         // Not sooner, as the processes downstream are saved soon after, and that should be at a cheap moment too.
         if !self.checkpoint.has_rewound && cx.older.has_history(index) {
             self.rewind(cx);
+            // It is now a candidate again.
+            if self.processes[index].older.is_some() {
+                return false;
+            }
         }
         let has_room = !has_output && cx.staging.admit(Waiter::Snapshot(index));
         self.processes[index].awaits_staging = !has_room;
@@ -220,9 +254,17 @@ impl Snapshots {
 
         for (queue, marker) in process.outputs().zip(written) {
             match channels[queue].far {
-                Far::Nothing => self.take_marker(cx, queue, marker),
+                Far::Nothing => {
+                    self.queues[queue].is_rewound = older.is_some();
+                    self.take_marker(cx, queue, marker)
+                }
                 Far::Reader(_) => {
-                    self.tell(cx, queue, CheckpointMessage::Marker(marker));
+                    let message = if older.is_some() {
+                        CheckpointMessage::OlderMarker
+                    } else {
+                        CheckpointMessage::Marker
+                    };
+                    self.tell(cx, queue, message(marker));
                     (self.queues[queue].until, self.queues[queue].pending) = (Some(marker), Pending::Sending);
                     self.checkpoint.unfinished += 1;
                     self.save_tokens(cx, queue);

@@ -25,6 +25,8 @@ const KEPT_WEIGHT: u64 = 16 << 10;
 pub(super) struct QueueState {
     /// It saves no token from here on: the marker, or where the writer took over.
     pub until: Option<u64>,
+    /// The writer gave an older snapshot.
+    pub is_rewound: bool,
     pub pending: Pending,
     has_asked: bool,
     awaits_staging: bool,

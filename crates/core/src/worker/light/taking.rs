@@ -10,6 +10,7 @@ use kahn_protocol::directive::Notice;
 use kahn_protocol::ledger::{RunId, Segment, SinkPosition};
 use kahn_protocol::light::{Item, PartId, PartSummary, partner};
 use kahn_protocol::plan::{Contact, WorkerPlan};
+use kahn_protocol::time::{MILLISECOND, Time};
 use kahn_shard::Output;
 
 use super::parts::{Contents, Parts};
@@ -20,12 +21,35 @@ use crate::io::Io;
 struct Open {
     number: u64,
     committed: u64,
+    began: Time,
     unfinished_shards: usize,
     contents: Contents,
     processes: Vec<(ProcessId, u32)>,
     tokens: BTreeMap<(ProcessId, ChannelId), u64>,
     written: Vec<(ProcessId, SinkPosition)>,
     fed: Vec<(ProcessId, u64)>,
+}
+
+impl Open {
+    /// Says what a whole part is made of, and which process it waited for.
+    fn log(&self, now: Time) {
+        let bytes_of = |is_output: bool| -> usize {
+            let items = self.contents.fragments.split_inclusive(|fragment| fragment.ends.is_some());
+            let items =
+                items.filter(|item| matches!(item[item.len() - 1].ends, Some(Item::Output(_))) == is_output);
+            items.flatten().map(|fragment| fragment.bytes.len()).sum()
+        };
+        tracing::debug!(
+            number = self.number,
+            ms = (now - self.began) / MILLISECOND,
+            last_process = self.processes.last().map(|&(process, _)| process),
+            pieces = bytes_of(false),
+            tokens = self.tokens.values().sum::<u64>(),
+            most_tokens_for = self.tokens.iter().max_by_key(|&(_, weight)| weight).map(|(&(id, _), _)| id),
+            output = bytes_of(true),
+            "a part is whole"
+        );
+    }
 }
 
 pub(in crate::worker) struct Taking {
@@ -55,7 +79,8 @@ impl Taking {
     pub fn begin(&mut self, io: &Io, parts: &mut Parts, number: u64, committed: u64) {
         parts.supersede(self.run, number, committed);
         self.unsaved.is_kept = !parts.is_abstaining(io.now);
-        self.open = Some(Open { number, committed, unfinished_shards: self.shards, ..Open::default() });
+        let (began, unfinished_shards) = (io.now, self.shards);
+        self.open = Some(Open { number, committed, began, unfinished_shards, ..Open::default() });
     }
 
     pub fn abandon(&mut self, number: u64) {
@@ -115,6 +140,7 @@ impl Taking {
         let has_output = self.unsaved.is_kept
             && written.iter().all(|&(process, written)| self.unsaved.add_to(contents, process, written));
         let Some(partner) = self.partner.filter(|_| has_output) else { return Some(spoiled(*number)) };
+        open.log(io.now);
         let summary = PartSummary {
             id: PartId { run: self.run, number: open.number, worker: self.worker },
             processes: open.processes,
