@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the runtime's own cost: chains of light stages on one worker, and a corner turn between several.
+"""Measures the runtime's own cost: chains of light stages on one worker, and a fan or a corner turn between several.
 
 Each chain or lane ends in a `zip` that reduces all its tokens to one word, which is checked.
 """
@@ -36,18 +36,44 @@ def digest(values: Iterable[int], size: int) -> int:
     return h
 
 
+def stage(kind: str, size: int) -> Json:
+    """`add` changes a token in place, `map` and `zip` make a new one, and `filter` and `slice` pass all on."""
+    params: Json = {"map": {"add": 1, "size": size}, "zip": {"size": size}, "filter": {"modulus": 3}}
+    return {"kind": kind, **params.get(kind, {})}
+
+
+def after_chain(kind: str, value: int, size: int) -> int:
+    for _ in range(STAGES):
+        value = digest([value], size) if kind == "zip" else value + (kind in ("add", "map"))
+    return value
+
+
 def chains(count: int, tokens: int, size: int, kind: str = "add") -> Json:
-    """`add` changes a token in place, and `map` makes a new one with the same bytes."""
-    stage: Json = {"kind": "add"} if kind == "add" else {"kind": "map", "add": 1, "size": size}
     processes: Json = {}
     channels = []
     for chain in range(count):
         stages: list[Json] = [{"kind": "count", "tokens": tokens, "size": size}]
-        stages += [stage] * STAGES + [{"kind": "zip", "counts": [tokens]}, {"kind": "sink"}]
-        names = [f"{stage['kind']}_{chain}_{index}" for index, stage in enumerate(stages)]
+        stages += [stage(kind, size)] * STAGES + [{"kind": "zip", "counts": [tokens]}, {"kind": "sink"}]
+        names = [f"{each['kind']}_{chain}_{index}" for index, each in enumerate(stages)]
         processes.update(zip(names, stages, strict=True))
         channels += [{"from": a, "to": b} for a, b in pairwise(names)]
     return {"name": "job", "processes": processes, "channels": channels}
+
+
+def fan(ports: int, tokens: int, size: int) -> Json:
+    """A `switch` sends each token to the next of its ports, and a `merge` in another group joins them again."""
+    first, second = {"group": "first"}, {"group": "second"}
+    processes = {
+        "control": {"kind": "count", "tokens": tokens, **first},
+        "count": {"kind": "count", "tokens": tokens, "size": size, **first},
+        "switch": {"kind": "switch", **first},
+        "merge": {"kind": "merge", **second},
+        "zip": {"kind": "zip", "counts": [tokens], **second},
+        "sink": {"kind": "sink", **second},
+    }
+    joins = [("control", "switch.0"), ("count", "switch.1"), ("merge", "zip"), ("zip", "sink")]
+    joins += [(f"switch.{port}", f"merge.{port}") for port in range(ports)]
+    return {"name": "job", "processes": processes, "channels": [{"from": a, "to": b} for a, b in joins]}
 
 
 def corner_turn(workers: int, tokens: int, size: int) -> Json:
@@ -85,24 +111,32 @@ def run(workers: Cluster, network: Json, expected: int) -> tuple[float, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("shape", choices=["chains", "turn"])
+    parser.add_argument("shape", choices=["chains", "fan", "turn"])
     parser.add_argument("--chains", type=int, default=1500)
-    parser.add_argument("--kind", choices=["add", "map"], default="add", help="of the stages in a chain")
+    parser.add_argument("--kind", choices=["add", "map", "filter", "slice", "zip"], default="add")
+    parser.add_argument("--ports", type=int, default=4, help="of a fan")
     parser.add_argument("--size", type=int, default=4096, help="bytes in a token")
     parser.add_argument("--tokens", type=int, default=20_000, help="tokens in each chain or lane")
-    parser.add_argument("--threads", type=int, default=16, help="threads for chains, or workers for a turn")
+    parser.add_argument("--threads", type=int, default=16, help="threads for chains, or else workers")
     parser.add_argument("--pin", action="store_true", help="hold each worker of a turn to one core")
     options = parser.parse_args()
     tokens, size = options.tokens, options.size
     print(cpu_model())
     if options.shape == "chains":
         with cluster(1, options.threads, "8GiB") as workers:
-            expected = digest(range(STAGES, tokens + STAGES), size)
+            expected = digest((after_chain(options.kind, value, size) for value in range(tokens)), size)
             start, seconds = run(workers, chains(options.chains, tokens, size, options.kind), expected)
             cpu = sum(workers.cpu_seconds())
         hops = options.chains * STAGES * tokens / seconds
         print(f"started in {start:.3f} s, ran {seconds:.1f} s with {cpu:.1f} s of CPU")
-        print(f"{hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s")
+        print(
+            f"{hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s, {hops * seconds / cpu / 1e6:.1f} M a CPU-second"
+        )
+    elif options.shape == "fan":
+        with cluster(options.threads) as workers:
+            run(workers, fan(options.ports, tokens, size), digest(range(tokens), size))
+            cpu = sum(workers.cpu_seconds())
+        print(f"{2 * tokens / cpu / 1e6:.1f} M hops a CPU-second")
     else:
         cores = sorted(os.sched_getaffinity(0))
         with cluster(0) as workers:

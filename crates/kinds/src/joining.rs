@@ -181,22 +181,35 @@ impl Kind for Merge {
         writes: &mut Writes,
     ) -> Result<()> {
         held.waiting.remove(port);
-        if let Some(token) = token {
-            held.order.push(Reverse((value(&token), port)));
-            held.tokens.resize_with(inputs, Token::default);
-            held.tokens[port] = token;
-        }
-        if held.waiting.first(inputs).is_none()
-            && let Some(&Reverse((least, first))) = held.order.peek()
-        {
-            writes.write(Self::OUT, std::mem::take(&mut held.tokens[first]));
-            while let Some(&Reverse((value, port))) = held.order.peek()
-                && value == least
-            {
-                held.order.pop();
-                held.tokens[port] = Token::default();
-                held.waiting.again.push_back(port);
+        let mut new = token.map(|token| {
+            if held.tokens.len() < inputs {
+                held.tokens.resize_with(inputs, Token::default);
             }
+            let key = (value(&token), port);
+            held.tokens[port] = token;
+            key
+        });
+        if held.waiting.first(inputs).is_some() {
+            held.order.extend(new.map(Reverse));
+            return Ok(());
+        }
+        // Swapping with the top of the heap is half the work of a push and a pop.
+        match (&mut new, held.order.peek().copied()) {
+            (Some(new), Some(Reverse(top))) if top < *new => {
+                *held.order.peek_mut().expect("it has a top") = Reverse(std::mem::replace(new, top));
+            }
+            (Some(_), _) => {}
+            (None, _) => new = held.order.pop().map(|Reverse(top)| top),
+        }
+        let Some((least, first)) = new else { return Ok(()) };
+        writes.write(Self::OUT, std::mem::take(&mut held.tokens[first]));
+        held.waiting.again.push_back(first);
+        while let Some(&Reverse((value, port))) = held.order.peek()
+            && value == least
+        {
+            held.order.pop();
+            held.tokens[port] = Token::default();
+            held.waiting.again.push_back(port);
         }
         Ok(())
     }

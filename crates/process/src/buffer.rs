@@ -28,6 +28,8 @@ struct Header {
     owners: AtomicUsize,
     len: usize,
     bytes: NonNull<u8>,
+    /// While it is a spare, the one below it.
+    below: Option<NonNull<Header>>,
 }
 
 /// Reference-counted bytes. They are aligned to 8, or to 64 if there are more than 64.
@@ -51,55 +53,140 @@ fn layout(len: usize) -> (Layout, usize) {
     )
 }
 
-/// The blocks of buffers of up to a line, which are all alike. A light stage drops one and makes one in each
-/// firing, and a call of the allocator costs as much as the rest of that.
-struct Spares([Cell<Option<NonNull<u8>>>; 2]);
+/// Buffers of one size that a thread has dropped. A light stage drops one and makes one in each firing. A call of
+/// the allocator costs as much as the rest of that, and gives memory that has left the cache.
+struct Spares {
+    top: Cell<Option<NonNull<Header>>>,
+    /// How many more it may keep. That is 0 unless [`CLEANUP`] is sure to run.
+    room: Cell<usize>,
+    /// Their length, unless they are of up to a line, which all have like blocks.
+    len: Cell<usize>,
+}
+
+const MOST_SPARES: usize = 16;
+const MOST_SPARE_BYTES: usize = 256 << 10;
+
+/// Frees the spares when their thread ends.
+struct Cleanup;
 
 thread_local! {
-    static SPARES: Spares = const { Spares([const { Cell::new(None) }; 2]) };
+    // These have no destructor, so that reaching them takes no check.
+    static SHORT: Spares = const { Spares::new() };
+    static LONG: Spares = const { Spares::new() };
+    static CLEANUP: Cleanup = const { Cleanup };
 }
 
 impl Spares {
-    #[inline(always)]
-    fn take() -> Option<NonNull<u8>> {
-        SPARES.try_with(|spares| spares.0.iter().find_map(Cell::take)).ok()?
+    const fn new() -> Self {
+        Self { top: Cell::new(None), room: Cell::new(0), len: Cell::new(0) }
     }
 
-    /// Returns whether there was room for it.
+    /// Calls on those for this length, if any are.
     #[inline(always)]
-    fn keep(block: NonNull<u8>) -> bool {
-        let keep =
-            |spares: &Self| Some(spares.0.iter().find(|slot| slot.get().is_none())?.replace(Some(block)));
-        matches!(SPARES.try_with(keep), Ok(Some(_)))
+    fn with<T>(len: usize, call: impl Fn(&Self) -> Option<T>) -> Option<T> {
+        if len <= LINE_BYTES {
+            SHORT.with(call)
+        } else {
+            LONG.with(|spares| if spares.len.get() == len { call(spares) } else { None })
+        }
+    }
+
+    #[inline(always)]
+    fn take(&self) -> Option<NonNull<Header>> {
+        let header = self.top.get()?;
+        // SAFETY: a spare is live, and belongs to this thread alone.
+        self.top.set(unsafe { header.as_ref().below });
+        self.room.set(self.room.get() + 1);
+        Some(header)
+    }
+
+    /// # Safety
+    /// As for [`Buffer::free`], if there was room.
+    #[inline(always)]
+    unsafe fn keep(&self, mut header: NonNull<Header>) -> Option<()> {
+        self.room.set(self.room.get().checked_sub(1)?);
+        // SAFETY: it has no other owner.
+        unsafe { header.as_mut().below = self.top.replace(Some(header)) };
+        Some(())
+    }
+
+    /// Returns whether there was one.
+    fn free_one(&self) -> bool {
+        // SAFETY: a spare has no owner.
+        self.take().map(|header| unsafe { Buffer::free(header) }).is_some()
+    }
+
+    /// Makes way, a little at a time, for a length that was wanted and not there.
+    fn turn_to(&self, len: usize) {
+        if len <= MOST_SPARE_BYTES
+            && self.len.get() != len
+            && !self.free_one()
+            && CLEANUP.try_with(|_| ()).is_ok()
+        {
+            self.len.set(len);
+            self.room.set(MOST_SPARES.min(MOST_SPARE_BYTES / len));
+        }
     }
 }
 
-impl Drop for Spares {
+impl Drop for Cleanup {
     fn drop(&mut self) {
-        // SAFETY: each is an unused block with this layout.
-        self.0
-            .iter()
-            .filter_map(Cell::take)
-            .for_each(|block| unsafe { dealloc(block.as_ptr(), layout(0).0) });
+        for spares in [&SHORT, &LONG] {
+            spares.with(|spares| {
+                while spares.free_one() {}
+                spares.room.set(0);
+            });
+        }
+    }
+}
+
+/// Copies a token. A call of `memcpy` would cost more than a short one's bytes do.
+#[inline(always)]
+pub(crate) fn copy_bytes(from: &[u8], to: &mut [MaybeUninit<u8>]) {
+    #[inline(always)]
+    fn copy<Word: Pod>(from: &[u8], to: &mut [MaybeUninit<u8>], at: usize) {
+        // Through a number, or the compiler joins these copies into one call again.
+        let word: Word = bytemuck::pod_read_unaligned(&from[at..][..size_of::<Word>()]);
+        to[at..][..size_of::<Word>()].write_copy_of_slice(bytemuck::bytes_of(&word));
+    }
+    match from.len() {
+        len @ 8..=16 => [0, len - 8].into_iter().for_each(|at| copy::<u64>(from, to, at)),
+        len @ 17..=32 => [0, len - 16].into_iter().for_each(|at| copy::<u128>(from, to, at)),
+        len @ 33..=64 => [0, 16, len - 32, len - 16].into_iter().for_each(|at| copy::<u128>(from, to, at)),
+        _ => _ = to.write_copy_of_slice(from),
     }
 }
 
 impl Buffer {
-    /// Unless they are zeroed, the bytes must all be written before the buffer is read or shared.
+    /// The bytes must all be written before the buffer is read or shared.
     #[inline(always)]
+    fn unwritten(len: usize) -> Self {
+        Self::spare(len).unwrap_or_else(|| Self::allocate(len, false))
+    }
+
+    #[inline(always)]
+    fn spare(len: usize) -> Option<Self> {
+        let mut header = Spares::with(len, Spares::take)?;
+        // SAFETY: nothing else refers to a spare, and its block has room for this length.
+        let fields = unsafe { header.as_mut() };
+        (fields.owners, fields.len) = (AtomicUsize::new(1), len);
+        Some(Self(header))
+    }
+
+    /// As [`Buffer::unwritten`] unless it is zeroed, but never a spare.
+    #[inline(never)]
     fn allocate(len: usize, is_zeroed: bool) -> Self {
+        let _uncounted = uncounted();
+        let spares = if len <= LINE_BYTES { &SHORT } else { &LONG };
+        spares.with(|spares| spares.turn_to(len.max(LINE_BYTES)));
         let (layout, offset) = layout(len);
-        let spare = if len <= LINE_BYTES && !is_zeroed { Spares::take() } else { None };
-        let block = spare.unwrap_or_else(|| {
-            let _uncounted = uncounted();
-            // SAFETY: the layout is never empty.
-            let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
-            NonNull::new(block).unwrap_or_else(|| handle_alloc_error(layout))
-        });
+        // SAFETY: the layout is never empty.
+        let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
+        let block = NonNull::new(block).unwrap_or_else(|| handle_alloc_error(layout));
         // SAFETY: the block has `offset + len` bytes.
-        let header = Header { owners: AtomicUsize::new(1), len, bytes: unsafe { block.add(offset) } };
+        let bytes = unsafe { block.add(offset) };
+        let header = Header { owners: AtomicUsize::new(1), len, bytes, below: None };
         if offset == 0 {
-            let _uncounted = uncounted();
             return Self(NonNull::from(Box::leak(Box::new(header))));
         }
         // SAFETY: the block is aligned for a header, and has room for one before the bytes.
@@ -109,21 +196,25 @@ impl Buffer {
 
     /// # Safety
     /// It must have no other owner, and must not be used again.
-    #[inline]
+    #[inline(never)]
     unsafe fn free(header: NonNull<Header>) {
+        let _uncounted = uncounted();
         // SAFETY: this undoes `allocate`, with the same layout.
         unsafe {
             let Header { bytes, len, .. } = *header.as_ref();
-            if len <= LINE_BYTES && Spares::keep(header.cast()) {
-                return;
-            }
             let (layout, offset) = layout(len);
-            let _uncounted = uncounted();
             if offset == 0 {
                 drop(Box::from_raw(header.as_ptr()));
             }
             dealloc(bytes.sub(offset).as_ptr(), layout);
         }
+    }
+
+    /// Moves the bytes to wherever the allocator now has room.
+    pub(crate) fn relocate(&mut self) {
+        let mut filling = Filling { buffer: Self::allocate(self.len(), false), filled: 0 };
+        filling.put_slice(self);
+        *self = filling.finish();
     }
 
     #[inline(always)]
@@ -140,14 +231,26 @@ impl Buffer {
     /// A buffer of `len` zero bytes.
     #[inline]
     pub fn zeroed(len: usize) -> Self {
-        if len <= LINE_BYTES { Filling::new(len).finish() } else { Self::allocate(len, true) }
+        Self::spare(len)
+            .map_or_else(|| Self::allocate(len, true), |buffer| Filling { buffer, filled: 0 }.finish())
+    }
+
+    /// A buffer of `len` bytes that hold whatever was last in that memory.
+    pub(crate) fn for_overwrite(len: usize) -> Self {
+        let buffer = Self::unwritten(len);
+        // SAFETY: it does nothing. But the compiler must take it to have written the bytes, as for all it knows it
+        // has, so from here on they have fixed values.
+        unsafe {
+            std::arch::asm!("/* {} */", in(reg) buffer.header().bytes.as_ptr(), options(nostack, preserves_flags));
+        }
+        buffer
     }
 
     /// A copy of `bytes`.
     #[inline(always)]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let mut filling = Filling::new(bytes.len());
-        filling.unfilled().write_copy_of_slice(bytes);
+        copy_bytes(bytes, &mut filling.unfilled()[..bytes.len()]);
         filling.buffer
     }
 
@@ -192,7 +295,11 @@ impl Drop for Buffer {
         if self.is_unique() || self.header().owners.fetch_sub(1, Release) == 1 {
             fence(Acquire);
             // SAFETY: this was the last owner, and the fence follows every other's use of the bytes.
-            unsafe { Self::free(self.0) }
+            unsafe {
+                if Spares::with(self.header().len, |spares| spares.keep(self.0)).is_none() {
+                    Self::free(self.0);
+                }
+            }
         }
     }
 }
@@ -230,7 +337,7 @@ impl Filling {
     /// Room for exactly `len` bytes.
     #[inline(always)]
     pub fn new(len: usize) -> Self {
-        Self { buffer: Buffer::allocate(len, false), filled: 0 }
+        Self { buffer: Buffer::unwritten(len), filled: 0 }
     }
 
     /// Writes as many elements as there is room for.

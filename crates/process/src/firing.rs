@@ -34,20 +34,11 @@ impl Reads<'_> {
         if self.halted.is_some() {
             return Err(Halt(()));
         }
-        let input = &self.ports.inputs[port.number];
-        let queue = &mut self.queues[input.queue];
-        if queue.taken() == queue.readable() {
-            return self.read_empty(port.number).map(|()| None);
+        if let Some(token) = self.ports.take(self.queues, port.number) {
+            return Ok(Some(token.cast()));
         }
-        assert!(
-            queue.taken() < input.most_tokens,
-            "read more tokens from input {} than declared",
-            port.number
-        );
-        if queue.taken() == 0 {
-            self.ports.reading.push(port.number);
-        }
-        Ok(Some(queue.take().cast()))
+        self.halted = why_empty(&mut self.queues[self.ports.inputs[port.number].queue], port.number);
+        if self.halted.is_some() { Err(Halt(())) } else { Ok(None) }
     }
 
     /// Reads one token from each of the `count` ports from `first` on, in order.
@@ -60,7 +51,11 @@ impl Reads<'_> {
         {
             self.read(In::<T>::new(port, first.name))?;
         }
-        (0..count).map(|index| self.read(first.nth(index))).collect()
+        let mut tokens = Vec::with_capacity(count);
+        for index in 0..count {
+            tokens.push(self.read(first.nth(index))?);
+        }
+        Ok(tokens)
     }
 
     /// Ends the process, and with it its output channels.
@@ -74,18 +69,18 @@ impl Reads<'_> {
     pub fn input_count(&self) -> usize {
         self.ports.inputs.len()
     }
+}
 
-    fn read_empty(&mut self, port: usize) -> Read<()> {
-        let queue = &mut self.queues[self.ports.inputs[port].queue];
-        self.halted = Some(match queue.ending().filter(|_| queue.hole().is_empty()) {
-            Some(Ending::Ended) => return Ok(()),
-            Some(Ending::Stuck) => Blocked::Stuck,
-            None => {
-                queue.want_next();
-                Blocked::Reading(port)
-            }
-        });
-        Err(Halt(()))
+/// What a read of an empty queue comes to, unless its channel has ended.
+#[inline]
+fn why_empty(queue: &mut Queue, port: usize) -> Option<Blocked> {
+    match queue.ending().filter(|_| queue.hole().is_empty()) {
+        Some(Ending::Ended) => None,
+        Some(Ending::Stuck) => Some(Blocked::Stuck),
+        None => {
+            queue.want_next();
+            Some(Blocked::Reading(port))
+        }
     }
 }
 
@@ -101,10 +96,9 @@ impl Writes<'_> {
     /// Writes a token. It never blocks: if the queue is now overfull, the next firing waits.
     #[inline(always)]
     pub fn write<T: Element>(&mut self, port: Out<T>, token: Token<T>) {
-        let (number, len) = (port.number, token.as_bytes().len());
-        let queue = &mut self.queues[self.ports.note_write(number, len)];
-        queue.push(token.cast());
-        self.allowance = if queue.weight() > queue.pause_above { 0 } else { self.allowance - len as i64 };
+        let len = token.as_bytes().len() as i64;
+        let has_room = self.ports.write(self.queues, port.number, token.cast());
+        self.allowance = if has_room { self.allowance - len } else { 0 };
     }
 
     /// How many outputs the process has.

@@ -70,6 +70,15 @@ impl<T: Element> Token<T> {
         })
     }
 
+    /// A token of `len` arbitrary elements, which spares clearing a long one. Overwrite every one of them through
+    /// [`Token::make_mut`], or the kind is not deterministic.
+    pub fn for_overwrite(len: usize) -> Self {
+        match len * size_of::<T>() {
+            ..=WORD_BYTES => Self::zeroed(len),
+            bytes => Self::new(Bytes::Shared(Buffer::for_overwrite(bytes))),
+        }
+    }
+
     /// A token of `len` elements, each the next result of `next`. A long one needs no clearing first.
     #[inline(always)]
     pub fn repeat_with(len: usize, mut next: impl FnMut() -> T) -> Self {
@@ -159,6 +168,7 @@ impl<T: Element> Deref for Token<T> {
 }
 
 impl<T: Element> Default for Token<T> {
+    #[inline(always)]
     fn default() -> Self {
         Self::zeroed(0)
     }

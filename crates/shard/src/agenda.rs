@@ -9,6 +9,7 @@ use index_vec::{IndexVec, index_vec};
 use kahn_protocol::time::{MILLISECOND, Time};
 
 use crate::index::ProcessIndex;
+use crate::run::QUANTUM;
 
 /// The longest that woken readers may keep the others waiting.
 const STREAK: Time = 20 * MILLISECOND;
@@ -49,6 +50,15 @@ impl Agenda {
     pub fn add_next(&mut self, process: ProcessIndex) {
         if !std::mem::replace(&mut self.listed[process].next, true) {
             self.next.push(process);
+        }
+    }
+
+    /// Has a process that could go on do so after those that it is about to wake, while their state is still in the
+    /// cache. Together they keep the thread no longer than it could alone.
+    #[inline]
+    pub fn repeat(&mut self, process: ProcessIndex, now: Time) {
+        if now < self.streak_began + QUANTUM {
+            self.add_next(process);
         }
     }
 

@@ -252,6 +252,9 @@ impl Shard {
         match burst {
             Ok(burst) => {
                 self.processes.count_firings(index, burst.firings, self.now - began);
+                if burst.blocked.is_none() && burst.firings > 1 {
+                    self.agenda.repeat(index, self.now);
+                }
                 self.settle(index, burst.blocked);
             }
             Err(error) => self.fail(index, &error),

@@ -149,6 +149,11 @@ impl Batch {
         &self.whole
     }
 
+    /// Its tokens, if all are long.
+    pub(crate) fn into_long_tokens(self) -> Result<Vec<Buffer>, Self> {
+        if self.len() == self.whole.len() as u64 { Ok(self.whole) } else { Err(self) }
+    }
+
     /// The lengths of the long tokens, which a deserialized batch lacks.
     pub fn long_token_lengths(&self) -> impl Iterator<Item = usize> + '_ {
         let long = self.shapes.iter().filter(|&&(len, _)| len as usize >= PACK_BELOW);

@@ -5,6 +5,8 @@ pub mod heap;
 mod ports;
 mod process;
 mod queue;
+#[cfg(test)]
+mod tests;
 
 pub use batch::{Batch, Run};
 pub use ports::{InputPort, OutputPort, Ports};

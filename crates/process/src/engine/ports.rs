@@ -1,41 +1,85 @@
 //! How a process's ports map to an executor's queues, and which of them it has used.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::batch::PACK_BELOW;
+use super::queue::{ReadLease, WriteLease};
 use super::{Queue, TokenSizes};
+use crate::Token;
+use crate::token::Bytes;
+
+/// How many tokens have passed a port in one firing.
+#[derive(Debug, Default)]
+struct Quota {
+    most: u32,
+    firing: u64,
+    used: u32,
+}
+
+impl Quota {
+    #[inline(always)]
+    fn used_in(&self, firing: u64) -> u32 {
+        if self.firing == firing { self.used } else { 0 }
+    }
+
+    /// Counts a token, unless that would be more than was declared. Returns whether it did.
+    #[inline(always)]
+    fn admit(&mut self, firing: u64) -> bool {
+        let earlier = self.used_in(firing);
+        if earlier < self.most {
+            (self.firing, self.used) = (firing, earlier + 1);
+        }
+        earlier < self.most
+    }
+}
 
 /// One input of a process.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct InputPort {
     /// Its index among the executor's queues.
     pub queue: usize,
-    pub(crate) most_tokens: u64,
+    /// Of the tokens from its lease. The queue counts the others.
+    quota: Quota,
+    lease: ReadLease,
     listed: bool,
 }
 
 impl InputPort {
     /// An input from which one firing may read `most_tokens`.
     pub fn new(queue: usize, most_tokens: u32) -> Self {
-        Self { queue, most_tokens: most_tokens.into(), listed: false }
+        let quota = Quota { most: most_tokens, ..Quota::default() };
+        Self { queue, quota, lease: ReadLease::default(), listed: false }
+    }
+
+    /// What the read phase of this firing has taken stays taken.
+    #[inline]
+    fn return_lease(&mut self, port: usize, queue: &mut Queue, firing: u64, consumed: &mut Vec<usize>) {
+        let (unfinished, head) = (self.quota.used_in(firing), queue.head());
+        self.quota.used = 0;
+        queue.return_front(std::mem::take(&mut self.lease), unfinished);
+        if queue.head() > head {
+            list(consumed, port, &mut self.listed);
+        }
     }
 }
 
 /// One output of a process.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct OutputPort {
     /// Its index among the executor's queues.
     pub queue: usize,
-    most_tokens: u32,
+    quota: Quota,
+    lease: WriteLease,
     largest: usize,
-    last_firing: u64,
-    tokens_in_firing: u32,
     listed: bool,
 }
 
 impl OutputPort {
     /// An output to which one firing may write `most_tokens` of up to `largest` bytes.
     pub fn new(queue: usize, most_tokens: u32, largest: usize) -> Self {
-        Self { queue, most_tokens, largest, last_firing: 0, tokens_in_firing: 0, listed: false }
+        let quota = Quota { most: most_tokens, ..Quota::default() };
+        Self { queue, quota, lease: WriteLease::default(), largest, listed: false }
     }
 
     #[inline(always)]
@@ -44,17 +88,53 @@ impl OutputPort {
     }
 }
 
+#[cold]
+fn read_too_many(port: usize) -> ! {
+    panic!("read more tokens from input {port} than declared")
+}
+
+#[cold]
+fn wrote_too_many(port: usize) -> ! {
+    panic!("wrote more tokens to output {port} than declared")
+}
+
+/// A series of firings, during which ports may hold leases on their queues' pages.
+pub(crate) struct Bursting<'a> {
+    pub queues: &'a mut [Queue],
+    pub ports: &'a mut Ports,
+}
+
+impl<'a> Bursting<'a> {
+    #[inline(always)]
+    pub fn new(queues: &'a mut [Queue], ports: &'a mut Ports, wants_leases: bool) -> Self {
+        ports.may_lease = wants_leases && !ports.feeds_itself;
+        Self { queues, ports }
+    }
+}
+
+impl Drop for Bursting<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        self.ports.return_leases(self.queues);
+    }
+}
+
 /// The ports of one process.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Ports {
     /// By port number.
     pub inputs: Vec<InputPort>,
     /// By port number.
     pub outputs: Vec<OutputPort>,
-    /// Inputs from which the read phase under way has taken tokens.
-    pub(crate) reading: Vec<usize>,
+    /// Inputs whose queues have tokens that the read phase under way has taken.
+    reading: Vec<usize>,
     consumed: Vec<usize>,
     written: Vec<usize>,
+    /// Ports that have had a lease in this burst.
+    leased_inputs: Vec<usize>,
+    leased_outputs: Vec<usize>,
+    may_lease: bool,
+    feeds_itself: bool,
     firings: u64,
     pub(crate) due: Option<Duration>,
 }
@@ -62,7 +142,9 @@ pub struct Ports {
 impl Ports {
     /// Ports that have not been used yet.
     pub fn new(inputs: Vec<InputPort>, outputs: Vec<OutputPort>) -> Self {
-        Self { inputs, outputs, ..Self::default() }
+        let read: BTreeSet<_> = inputs.iter().map(|port| port.queue).collect();
+        let feeds_itself = outputs.iter().any(|port| read.contains(&port.queue));
+        Self { inputs, outputs, feeds_itself, ..Self::default() }
     }
 
     /// Firings begun through these ports.
@@ -96,8 +178,8 @@ impl Ports {
     }
 
     fn longest_step(&self) -> u64 {
-        let written = || self.outputs.iter().map(|port| u64::from(port.most_tokens)).sum();
-        self.inputs.first().map_or_else(written, |fed| fed.most_tokens)
+        let written = || self.outputs.iter().map(|port| u64::from(port.quota.most)).sum();
+        self.inputs.first().map_or_else(written, |fed| fed.quota.most.into())
     }
 
     /// An input from which tokens have been consumed since it was last returned.
@@ -113,24 +195,75 @@ impl Ports {
     /// Like outputs with queues of their own, for a fire phase that runs apart from the executor.
     pub fn detached_outputs(&self) -> (Ports, Vec<Queue>) {
         let port =
-            |(queue, like): (usize, &OutputPort)| OutputPort::new(queue, like.most_tokens, like.largest);
+            |(queue, like): (usize, &OutputPort)| OutputPort::new(queue, like.quota.most, like.largest);
         let queue = |_| Queue::new(TokenSizes { largest: 0, uniform: false });
         let outputs = self.outputs.iter().enumerate().map(port).collect();
         (Ports::new(vec![], outputs), self.outputs.iter().map(queue).collect())
     }
 
     /// Writes what was written to [`Ports::detached_outputs`].
-    pub fn take_writes(&mut self, queues: &mut [Queue], detached: &mut Ports, written: &[Queue]) {
+    pub fn take_writes(&mut self, queues: &mut [Queue], detached: &mut Ports, written: &mut [Queue]) {
         for port in detached.written.drain(..) {
-            queues[self.outputs[port].queue].append(written[port].runs());
+            queues[self.outputs[port].queue].take_all(&mut written[port]);
             self.list_written(port);
         }
+    }
+
+    /// The next token of the read phase, if there is one. It stays in its queue.
+    #[inline(always)]
+    pub(crate) fn take(&mut self, queues: &mut [Queue], port: usize) -> Option<Token> {
+        let input = &mut self.inputs[port];
+        if !input.lease.has_token() {
+            return self.take_from_queue(queues, port);
+        }
+        if !input.quota.admit(self.firings) {
+            read_too_many(port);
+        }
+        Some(input.lease.take())
+    }
+
+    #[inline(never)]
+    fn take_from_queue(&mut self, queues: &mut [Queue], port: usize) -> Option<Token> {
+        let input = &mut self.inputs[port];
+        let (queue, had_lease) = (&mut queues[input.queue], input.lease.is_open());
+        if had_lease {
+            input.return_lease(port, queue, self.firings, &mut self.consumed);
+            if queue.taken() > 0 {
+                self.reading.push(port);
+            }
+        }
+        queue.assert_not_lent();
+        if queue.taken() == queue.readable() {
+            return None;
+        } else if queue.taken() >= input.quota.most.into() {
+            read_too_many(port);
+        }
+        if queue.taken() == 0 {
+            if let Some(token) = queue.take_long() {
+                self.reading.push(port);
+                return Some(token);
+            } else if let Some(lease) = self.may_lease.then(|| queue.lend_front()).flatten() {
+                input.lease = lease;
+                input.quota.admit(self.firings);
+                self.leased_inputs.extend((!had_lease).then_some(port));
+                return Some(input.lease.take());
+            }
+            self.reading.push(port);
+        }
+        Some(queue.take())
     }
 
     /// Starts the fire phase: the tokens that were read leave their queues.
     #[inline(always)]
     pub(crate) fn consume(&mut self, queues: &mut [Queue]) {
         self.firings += 1;
+        if !self.reading.is_empty() {
+            self.consume_from_queues(queues);
+        }
+    }
+
+    #[inline(never)]
+    fn consume_from_queues(&mut self, queues: &mut [Queue]) {
         while let Some(port) = self.reading.pop() {
             let input = &mut self.inputs[port];
             queues[input.queue].consume();
@@ -138,7 +271,70 @@ impl Ports {
         }
     }
 
+    /// Writes a token. Returns whether its queue is still within [`Queue::pause_above`].
+    #[inline(always)]
+    pub(crate) fn write(&mut self, queues: &mut [Queue], port: usize, token: Token) -> bool {
+        let output = &mut self.outputs[port];
+        if !output.quota.admit(self.firings) {
+            wrote_too_many(port);
+        }
+        match token.bytes {
+            Bytes::Word(word) if output.lease.has_room_for(8) => output.lease.put(&word.to_ne_bytes()),
+            Bytes::Shared(buffer) if output.lease.has_room_for(buffer.len()) => output.lease.put(&buffer),
+            bytes => return self.write_otherwise(queues, port, Token::new(bytes)),
+        }
+        true
+    }
+
+    #[inline(never)]
+    fn write_otherwise(&mut self, queues: &mut [Queue], port: usize, token: Token) -> bool {
+        let output = &mut self.outputs[port];
+        let len = token.len();
+        if output.lease.has_room_for(len) {
+            output.lease.put(&token);
+            return true;
+        }
+        let (queue, had_lease) = (&mut queues[output.queue], output.lease.is_open());
+        if had_lease {
+            queue.return_back(std::mem::take(&mut output.lease));
+        }
+        queue.assert_not_lent();
+        output.check_length(port, len);
+        queue.push(token);
+        // A process with very many outputs may write each only once in a burst.
+        if output.listed
+            && len < PACK_BELOW
+            && self.may_lease
+            && let Some(lease) = queue.lend_back()
+        {
+            output.lease = lease;
+            self.leased_outputs.extend((!had_lease).then_some(port));
+        }
+        list(&mut self.written, port, &mut output.listed);
+        queue.weight() <= queue.pause_above
+    }
+
+    /// Ends a burst. What an unfinished read phase took from a lease will be read again.
+    #[inline(never)]
+    fn return_leases(&mut self, queues: &mut [Queue]) {
+        self.may_lease = false;
+        while let Some(port) = self.leased_inputs.pop() {
+            let input = &mut self.inputs[port];
+            if input.lease.is_open() {
+                input.return_lease(port, &mut queues[input.queue], self.firings, &mut self.consumed);
+                queues[input.queue].rewind();
+            }
+        }
+        while let Some(port) = self.leased_outputs.pop() {
+            let output = &mut self.outputs[port];
+            if output.lease.is_open() {
+                queues[output.queue].return_back(std::mem::take(&mut output.lease));
+            }
+        }
+    }
+
     /// Notes firings that each passed a token from the only input to the only output.
+    #[inline(always)]
     pub(crate) fn note_passed(&mut self, len: usize, firings: u64) {
         self.firings += firings;
         self.outputs[0].check_length(0, len);
@@ -157,18 +353,6 @@ impl Ports {
         for port in self.reading.drain(..) {
             queues[self.inputs[port].queue].rewind();
         }
-    }
-
-    /// Holds a write to what was declared, and returns its queue.
-    #[inline(always)]
-    pub(crate) fn note_write(&mut self, port: usize, len: usize) -> usize {
-        let output = &mut self.outputs[port];
-        let earlier = if output.last_firing == self.firings { output.tokens_in_firing } else { 0 };
-        assert!(earlier < output.most_tokens, "wrote more tokens to output {port} than declared");
-        output.check_length(port, len);
-        (output.last_firing, output.tokens_in_firing) = (self.firings, earlier + 1);
-        list(&mut self.written, port, &mut output.listed);
-        output.queue
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 
+use super::ports::Bursting;
 use super::{Ports, Queue};
 use crate::{Kind, Reads, Result, Start, Writes};
 
@@ -169,6 +170,8 @@ impl<K: Kind> Process for Instance<K> {
 
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
         let (mut firings, mut allowance) = (0, i64::from(quantum.bytes));
+        let bursting = Bursting::new(queues, ports, !K::EDITS_IN_PLACE);
+        let (queues, ports) = (&mut *bursting.queues, &mut *bursting.ports);
         while firings < quantum.firings && allowance > 0 {
             if K::EDITS_IN_PLACE
                 && let Ok([from, to]) =

@@ -139,7 +139,7 @@ impl Channels {
         let queue = &mut self.queues[index];
         assert!(queue.ending().is_none(), "no token follows a channel's ending");
         let weight = queue.weight();
-        queue.append(batch.runs());
+        queue.push_batch(batch);
         inbound.received_weight += queue.weight() - weight;
         self.owe_credit(index);
     }

@@ -134,7 +134,7 @@ impl Processes {
         let process = &mut self.all[firing.process];
         (process.instance, process.wait) = (Some(firing.instance), Wait::Ready);
         firing.result?;
-        process.ports.take_writes(queues, &mut firing.ports, &firing.queues);
+        process.ports.take_writes(queues, &mut firing.ports, &mut firing.queues);
         self.count_firings(firing.process, 1, took);
         self.review_heap(firing.process, true)
     }

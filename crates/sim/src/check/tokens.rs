@@ -106,7 +106,7 @@ impl<'a> RightTokens<'a> {
                 for (&output, queue) in spec.outputs.iter().zip(&written) {
                     self.checksums[output as usize].extend(queue.runs().flat_map(checksums));
                 }
-                ports.take_writes(queues, &mut detached, &written);
+                ports.take_writes(queues, &mut detached, &mut written);
             }
         }
         None

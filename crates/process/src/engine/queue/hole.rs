@@ -100,12 +100,12 @@ impl Queue {
     pub fn close(&mut self) {
         (self.segments, self.front, self.hole) = (Default::default(), Cursor::default(), NO_HOLE);
         (self.head, self.consumed_weight) = (u64::MAX, self.written_weight);
-        (self.taken, self.stretch.count) = (0, 0);
+        self.taken = 0;
     }
 
     /// Makes a segment begin so many tokens after a place, and returns its position.
     fn split(&mut self, mut cursor: Cursor, mut tokens: u64) -> usize {
-        (self.stretch.count, _) = (0, self.bookmark.take());
+        self.bookmark.take();
         let (len, count) = loop {
             let Some(run) = self.run_at(&mut cursor) else { return self.segments.len() };
             let (len, count) = run.shape();
@@ -121,7 +121,7 @@ impl Queue {
         if (cursor.run, cursor.passed) == (0, 0) {
             return cursor.segment;
         }
-        let at = cursor.offset(len);
+        let at = cursor.run + RUN_HEADER_BYTES + cursor.passed * len;
         let rest = [&(len as u16).to_le_bytes(), &(count as u16).to_le_bytes(), &bytes[at..]].concat();
         let rest_last_run =
             (*last_run + RUN_HEADER_BYTES).saturating_sub(at) * usize::from(*last_run > cursor.run);

@@ -2,6 +2,7 @@
 
 mod checksums;
 mod hole;
+mod lease;
 mod pages;
 mod reading;
 mod sizes;
@@ -13,7 +14,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub use self::checksums::checksum;
-use self::reading::Stretch;
+pub(crate) use self::lease::{ReadLease, WriteLease};
 pub use self::sizes::TokenSizes;
 use crate::engine::batch::PACK_BELOW;
 use crate::engine::{Batch, Run};
@@ -55,13 +56,6 @@ struct Cursor {
     passed: usize,
 }
 
-impl Cursor {
-    /// Where it is in its page, in a run of tokens of this length.
-    fn offset(self, len: usize) -> usize {
-        self.run + RUN_HEADER_BYTES + self.passed * len
-    }
-}
-
 /// A queue of tokens that knows their indexes in the channel. A token that is pushed with an index below
 /// the head is one that the reader already had before a restore, and is dropped.
 #[derive(Debug)]
@@ -81,8 +75,9 @@ pub struct Queue {
     written_weight: u64,
     consumed_weight: u64,
     lightest: u64,
-    stretch: Stretch,
-    /// The tokens that the read phase under way has taken. Their place and weight are kept only beyond `stretch`.
+    /// A port has a lease on one of its pages.
+    is_lent: bool,
+    /// The tokens that the read phase under way has taken, and if there are any, where they end and what they weigh.
     taken: u64,
     reading: Cursor,
     taken_weight: u64,
@@ -111,7 +106,7 @@ impl Queue {
             head: 0,
             pushed: 0,
             written_weight: 0,
-            stretch: Stretch::default(),
+            is_lent: false,
             consumed_weight: 0,
             lightest: sizes.lightest(),
             reading: Cursor::default(),
@@ -230,6 +225,24 @@ impl Queue {
                 Run::Packed { len, count, bytes } => self.pack(len, count, bytes),
                 Run::Whole(buffer) => self.push_whole(buffer.clone()),
             }
+        }
+    }
+
+    /// Moves here all the tokens of a queue that has never been read, and that is of no further use.
+    pub(crate) fn take_all(&mut self, from: &mut Queue) {
+        while let Some(Segment::Whole(buffer)) =
+            from.segments.pop_front_if(|first| matches!(first, Segment::Whole(_)))
+        {
+            self.push(buffer.into());
+        }
+        self.append(from.runs());
+    }
+
+    /// Adds a batch's tokens at the end.
+    pub fn push_batch(&mut self, batch: Batch) {
+        match batch.into_long_tokens() {
+            Ok(tokens) => tokens.into_iter().for_each(|token| self.push(token.into())),
+            Err(batch) => self.append(batch.runs()),
         }
     }
 

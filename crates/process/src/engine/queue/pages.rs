@@ -10,7 +10,7 @@ use crate::engine::Run;
 use crate::engine::heap::uncounted;
 
 #[inline(always)]
-fn run_header(page: &[u8], at: usize) -> (usize, usize) {
+pub(super) fn run_header(page: &[u8], at: usize) -> (usize, usize) {
     let header = &page[at..at + RUN_HEADER_BYTES];
     (u16::from_le_bytes([header[0], header[1]]).into(), u16::from_le_bytes([header[2], header[3]]).into())
 }
@@ -25,15 +25,13 @@ impl Queue {
                     moved.extend_from_slice(bytes);
                     *bytes = moved;
                 }
-                Segment::Whole(buffer) if buffer.len() <= RELOCATE_UP_TO => {
-                    *buffer = Buffer::from_bytes(buffer)
-                }
+                Segment::Whole(buffer) if buffer.len() <= RELOCATE_UP_TO => buffer.relocate(),
                 Segment::Whole(_) | Segment::Hole => {}
             }
         }
     }
 
-    /// Moves up to `most` short tokens of one length to another queue, stopping at its [`Queue::pause_above`], and
+    /// Moves up to `most` tokens of one length to another queue, stopping at its [`Queue::pause_above`], and
     /// has each changed on the way. Returns their length and number.
     #[inline(always)]
     pub(crate) fn pass_on(
@@ -45,7 +43,9 @@ impl Queue {
         if self.summed_from < u64::MAX {
             return None;
         }
-        let Segment::Page { .. } = self.segments.front()? else { return None };
+        if let Segment::Whole(_) = self.segments.front()? {
+            return self.pass_long_on(to, edit);
+        }
         let Run::Packed { len: len @ 1.., count, bytes } = self.runs().next()? else { return None };
         let room = to.pause_above.saturating_sub(to.weight()) / to.weigh(len);
         let count = (count as u64).min(most).min(room.saturating_add(1));
@@ -70,6 +70,18 @@ impl Queue {
             self.drop_below(self.head + count);
         }
         Some((len, count))
+    }
+
+    #[inline(always)]
+    fn pass_long_on(&mut self, to: &mut Queue, mut edit: impl FnMut(&mut [u8])) -> Option<(usize, u64)> {
+        if to.pushed < to.head {
+            return None;
+        }
+        let mut buffer = self.pop_long();
+        let len = buffer.len();
+        edit(buffer.make_mut());
+        to.push_whole(buffer);
+        Some((len, 1))
     }
 
     #[inline(always)]
@@ -132,14 +144,25 @@ impl Queue {
 
     #[inline(always)]
     pub(super) fn push_whole(&mut self, buffer: Buffer) {
+        if self.segments.len() == self.segments.capacity()
+            || matches!(self.segments.back(), Some(Segment::Page { .. }))
+        {
+            self.prepare_for_whole();
+        }
+        self.pushed += 1;
+        self.written_weight += self.weigh(buffer.len());
+        // Filled in place: a segment that is built first and then moved stalls the processor.
+        *self.segments.push_back_mut(Segment::Hole) = Segment::Whole(buffer);
+    }
+
+    #[inline(never)]
+    fn prepare_for_whole(&mut self) {
         let _uncounted = uncounted();
         if let Some(Segment::Page { bytes, .. }) = self.segments.back_mut() {
             bytes.shrink_to_fit();
             self.page_bytes = 64;
         }
-        self.pushed += 1;
-        self.written_weight += self.weigh(buffer.len());
-        self.segments.push_back(Segment::Whole(buffer));
+        self.segments.reserve(1);
     }
 
     #[inline(always)]
