@@ -9,7 +9,6 @@ from collections import defaultdict
 from cluster import Json
 
 FRAME_BYTES = 8000
-TENTH_BYTES = 500_000
 
 
 def array_file(antennas: int) -> str:
@@ -25,7 +24,7 @@ def array_file(antennas: int) -> str:
 
 
 def gaps(events: list[Json]) -> dict[str, list[list[int]]]:
-    """Each source's lost ranges of bytes, in order. Two owners may have told of the same one."""
+    """Each source's lost ranges of bytes, in order."""
     told: defaultdict[str, list[list[int]]] = defaultdict(list)
     for event in events:
         for source, ranges in event.get("ranges", {}).items():
@@ -45,9 +44,7 @@ def unplaced_bytes(status: Json, events: list[Json]) -> int:
     known, unplaced = gaps(events), 0
     for name, source in status["live_sources"].items():
         ranges = known.get(name, [])
-        # Holders count to the end of the last tenth of a second, though the job ends within it.
-        beyond = -source["durable"] % TENTH_BYTES if ranges and ranges[-1][1] == source["durable"] else 0
-        unplaced += max(0, source["gap_bytes"] - beyond - sum(end - start for start, end in ranges))
+        unplaced += max(0, source["gap_bytes"] - sum(end - start for start, end in ranges))
     return unplaced
 
 

@@ -30,7 +30,7 @@ pub use block::{BLOCK_TIME, Block, Content, Digest};
 pub use epoch::{Epoch, Member};
 pub use holder::{Holder, Label, Plan};
 pub use listener::{Draft, Listener};
-pub use message::{HolderStatus, Reply, Request, StationStatus};
+pub use message::{Drops, Gaps, HolderStatus, Reply, Request, StationStatus};
 pub use reader::Reader;
 pub use world::{Cluster, Notice, Place, World};
 

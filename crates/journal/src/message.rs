@@ -53,12 +53,12 @@ pub enum Purpose {
 
 /// A request to a holder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "only `Status` is made outside this crate")]
+#[allow(missing_docs, reason = "only `Status` and `Gaps` are made outside this crate")]
 pub enum Request {
     /// Which process is there, if it can hold more?
     Hello,
-    /// How is it doing? Gaps are counted within these blocks.
-    Status(Range<Block>),
+    /// How is it doing? Gaps are counted within these positions.
+    Status(Range<u64>),
     /// Is it at work as the owner? The answer comes after a second, or as soon as that ends.
     Watch { station: Station, term: Term },
     /// What has it heard, from a block on? With an epoch, the blocks before are released, and it waits a moment for news.
@@ -71,6 +71,8 @@ pub enum Request {
     Fence { station: Station, epoch: u64 },
     /// A block as an epoch sealed it. Unless the asker knows that it is final, it waits a moment for its release.
     Read { station: Station, epoch: u64, block: Block, is_final: bool },
+    /// Where are the gaps among these positions?
+    Gaps { station: Station, within: Range<u64> },
 }
 
 /// What a holder has heard of a station.
@@ -84,7 +86,7 @@ pub struct Drafts {
 
 /// A holder's answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "only `Status` is read outside this crate")]
+#[allow(missing_docs, reason = "only `Status` and `Gaps` are read outside this crate")]
 pub enum Reply {
     Process(u64),
     Status(HolderStatus),
@@ -108,6 +110,27 @@ pub enum Reply {
     Full,
     /// The epoch is over, for this holder.
     Fenced,
+    Gaps(Gaps, Drops),
+}
+
+/// A station's gaps, from the position that was asked about.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Gaps {
+    /// The holder cannot tell from this position on.
+    pub known_to: u64,
+    /// Their length in all.
+    pub bytes: u64,
+    /// The positions of the first few hundred.
+    pub ranges: Vec<Range<u64>>,
+}
+
+/// What a listener has lately heard of a station and not kept, which may explain a gap.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Drops {
+    /// How many packets.
+    pub packets: u64,
+    /// Why the last of them, or a whole draft.
+    pub cause: Option<String>,
 }
 
 /// How a holder is doing.
@@ -130,6 +153,8 @@ pub struct StationStatus {
     pub oldest: Option<Block>,
     /// The blocks before this one are released.
     pub released: Block,
-    /// The gaps that it knows of, within the blocks that were asked about.
+    /// As [`Gaps::known_to`].
+    pub known_to: u64,
+    /// As [`Gaps::bytes`].
     pub gap_bytes: u64,
 }

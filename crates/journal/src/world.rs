@@ -1,13 +1,12 @@
 //! All that the protocol asks of the outside.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 
-use crate::{Block, Epoch, Label, Reply, Request, Station};
+use crate::{Block, Drops, Epoch, Label, Reply, Request, Station};
 
 /// A holder that takes this long to answer is taken for dead. No request asks it to wait for over a second.
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
@@ -62,13 +61,14 @@ pub trait World: Cluster {
 
     /// Passes news on to the operators.
     fn notice(&self, station: Station, notice: Notice);
+
+    /// What was dropped of a station since this was last called.
+    fn take_drops(&self, station: Station) -> Drops;
 }
 
 /// News of a station.
 #[derive(Clone, Debug)]
 pub enum Notice {
-    /// These positions of its stream were released as a gap.
-    Gap(Range<u64>),
     /// A draft was dropped, since this disk is full of samples that jobs keep.
     DiskFull,
     /// A draft was dropped, or nothing could be written, for this reason.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,7 +113,7 @@ impl Binding {
     }
 
     /// The blocks that have any of the first `length` bytes of the streams.
-    pub(super) fn blocks(&self, length: u64) -> std::ops::Range<Block> {
+    pub(super) fn blocks(&self, length: u64) -> Range<Block> {
         let end = self.origin() + length.min(self.length.unwrap_or(u64::MAX / 4));
         self.rate().block(self.origin())..self.rate().block(end - 1) + 1
     }
@@ -123,6 +124,38 @@ pub struct Bound {
     pub binding: Arc<Binding>,
     /// The offset from which the job may still read, unless it needs nothing any more.
     pub needed: Option<u64>,
+    pub logged: Logged,
+}
+
+/// How far a job's events have its gaps.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Logged {
+    /// An offset in every stream.
+    pub to: u64,
+    /// The gaps' lengths.
+    pub bytes: BTreeMap<Station, u64>,
+    /// The holder that sees to it.
+    pub by: Option<SocketAddr>,
+    /// It rises for as long as that one is at work, even if nothing is released.
+    pub turns: u64,
+}
+
+impl Bound {
+    /// The positions whose gaps no event has yet.
+    pub fn unlogged(&self) -> Range<u64> {
+        let end = self.binding.length.or(self.needed.map(|_| u64::MAX / 4)).unwrap_or(0);
+        self.binding.origin() + self.logged.to..self.binding.origin() + end.max(self.logged.to)
+    }
+
+    pub fn has_unlogged(&self) -> bool {
+        !self.unlogged().is_empty()
+    }
+
+    /// The first position that the disks must keep for it.
+    pub fn kept_from(&self) -> Option<u64> {
+        let unlogged = self.has_unlogged().then_some(self.logged.to);
+        Some(self.binding.origin() + self.needed.into_iter().chain(unlogged).min()?)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -139,6 +172,8 @@ pub enum Change {
     Need(String, Option<u64>),
     End(String, u64),
     Forget(String),
+    /// Its `bytes` and `turns` are added.
+    Logged(String, Logged),
 }
 
 impl State for Array {
@@ -148,12 +183,22 @@ impl State for Array {
         match change {
             Change::Map(map) => self.map = Some(map.into()),
             Change::Bind(folder, binding) => {
-                self.jobs.insert(folder, Bound { binding: binding.into(), needed: Some(0) });
+                self.jobs.insert(
+                    folder,
+                    Bound { binding: binding.into(), needed: Some(0), logged: Logged::default() },
+                );
             }
             Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
             Change::End(folder, length) => {
                 let end = |job: &mut Bound| Arc::make_mut(&mut job.binding).length = Some(length);
                 self.jobs.entry(folder).and_modify(end);
+            }
+            Change::Logged(folder, Logged { to, bytes, by, turns }) => {
+                let Some(Bound { logged, .. }) = self.jobs.get_mut(&folder) else { return };
+                (logged.to, logged.by, logged.turns) = (to, by, logged.turns + turns);
+                bytes
+                    .into_iter()
+                    .for_each(|(station, more)| *logged.bytes.entry(station).or_default() += more);
             }
             Change::Forget(folder) => _ = self.jobs.remove(&folder),
         }
@@ -163,8 +208,7 @@ impl State for Array {
 impl Array {
     /// The first block that any job keeps.
     pub fn keep(&self) -> Block {
-        let first =
-            |Bound { binding, needed }: &Bound| Some(binding.rate().block(binding.origin() + (*needed)?));
+        let first = |job: &Bound| Some(job.binding.rate().block(job.kept_from()?));
         self.jobs.values().filter_map(first).min().unwrap_or(Block::MAX)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! The rules are in [`kahn_journal`]. This is their network, log and disk.
 
+mod gaps;
+mod jobs;
 mod links;
 mod map;
 mod proposal;
@@ -108,7 +110,7 @@ impl Array {
     /// Lets the holders free what lies below the offset from which each source is `needed`.
     pub(crate) async fn trim(&self, folder: &str, needed: impl Fn(&str) -> u64) -> Result<()> {
         let decide = |array: &map::Array| {
-            let Some(Bound { binding, needed: Some(before) }) = array.jobs.get(folder) else {
+            let Some(Bound { binding, needed: Some(before), .. }) = array.jobs.get(folder) else {
                 return Ok(None);
             };
             let least = binding.stations.keys().map(|source| needed(source)).min().unwrap_or(u64::MAX);

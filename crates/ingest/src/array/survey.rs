@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Block, Cluster, HolderStatus, Reply, Request, Station, StationStatus};
+use kahn_journal::{Cluster, HolderStatus, Reply, Request, Station, StationStatus};
 use kahn_protocol::ledger::Ledger;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::Array;
 use crate::Progress;
 
-const CALLS_AT_ONCE: usize = 128;
+pub(super) const CALLS_AT_ONCE: usize = 128;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// The disks of the workers in the map. Bytes count every copy.
@@ -47,21 +47,25 @@ impl DiskStatus {
 }
 
 impl Array {
-    /// The status of each of these workers that answers and has a disk. Gaps are counted within `blocks`.
+    /// The status of each of these workers that answers and has a disk. Gaps are counted `within` these positions.
     pub async fn ask_holders(
         &self,
         workers: impl IntoIterator<Item = SocketAddr>,
-        blocks: Range<Block>,
+        within: Range<u64>,
     ) -> BTreeMap<SocketAddr, HolderStatus> {
         let ask = |worker| {
-            let call = timeout(ANSWER_WITHIN, self.0.links.call(worker, Request::Status(blocks.clone())));
+            let call = self.ask_holder(worker, Request::Status(within.clone()));
             async move {
-                let Ok(Ok(Reply::Status(status))) = call.await else { return None };
+                let Some(Reply::Status(status)) = call.await else { return None };
                 Some((worker, status))
             }
         };
         let answers = stream::iter(Vec::from_iter(workers)).map(ask).buffer_unordered(CALLS_AT_ONCE);
         answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn ask_holder(&self, worker: SocketAddr, request: Request) -> Option<Reply> {
+        timeout(ANSWER_WITHIN, self.0.links.call(worker, request)).await.ok()?.ok()
     }
 
     /// How the disks are doing, if the cluster has a map.
@@ -72,8 +76,7 @@ impl Array {
         let free = |holder: &HolderStatus| holder.capacity_bytes.saturating_sub(holder.kept_bytes);
         let oldest = by_station(&holders).into_values().filter_map(|station| station.oldest).max();
         let jobs = &log.view().state.jobs;
-        let keepers =
-            jobs.iter().filter_map(|(folder, job)| Some((job.binding.origin() + job.needed?, folder)));
+        let keepers = jobs.iter().filter_map(|(folder, job)| Some((job.kept_from()?, folder)));
         Ok(Some(DiskStatus {
             up: holders.len(),
             down: machines.len() - holders.len(),
@@ -94,10 +97,11 @@ impl Array {
         let job = self.log().await?.view().state.jobs.get(folder).cloned();
         let Some((map, job)) = map.zip(job) else { return Ok(BTreeMap::new()) };
         let binding = &job.binding;
-        let stations = by_station(&self.ask_holders(map.machines(), binding.blocks(u64::MAX)).await);
+        let stations = by_station(&self.ask_holders(map.machines(), job.unlogged()).await);
         let progress = |station| {
             let StationStatus { released, gap_bytes, .. } =
                 stations.get(station).copied().unwrap_or_default();
+            let gap_bytes = gap_bytes + job.logged.bytes.get(station).unwrap_or(&0);
             let released = binding.rate().positions(released).start.saturating_sub(binding.origin());
             let durable = match job.needed {
                 Some(needed) => released.max(needed).min(binding.length.unwrap_or(u64::MAX)),

@@ -28,7 +28,12 @@ impl<W: World> Holder<W> {
                 ensure!(self.lock().space.is_fit(), "its disk is failing");
                 Reply::Process(self.me.process)
             }
-            Request::Status(blocks) => Reply::Status(self.status(blocks)),
+            Request::Status(within) => Reply::Status(self.status(within)),
+            Request::Gaps { station, within } => {
+                let (drops, state) = (self.world.take_drops(station), self.lock());
+                let gaps = state.shelves.get(&station).map(|shelf| shelf.gaps(state.plan.rate, within));
+                gaps.map_or(Reply::Missing, |gaps| Reply::Gaps(gaps, drops))
+            }
             Request::Watch { station, term } => {
                 self.enter(station, term, 0);
                 let is_over =
@@ -170,14 +175,11 @@ impl<W: World> Holder<W> {
         }
         self.sync().await?;
         let mut state = self.lock();
-        let (block_bytes, shelf) = (state.block_bytes(), state.shelf(station));
+        let shelf = state.shelf(station);
         if is_out(shelf) {
             return Ok(Reply::Fenced);
         } else if !records.iter().all(|record| shelf.has_sealed(record.block, epoch)) {
             return Ok(Reply::Missing);
-        }
-        for Record { block, digest, .. } in records {
-            shelf.note_gap(block..block + 1, digest.map_or(block_bytes, |digest| digest.gap_bytes().into()));
         }
         Ok(Reply::Done)
     }
@@ -203,16 +205,13 @@ impl<W: World> Holder<W> {
         content.map_or(Reply::Missing, |content| Reply::Block { content: Some(content), released })
     }
 
-    fn status(&self, blocks: Range<Block>) -> HolderStatus {
+    fn status(&self, within: Range<u64>) -> HolderStatus {
         let (capacity, state) = (self.world.capacity(), self.lock());
         let status = |shelf: &Shelf| {
             let released = shelf.released.values().copied().max().unwrap_or(0);
             let oldest = shelf.seals.keys().next().map(|&(block, _)| block);
-            StationStatus {
-                oldest,
-                released,
-                gap_bytes: shelf.gap_bytes(blocks.start..blocks.end.min(released)),
-            }
+            let gaps = shelf.gaps(state.plan.rate, within.clone());
+            StationStatus { oldest, released, known_to: gaps.known_to, gap_bytes: gaps.bytes }
         };
         let is_held = |shelf: &&Shelf| shelf.named_in.is_some_and(|epoch| !shelf.fenced.contains(&epoch));
         let held = state.shelves.values().filter(|shelf| shelf.over.is_some() || is_held(shelf)).count();

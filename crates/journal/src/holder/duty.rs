@@ -1,6 +1,7 @@
 //! What a machine does for one station: own it, watch its owner, or ask to be taken back.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -28,13 +29,14 @@ impl<W: World> Holder<W> {
         loop {
             let named_in = self.lock().shelf(station).named_in;
             let history = match self.world.history(station).await {
-                Ok(history) => history,
+                Ok(history) => Arc::<[Epoch]>::from(history),
                 Err(error) => {
                     self.world.notice(station, Notice::Stalled(format!("{error:#}")));
                     sleep(RETRY_AFTER).await;
                     continue;
                 }
             };
+            self.lock().shelf(station).history = history.clone();
             let listeners = self.lock().plan.listeners.get(&station).cloned();
             let is_outdated = |state: &mut State| {
                 let is_unknown = |epoch| !history.iter().any(|known| known.id == epoch);
@@ -48,7 +50,7 @@ impl<W: World> Holder<W> {
                     _ if listeners.is_none() => std::future::pending().await,
                     Some((epoch, rank)) => tokio::select! {
                         biased;
-                        suspect = self.hold(station, epoch, rank, &history) => suspect,
+                        suspect = self.hold(station, epoch, rank) => suspect,
                         () = self.copy_history(station, &history) => unreachable!("it never returns"),
                     },
                     None => {
@@ -106,16 +108,8 @@ impl<W: World> Holder<W> {
     }
 
     /// Returns when the epoch needs a change, with the holder that is to blame.
-    async fn hold(
-        &self,
-        station: Station,
-        epoch: &Epoch,
-        rank: usize,
-        history: &[Epoch],
-    ) -> Option<SocketAddr> {
-        let block_bytes = self.lock().block_bytes();
+    async fn hold(&self, station: Station, epoch: &Epoch, rank: usize) -> Option<SocketAddr> {
         let is_fenced = self.change_shelf(station, |shelf| {
-            history.iter().for_each(|it| shelf.note_gap(it.start..it.first_sealed, block_bytes));
             shelf.owned = (rank == 0).then_some(epoch.id);
             shelf.named_in = Some(epoch.id);
             shelf.fenced.contains(&epoch.id)

@@ -3,6 +3,7 @@
 mod answers;
 mod change;
 mod duty;
+mod gaps;
 mod owner;
 mod shelf;
 mod space;

@@ -50,11 +50,6 @@ impl<W: World> Owner<'_, W> {
     /// Each round asks the three holders what they have heard, joins that, and waits until all three have synced it.
     pub async fn run(&self) -> Result<Infallible, Ending> {
         let (mut released, mut slow_rounds) = (self.epoch.first_sealed, [0; 3]);
-        if self.epoch.start < released {
-            let rate = self.holder.lock().plan.rate;
-            let skipped = rate.positions(self.epoch.start).start..rate.positions(released).start;
-            self.holder.world.notice(self.station, Notice::Gap(skipped));
-        }
         loop {
             let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
             let blocks = self.decidable(released, &heard)?;
@@ -73,18 +68,6 @@ impl<W: World> Owner<'_, W> {
                 self.judge_speeds(&try_join_all(seals).await?, &mut slow_rounds)?;
             }
             released = blocks.end;
-            decisions.iter().for_each(|decision| self.tell_gaps(decision));
-        }
-    }
-
-    fn tell_gaps(&self, Decision { block, digest, .. }: &Decision) {
-        let positions = self.holder.lock().plan.rate.positions(*block);
-        let tell = |gap| self.holder.world.notice(self.station, Notice::Gap(gap));
-        let within =
-            |gap: &Range<u32>| positions.start + u64::from(gap.start)..positions.start + u64::from(gap.end);
-        match digest {
-            Some(digest) => digest.gaps.iter().map(within).for_each(tell),
-            None => tell(positions),
         }
     }
 

@@ -1,7 +1,6 @@
 //! What a holder has of one station.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,11 +9,10 @@ use tokio::sync::Notify;
 
 use super::WINDOW;
 use crate::planted::{Bug, planted};
-use crate::{Block, Digest, Place, Station};
+use crate::{Block, Digest, Epoch, Place, Station};
 
 /// So many blocks stay in memory after they are written, for their repair and their first reading.
 const CACHED: usize = 8;
-const MOST_GAP_RUNS: usize = 4096;
 
 /// What an entry on a disk is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,11 +67,11 @@ pub struct Shelf {
     pub owned: Option<u64>,
     /// The last epoch in whose name it was asked something.
     pub named_in: Option<u64>,
+    /// The station's epochs, as they were last read.
+    pub history: Arc<[Epoch]>,
     pub changed: Arc<Notify>,
     unwritten: BTreeMap<(Block, u32), Bytes>,
     cached: VecDeque<((Block, u32), Bytes)>,
-    /// By first block: the end of a run of blocks, and the bytes of gap in each.
-    gaps: BTreeMap<Block, (Block, u64)>,
 }
 
 impl Shelf {
@@ -159,28 +157,5 @@ impl Shelf {
             }
         }
         digests
-    }
-
-    pub fn note_gap(&mut self, blocks: Range<Block>, bytes_each: u64) {
-        match self.gaps.range_mut(..=blocks.start).next_back() {
-            _ if blocks.is_empty() || bytes_each == 0 => {}
-            Some((_, (end, bytes))) if *end >= blocks.start && *bytes == bytes_each => {
-                *end = blocks.end.max(*end)
-            }
-            _ => _ = self.gaps.insert(blocks.start, (blocks.end, bytes_each)),
-        }
-        if self.gaps.len() > MOST_GAP_RUNS {
-            self.gaps.pop_first();
-        }
-    }
-
-    pub fn gap_bytes(&self, blocks: Range<Block>) -> u64 {
-        let mut counted = blocks.start;
-        let within = |(&start, &(end, bytes)): (&Block, &(Block, u64))| {
-            let (start, end) = (start.max(counted), end.min(blocks.end));
-            counted = counted.max(end);
-            end.saturating_sub(start) * bytes
-        };
-        self.gaps.iter().map(within).sum()
     }
 }

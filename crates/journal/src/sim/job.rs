@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::world::{Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
-use crate::{BLOCK_TIME, Block, Reader, Station};
+use crate::{BLOCK_TIME, Block, Cluster, Reader, Reply, Request, Station};
 
 /// A checkpoint is this many blocks behind what has been read, as one with older snapshots is.
 const CHECKPOINT_LAG: u64 = 150;
@@ -27,6 +27,8 @@ pub enum Broken {
     TooFewCopies(usize, usize),
     /// It lacks a frame that one of its holders had drafted.
     FalseGap(usize, usize),
+    /// It is kept, and no holder lists its gaps, or one lists other gaps than were read.
+    Unlisted(usize, usize),
     /// It is not released, though the faults have stopped.
     Stuck(usize, usize),
 }
@@ -179,6 +181,41 @@ impl Job {
                 }
                 None if !may_be_lost && is_kept(index) => return Err(Broken::Lost(station, index)),
                 _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Whatever has befallen them, holders can list the gaps of every block that is kept, just as they were read.
+    pub async fn compare_listed_gaps(&self) -> Result<(), Broken> {
+        let (node, count) = (Node::apart(&self.sim), self.sim.lock().machines.len());
+        for station in 0..STATIONS {
+            let (blocks, keep) = (self.seen().blocks[station].clone(), || self.sim.lock().keep);
+            // The last ones are known to be released only to their owner.
+            let (mut from, end) = (keep(), FIRST_BLOCK + blocks.len() as Block - 8);
+            while from < end {
+                let (within, mut reached) = (RATE.positions(from).start..RATE.positions(end).start, from);
+                for machine in 0..count {
+                    let request = Request::Gaps { station: station as Station, within: within.clone() };
+                    let Ok(Reply::Gaps(gaps, _)) = node.call(super::address(machine), request).await else {
+                        continue;
+                    };
+                    reached = reached.max(RATE.block(gaps.known_to));
+                    for block in from..RATE.block(gaps.known_to) {
+                        let index = (block - FIRST_BLOCK) as usize;
+                        let is_listed_right = |(at, position): (usize, u64)| {
+                            let is_gap = blocks[index].get(at..at + 8).is_none_or(|read| read == [0; 8]);
+                            is_gap == gaps.ranges.iter().any(|gap| gap.contains(&position))
+                        };
+                        if !(0..).step_by(8).zip(RATE.positions(block).step_by(8)).all(is_listed_right) {
+                            return Err(Broken::Unlisted(station, index));
+                        }
+                    }
+                }
+                if reached.max(keep()) == from {
+                    return Err(Broken::Unlisted(station, (from - FIRST_BLOCK) as usize));
+                }
+                from = reached.max(keep());
             }
         }
         Ok(())

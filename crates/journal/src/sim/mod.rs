@@ -159,6 +159,7 @@ async fn night(seed: u64) -> Result<u32, Broken> {
                 job.count_copies().await?;
             }
             job.replay().await?;
+            job.compare_listed_gaps().await?;
         }
         job.check_gaps()
     };

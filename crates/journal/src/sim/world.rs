@@ -16,7 +16,8 @@ use super::{RATE, STATIONS, milliseconds};
 use crate::message::Purpose;
 use crate::planted::{Bug, planted};
 use crate::{
-    Block, Cluster, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station, World,
+    Block, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station,
+    World,
 };
 
 /// Where the job runs and the log is. No fault strikes it.
@@ -285,6 +286,10 @@ impl World for Node {
 
     fn random(&self) -> u64 {
         self.first_draw.lock().unwrap().take().unwrap_or_else(|| self.sim.lock().random.u64(..))
+    }
+
+    fn take_drops(&self, _: Station) -> Drops {
+        Drops::default()
     }
 
     fn notice(&self, station: Station, notice: Notice) {

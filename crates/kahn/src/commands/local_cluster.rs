@@ -109,10 +109,10 @@ impl LocalCluster {
             let mut interrupts = signal(SignalKind::interrupt())?;
             let flags =
                 rehearsal.as_ref().map_or_else(|| vec![vec![]; count as usize], Rehearsal::worker_flags);
-            let folder = &job.submission.folder;
-            let mut workers = LocalWorkers::start(flags, threads, memory.0, &self.store.location, folder)?;
+            let folder = job.submission.folder.clone();
+            let mut workers = LocalWorkers::start(flags, threads, memory.0, &self.store.location, &folder)?;
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {
-                rehearsal.begin(&sources, folder).await?;
+                rehearsal.begin(&sources, &folder).await?;
             }
             seen = tokio::select! {
                 seen = watch(&mut client, name, &mut workers) => seen?,
@@ -121,6 +121,9 @@ impl LocalCluster {
                     return Ok(Outcome { exit: Exit::Interrupted, client, was_resumed });
                 }
             };
+            if let Some(rehearsal) = &rehearsal {
+                rehearsal.log_gaps(&folder).await?;
+            }
             let growths = counted(seen.growths, "queue growth");
             effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
         }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use kahn_disk::{Disk, Entry};
-use kahn_journal::{Block, Cluster, Epoch, Label, Notice, Place, Reply, Request, Station, World};
+use kahn_journal::{Block, Cluster, Drops, Epoch, Label, Notice, Place, Reply, Request, Station, World};
 use tokio::task::spawn_blocking;
 
-use super::jobs::Jobs;
 use super::news::News;
 use crate::array::Array;
+use crate::array::jobs::Jobs;
 use crate::array::links::History;
 use crate::replica::encode;
 
@@ -89,6 +89,10 @@ impl World for Machine {
 
     fn random(&self) -> u64 {
         crate::unique()
+    }
+
+    fn take_drops(&self, station: Station) -> Drops {
+        self.news.take_drops(station)
     }
 
     fn notice(&self, station: Station, notice: Notice) {

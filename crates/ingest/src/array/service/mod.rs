@@ -1,6 +1,6 @@
 //! A worker's holder, on threads of its own. It needs no leader and no job.
 
-mod jobs;
+mod gaps;
 mod listening;
 mod machine;
 mod news;
@@ -77,6 +77,7 @@ impl Service {
         let Machine { jobs, news, .. } = holder.world();
         runtime.spawn(news.clone().pass_on(array.clone(), jobs.clone()));
         runtime.spawn(jobs.clone().release_spent(array.clone()));
+        runtime.spawn(gaps::keep_logging(array.clone(), jobs.clone(), address));
         runtime.spawn(follow(array, holder.clone(), maps));
         std::thread::Builder::new().name("journal".into()).spawn(move || runtime.block_on(holder.run()))?;
         Ok(service)

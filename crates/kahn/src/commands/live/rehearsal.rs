@@ -115,6 +115,11 @@ impl<'a> Rehearsal<'a> {
         senders::start(self.observation, (&self.map, &binding), &[Ipv4Addr::LOCALHOST.into()]).map(drop)
     }
 
+    /// The workers are about to end, so the job's last gaps must be in its events now.
+    pub async fn log_gaps(&self, folder: &str) -> Result<()> {
+        self.journal.array().log_gaps(folder).await
+    }
+
     /// Deletes the disks, unless a job still needs what they hold.
     pub async fn clear_up(self, ledger: &Ledger) -> Result<()> {
         for job in ledger.jobs.values().filter(|job| job.state != JobState::Finished) {

@@ -61,12 +61,13 @@ impl Jobs {
         Ok(log.view().state.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }
 
-    pub async fn report(&self, folder: &str, kind: EventKind) -> Result<()> {
+    /// Logs the event, if any, that `make` makes in view of the job's recent ones.
+    pub async fn report(&self, folder: &str, make: impl Fn(&[Event]) -> Option<EventKind>) -> Result<()> {
         loop {
             let (ledger, time) = (self.ledger().await?, moment().date.as_secs_f64());
-            let Some((name, _)) = in_folder(&ledger, folder) else { return Ok(()) };
-            let change =
-                ledger::Change::Job(name.clone(), JobChange::Report(Event { time, kind: kind.clone() }));
+            let Some((name, job)) = in_folder(&ledger, folder) else { return Ok(()) };
+            let Some(kind) = make(&job.recent.events) else { return Ok(()) };
+            let change = ledger::Change::Job(name.clone(), JobChange::Report(Event { time, kind }));
             let record = ledger::encode(&Record { author: crate::unique(), time, changes: vec![change] });
             if self.store.log().append(ledger.index + 1, record).await? {
                 return Ok(());

@@ -1,0 +1,166 @@
+//! Copying a job's gaps from the holders' disks into its events.
+//!
+//! The array's log says how far that has come, and holders keep every block from there on. So a gap waits on three
+//! disks until an event has it, and anybody can go on with the work.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kahn_journal::{Drops, Gaps, Reply, Request, Station};
+use kahn_protocol::ledger::{Event, EventKind};
+
+use super::jobs::Jobs;
+use super::map::{Change, Logged};
+use super::survey::CALLS_AT_ONCE;
+use super::{Array, Binding};
+
+/// An event counts every lost byte, but gives the place of at most so many gaps.
+const MOST_RANGES: usize = 4000;
+
+impl Array {
+    /// Logs the gaps that the holders have for a job, and that its events still lack. Holders do that by themselves
+    /// within seconds, so it is only for one who is about to stop them.
+    pub async fn log_gaps(&self, folder: &str) -> Result<()> {
+        self.log().await?.refresh().await?;
+        self.log_gaps_as(None, &Jobs::new(self.0.links.store.clone()), folder, false).await
+    }
+
+    /// With `gives_up`, it passes over blocks that the job is done with and that no holder has.
+    pub(super) async fn log_gaps_as(
+        &self,
+        by: Option<SocketAddr>,
+        jobs: &Jobs,
+        folder: &str,
+        gives_up: bool,
+    ) -> Result<()> {
+        let log = self.log().await?;
+        let (map, job) = {
+            let array = &log.view().state;
+            (array.map.clone(), array.jobs.get(folder).cloned())
+        };
+        let Some((map, job)) = map.zip(job).filter(|(_, job)| job.has_unlogged()) else { return Ok(()) };
+        let (binding, mut within) = (&job.binding, job.unlogged());
+
+        let holders = self.ask_holders(map.machines(), within.clone()).await;
+        let mut best = BTreeMap::<Station, (u64, u64, SocketAddr)>::new();
+        for (&holder, status) in &holders {
+            for (&station, known) in status.stations.iter().filter(|(_, it)| it.known_to > within.start) {
+                let offer = (known.known_to, known.gap_bytes, holder);
+                best.entry(station).and_modify(|best| *best = offer.max(*best)).or_insert(offer);
+            }
+        }
+        let used_up = job.needed.map_or(within.end, |needed| binding.origin() + needed).max(within.start);
+        let unknown_to = if gives_up { used_up } else { within.start };
+        let reach = |station| best.get(station).map_or(unknown_to, |&(known_to, ..)| known_to);
+        within.end = binding.stations.values().map(reach).fold(within.end, u64::min);
+        best.retain(|station, _| binding.stations.values().any(|read| read == station));
+
+        let lossy = Vec::from_iter(
+            best.iter()
+                .filter(|(_, it)| it.1 > 0 && !within.is_empty())
+                .map(|(&station, it)| (station, it.2)),
+        );
+        let lists =
+            stream::iter(lossy).map(|(station, holder)| self.list_gaps(holder, station, within.clone()));
+        let found: BTreeMap<_, _> = lists.buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
+        if found.values().any(|(gaps, _)| gaps.bytes > 0) {
+            jobs.report(folder, |earlier| event(binding, &found, earlier)).await?;
+        }
+        let mut unknown = binding.stations.iter().filter(|(_, station)| !best.contains_key(station));
+        if let Some((source, _)) = unknown.next().filter(|_| !within.is_empty()) {
+            let ([from, to], more) =
+                ([within.start, within.end].map(|at| at - binding.origin()), unknown.count());
+            let cause = format!(
+                "no holder has bytes {from} to {to} of {source} and {more} more, so their gaps are unknown"
+            );
+            jobs.report(folder, |_| Some(alarm(cause.clone(), 0))).await?;
+        }
+
+        let bytes = found.iter().map(|(&station, (gaps, _))| (station, gaps.bytes));
+        let logged = Logged { to: within.end - binding.origin(), bytes: bytes.collect(), by, turns: 1 };
+        log.change(|array| {
+            let is_next = array.jobs.get(folder).is_some_and(|now| now.logged.to == job.logged.to);
+            Ok(is_next.then(|| Change::Logged(folder.into(), logged.clone())))
+        })
+        .await
+    }
+
+    async fn list_gaps(
+        &self,
+        holder: SocketAddr,
+        station: Station,
+        within: Range<u64>,
+    ) -> Result<(Station, (Gaps, Drops))> {
+        let end = within.end;
+        match self
+            .ask_holder(holder, Request::Gaps { station, within })
+            .await
+            .context("a holder is silent")?
+        {
+            Reply::Gaps(gaps, drops) if gaps.known_to == end => Ok((station, (gaps, drops))),
+            _ => bail!("{holder} no longer has station {station}"),
+        }
+    }
+}
+
+/// A `gap` event that warns of losses, and places none.
+pub(super) fn alarm(cause: String, dropped_packets: u64) -> EventKind {
+    EventKind::Gap { sources: vec![], gap_bytes: 0, ranges: BTreeMap::new(), dropped_packets, cause }
+}
+
+/// It leaves out what `earlier` events have, which a holder may have logged just before it died.
+fn event(
+    binding: &Binding,
+    found: &BTreeMap<Station, (Gaps, Drops)>,
+    earlier: &[Event],
+) -> Option<EventKind> {
+    let (mut ranges, mut room, mut gap_bytes) = (BTreeMap::new(), MOST_RANGES, 0);
+    let (mut dropped_packets, mut cause) = (0, None);
+    for (source, (gaps, drops)) in
+        binding.stations.iter().filter_map(|(name, it)| Some((name, found.get(it)?)))
+    {
+        let last_logged = |event: &Event| match &event.kind {
+            EventKind::Gap { ranges, .. } => Some(ranges.get(source)?.last()?[1]),
+            _ => None,
+        };
+        let logged = earlier.iter().rev().find_map(last_logged).unwrap_or(0);
+        let offsets = gaps.ranges.iter().map(|gap| [gap.start, gap.end].map(|at| at - binding.origin()));
+        let repeated: u64 = offsets.clone().map(|[start, end]| end.min(logged).saturating_sub(start)).sum();
+        if gaps.bytes > repeated {
+            let new = offsets.filter(|&[_, end]| end > logged).map(|[start, end]| [start.max(logged), end]);
+            let new = Vec::from_iter(new.take(room));
+            room -= new.len();
+            ranges.insert(source.clone(), new);
+            gap_bytes += gaps.bytes - repeated;
+            dropped_packets += drops.packets;
+            cause = cause.or(drops.cause.clone());
+        }
+    }
+    let cause = cause.unwrap_or_else(|| "no holder had packets for that time".into());
+    let sources = ranges.keys().cloned().collect();
+    (gap_bytes > 0).then_some(EventKind::Gap { sources, gap_bytes, ranges, dropped_packets, cause })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_that_was_logged_before_a_crash_is_not_logged_again() {
+        let stations = [("a".into(), 7)].into();
+        let binding = Binding { start: 1, sample_rate: 500, length: None, token_bytes: 8, stations };
+        let log = |ranges: &[Range<u64>], earlier: &[Event]| {
+            let bytes = ranges.iter().map(|gap| gap.end - gap.start).sum();
+            let found = [(7, (Gaps { known_to: 2000, bytes, ranges: ranges.into() }, Drops::default()))];
+            event(&binding, &found.into(), earlier).map(|kind| Event { time: 0.0, kind })
+        };
+        let first = [log(&[1010..1020, 1090..1100], &[]).unwrap()];
+        assert!(log(&[1010..1020, 1090..1100], &first).is_none());
+        let next = log(&[1010..1020, 1090..1130, 1200..1210], &first).unwrap();
+        let EventKind::Gap { gap_bytes, ranges, .. } = next.kind else { panic!() };
+        assert_eq!((gap_bytes, &ranges["a"][..]), (40, &[[100, 130], [200, 210]][..]));
+    }
+}

@@ -1,0 +1,69 @@
+//! Taking turns at logging jobs' gaps. One holder does it, and another steps in when that one stops.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::Complaints;
+use crate::array::jobs::Jobs;
+use crate::array::map::Logged;
+use crate::array::{AntennaMap, Array};
+
+const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
+/// Each turn asks every holder, and wakes each with a record in the array's log.
+const PERIOD_PER_MACHINE: Duration = Duration::from_millis(10);
+const MISSED_TURNS: u32 = 3;
+/// Lost blocks must not make the disks keep all later ones.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+
+/// A job's record as this holder last saw it.
+struct Seen {
+    turns: (u64, Instant),
+    to: (u64, Instant),
+}
+
+/// For how long a value has been what it is.
+fn age(seen: &mut (u64, Instant), value: u64) -> Duration {
+    if seen.0 != value {
+        *seen = (value, Instant::now());
+    }
+    seen.1.elapsed()
+}
+
+/// Spares have the time, so they come first. The first of them leads the cluster.
+fn rank(map: &AntennaMap, me: SocketAddr) -> Option<usize> {
+    let spare = map.spares.iter().rev().position(|&spare| spare == me);
+    spare.or_else(|| Some(map.spares.len() + map.machines().iter().position(|&it| it == me)?))
+}
+
+pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
+    let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
+    let mut seen = BTreeMap::<String, Seen>::new();
+    loop {
+        let period = SHORTEST_PERIOD.max(PERIOD_PER_MACHINE * log.view().state.machines() as u32);
+        sleep(period).await;
+        let mut due = Vec::new();
+        {
+            let state = &log.view().state;
+            seen.retain(|folder, _| state.jobs.contains_key(folder));
+            let Some(rank) = state.map.as_ref().and_then(|map| rank(map, me)) else { continue };
+            for (folder, job) in state.jobs.iter().filter(|(_, job)| job.has_unlogged()) {
+                let (&Logged { to, by, turns, .. }, now) = (&job.logged, Instant::now());
+                let seen = seen.entry(folder.clone()).or_insert(Seen { turns: (turns, now), to: (to, now) });
+                let (idle, stuck) = (age(&mut seen.turns, turns), age(&mut seen.to, to));
+                let patience = period * (rank as u32 + if by.is_some() { MISSED_TURNS } else { 0 });
+                if by == Some(me) || idle >= patience {
+                    due.push((folder.clone(), stuck > GIVE_UP_AFTER));
+                }
+            }
+        }
+        for (folder, gives_up) in due {
+            if let Err(error) = array.log_gaps_as(Some(me), &jobs, &folder, gives_up).await {
+                complaints.make(format_args!("cannot log gaps for now: {error:#}"));
+            }
+        }
+    }
+}
