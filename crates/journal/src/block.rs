@@ -18,14 +18,18 @@ pub const BLOCK_TIME: Duration = Duration::from_millis(1000 / BLOCKS_PER_SECOND)
 impl Rate {
     /// A block's positions in an antenna's stream.
     pub fn positions(self, block: Block) -> Range<u64> {
-        let start =
-            |block| 2 * (u128::from(block) * u128::from(self.0)).div_ceil(BLOCKS_PER_SECOND.into()) as u64;
+        let start = |block: Block| {
+            let (second, rest, rate) =
+                (block / BLOCKS_PER_SECOND, block % BLOCKS_PER_SECOND, u64::from(self.0));
+            2 * (second * rate + (rest * rate).div_ceil(BLOCKS_PER_SECOND))
+        };
         start(block)..start(block + 1)
     }
 
     /// The block that has a position.
     pub fn block(self, position: u64) -> Block {
-        (u128::from(position / 2) * u128::from(BLOCKS_PER_SECOND) / u128::from(self.0)) as Block
+        let (sample, rate) = (position / 2, u64::from(self.0));
+        sample / rate * BLOCKS_PER_SECOND + sample % rate * BLOCKS_PER_SECOND / rate
     }
 }
 
@@ -59,6 +63,11 @@ impl Content {
     pub(crate) fn new(samples: Bytes, gaps: Box<[Range<u32>]>) -> Self {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&samples);
+        Self::hashed(samples, hasher, gaps)
+    }
+
+    /// The `hasher` has had all of the samples.
+    pub(crate) fn hashed(samples: Bytes, mut hasher: crc32fast::Hasher, gaps: Box<[Range<u32>]>) -> Self {
         gaps.iter().flat_map(|gap| [gap.start, gap.end]).for_each(|edge| hasher.update(&edge.to_le_bytes()));
         Self { digest: Digest { length: samples.len() as u32, checksum: hasher.finalize(), gaps }, samples }
     }

@@ -3,13 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use crate::assembler::{Assembler, Dropped, Held, Moment, Rate};
 use crate::{Block, Content, Station};
 
-/// A block that starts on a page of memory goes to the disk without being copied.
-const PAGE: usize = 4096;
+/// Once frames have come that are this much later than a block, what it lacks is most likely lost.
+const REORDERING: Duration = Duration::from_millis(30);
 
 /// What a listener has heard of a station since its last draft.
 #[derive(Debug)]
@@ -18,8 +16,8 @@ pub struct Draft {
     pub station: Station,
     /// It takes no more frames for blocks before this one.
     pub over: Block,
-    /// The last of those blocks, if it heard any of it.
-    pub content: Option<Content>,
+    /// A block's newest version. From `over` on, a later one may still take its place.
+    pub content: Option<(Block, Content)>,
 }
 
 /// A machine's assembler, and how far each station has been drafted.
@@ -33,10 +31,10 @@ pub struct Listener {
 impl Listener {
     /// It has no stations yet. The arguments are those of [`Assembler::new`].
     pub fn new(rate: Rate, lateness: Duration, memory: u64) -> Self {
-        Self { assembler: Assembler::new(rate, [], lateness, memory), rate, next: BTreeMap::new() }
+        Self { assembler: Assembler::of_blocks(rate, lateness, memory), rate, next: BTreeMap::new() }
     }
 
-    /// Drafts the blocks that are whole or overdue. Call it every few hundredths of a second.
+    /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second.
     pub fn tick(&mut self, moment: Moment, mut draft: impl FnMut(Draft)) -> Vec<Dropped> {
         let dropped = self.assembler.tick(moment);
         let Some(overdue) = self.assembler.overdue(moment.now) else { return dropped };
@@ -44,15 +42,9 @@ impl Listener {
         for station in Vec::from_iter(self.assembler.stations()) {
             let (held, next) = (self.assembler.stream_mut(station), self.next.entry(station).or_default());
             let before = *next;
-            loop {
-                let first_frame =
-                    held.frames_in(held.closed()..u64::MAX).next().map(|(position, _)| position);
-                *next = rate.block(first_frame.unwrap_or(u64::MAX).min(overdue)).max(*next);
-                let Some(content) = cut(held, rate.positions(*next), overdue) else { break };
-                *next += 1;
-                held.release(rate.positions(*next).start);
-                draft(Draft { station, over: *next, content: Some(content) });
-            }
+            *next = (*next).max(draft_blocks(held, rate, overdue, |content| {
+                draft(Draft { station, over: before, content: Some(content) })
+            }));
             if *next > before {
                 held.release(rate.positions(*next).start);
                 draft(Draft { station, over: *next, content: None });
@@ -62,22 +54,30 @@ impl Listener {
     }
 }
 
-fn cut(held: &mut Held, positions: std::ops::Range<u64>, overdue: u64) -> Option<Content> {
-    if positions.end <= overdue {
-        held.settle(positions.end);
+/// Returns the first block that is neither whole nor overdue.
+///
+/// A block that lacks frames is drafted without waiting for them, and so are those after it. Otherwise the owner,
+/// which goes on with another listener's, would have to send all of them and not just what is missing.
+fn draft_blocks(held: &mut Held, rate: Rate, overdue: u64, mut draft: impl FnMut((Block, Content))) -> Block {
+    let mut over = rate.block(overdue.max(held.closed()));
+    for (block, is_drafted) in Vec::from_iter(held.sheets.iter().flat_map(|sheets| sheets.blocks())) {
+        let positions = rate.positions(block);
+        // A frame that came before its turn waits for that, since the right one for its time may still come.
+        let is_awaited = block >= over && held.last_end() < positions.end;
+        if is_awaited || is_drafted && block > over || positions.end <= held.closed() {
+            continue;
+        }
+        let within = |position| (position - positions.start) as u32;
+        let gaps = Box::from_iter(
+            held.missing(positions.clone()).iter().map(|gap| within(gap.start)..within(gap.end)),
+        );
+        let is_passed = held.last_end() >= positions.end + rate.bytes(REORDERING);
+        over += u64::from(block == over && gaps.is_empty());
+        let is_empty = gaps.first().is_some_and(|gap| *gap == (0..within(positions.end)));
+        if (block < over || gaps.is_empty() || is_passed && !is_drafted) && !is_empty {
+            let content = held.sheets.as_mut().and_then(|sheets| sheets.draft(block, gaps));
+            content.into_iter().for_each(|content| draft((block, content)));
+        }
     }
-    if !held.is_ready(positions.clone()) {
-        return None;
-    }
-    let mut samples = Vec::<u8>::with_capacity((positions.end - positions.start) as usize + PAGE);
-    let (skipped, mut gaps) = (samples.as_ptr().addr().wrapping_neg() % PAGE, Vec::new());
-    samples.resize(skipped, 0);
-    for run in held.runs(positions.clone(), u64::MAX) {
-        let [start, end] =
-            [run.positions.start, run.positions.end].map(|edge| (edge - positions.start) as u32);
-        gaps.extend(run.samples.is_empty().then_some(start..end));
-        run.samples.iter().for_each(|frame| samples.extend_from_slice(frame));
-        samples.resize(skipped + end as usize, 0);
-    }
-    Some(Content::new(Bytes::from(samples).slice(skipped..), gaps.into()))
+    over
 }

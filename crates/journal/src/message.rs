@@ -40,6 +40,15 @@ pub enum Supply {
     Whole(Bytes),
 }
 
+impl Supply {
+    pub fn bytes(&self) -> u32 {
+        match self {
+            Self::Nothing => 0,
+            Self::Patch(_, bytes) | Self::Whole(bytes) => bytes.len() as u32,
+        }
+    }
+}
+
 /// Why records are stored.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Purpose {
@@ -61,8 +70,9 @@ pub enum Request {
     Status(Range<u64>),
     /// Is it at work as the owner? The answer comes after a second, or as soon as that ends.
     Watch { station: Station, term: Term },
-    /// What has it heard, from a block on? With an epoch, the blocks before are released, and it waits a moment for news.
-    Drafts { station: Station, process: u64, epoch: Option<u64>, from: Block },
+    /// What has it heard, from a block on? With an epoch, the blocks before are released. It waits a moment
+    /// to have heard those before `until`.
+    Drafts { station: Station, process: u64, epoch: Option<u64>, from: Block, until: Block },
     /// A version of a block, or just some ranges of it.
     Fetch { station: Station, block: Block, checksum: u32, ranges: Option<Box<[Range<u32>]>> },
     /// Check and sync these.
@@ -82,6 +92,15 @@ pub struct Drafts {
     pub over: Option<Block>,
     /// The first few from the block that was asked for.
     pub digests: BTreeMap<Block, Digest>,
+    /// The share of recent samples that it got only from the owner.
+    pub lacking: f32,
+}
+
+impl Drafts {
+    /// Its draft of a block, if that is whole and its last word.
+    pub fn whole(&self, block: Block) -> Option<&Digest> {
+        self.digests.get(&block).filter(|it| it.gaps.is_empty() && self.over.is_none_or(|over| block < over))
+    }
 }
 
 /// A holder's answer.

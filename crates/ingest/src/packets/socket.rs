@@ -14,7 +14,8 @@ use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsoc
 use socket2::{Domain, SockRef, Type};
 
 const BUFFER_BYTES: usize = 32 << 20;
-const LONGEST_PACKET: usize = 1 << 16;
+/// Room for the longest packet. At a power of two apart, packets would push each other out of the cache.
+const LONGEST_PACKET: usize = (64 + 8) << 10;
 const PACKETS_PER_CALL: usize = 32;
 
 pub struct Socket {

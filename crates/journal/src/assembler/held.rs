@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::senders::Senders;
+use super::sheets::Sheets;
 use super::{Arrival, Dropped, FRAME_OVERHEAD};
 
 /// Consecutive positions: frames' samples, or a gap if there are none.
@@ -19,7 +20,9 @@ pub struct Run {
 }
 
 struct Kept {
+    /// Empty once they are on the sheets.
     samples: Bytes,
+    length: u64,
     /// Absent if another listener passed it on.
     sender: Option<SocketAddr>,
     skew: u64,
@@ -27,9 +30,17 @@ struct Kept {
     in_sequence: bool,
 }
 
+impl Kept {
+    fn cost(&self) -> u64 {
+        self.length + FRAME_OVERHEAD
+    }
+}
+
 /// One antenna's frames, by position.
 pub struct Held {
     frames: BTreeMap<u64, Kept>,
+    /// Where their samples go, if they are wanted as whole blocks and not as frames.
+    pub(crate) sheets: Option<Sheets>,
     senders: Senders,
     bytes: u64,
     capacity: u64,
@@ -42,9 +53,19 @@ pub struct Held {
 }
 
 impl Held {
-    pub(super) fn new(capacity: u64, jitter: u64) -> Self {
+    pub(super) fn new(capacity: u64, jitter: u64, sheets: Option<Sheets>) -> Self {
         let (frames, senders) = Default::default();
-        Self { frames, senders, bytes: 0, capacity, jitter, last_end: 0, journalled: None, settled: 0 }
+        Self {
+            frames,
+            sheets,
+            senders,
+            bytes: 0,
+            capacity,
+            jitter,
+            last_end: 0,
+            journalled: None,
+            settled: 0,
+        }
     }
 
     /// Keeps a frame, unless it is a repeat or another has a better claim to its time.
@@ -57,11 +78,21 @@ impl Held {
         if positions.end <= self.closed() {
             return Ok(());
         }
-        let (new, mut outcome) =
-            (Kept { samples: frame.samples, sender: Some(sender), skew, in_sequence }, Ok(()));
+        let (new, mut outcome) = (
+            Kept {
+                length: frame.samples.len() as u64,
+                samples: frame.samples,
+                sender: Some(sender),
+                skew,
+                in_sequence,
+            },
+            Ok(()),
+        );
         loop {
             let Some((position, old)) = self.overlapping(positions.clone()).next() else { break };
-            if position == positions.start && old.samples == new.samples {
+            let is_same = |sheets: &Sheets| old.length == new.length && sheets.has(position, &new.samples);
+            if position == positions.start && self.sheets.as_ref().map_or(old.samples == new.samples, is_same)
+            {
                 return outcome;
             }
             let is_as_timely = old.skew.abs_diff(skew) <= self.jitter;
@@ -69,7 +100,7 @@ impl Held {
             if let Some(other) = rival.filter(|_| old.skew.abs_diff(skew) <= 10 * self.jitter) {
                 let (kept, dropped) = self.senders.choose(other, sender);
                 self.frames.retain(|_, frame| frame.sender != Some(dropped));
-                self.bytes = self.frames.values().map(|frame| cost(&frame.samples)).sum();
+                self.bytes = self.frames.values().map(Kept::cost).sum();
                 outcome = Err(Dropped::SecondSender { station, kept, dropped });
                 if dropped == sender {
                     return outcome;
@@ -81,7 +112,7 @@ impl Held {
             if position < self.closed() || rank(old) <= rank(&new) {
                 return outcome;
             }
-            self.bytes -= self.frames.remove(&position).map_or(0, |old| cost(&old.samples));
+            self.bytes -= self.frames.remove(&position).map_or(0, |old| old.cost());
         }
         if self.keep(positions.start, new) { outcome } else { Err(Dropped::Full(station)) }
     }
@@ -90,17 +121,28 @@ impl Held {
     pub fn fill(&mut self, position: u64, samples: Bytes) {
         let end = position.saturating_add(samples.len() as u64);
         if end > self.closed().max(position) && self.overlapping(position..end).next().is_none() {
-            self.keep(position, Kept { samples, sender: None, skew: 0, in_sequence: true });
+            self.keep(
+                position,
+                Kept { length: end - position, samples, sender: None, skew: 0, in_sequence: true },
+            );
         }
     }
 
     /// Returns false if the latest frames had to go to make room.
-    fn keep(&mut self, position: u64, frame: Kept) -> bool {
-        self.bytes += cost(&frame.samples);
+    fn keep(&mut self, position: u64, mut frame: Kept) -> bool {
+        let mut room_ends = None;
+        if let Some(sheets) = &mut self.sheets {
+            sheets.write(position, &std::mem::take(&mut frame.samples));
+            room_ends = std::iter::from_fn(|| sheets.shed(self.capacity)).last();
+        }
+        self.bytes += frame.cost();
         self.frames.insert(position, frame);
-        let fits = self.bytes <= self.capacity;
-        while self.bytes > self.capacity {
-            self.bytes -= self.frames.pop_last().map_or(0, |(_, frame)| cost(&frame.samples));
+        let fits = self.bytes <= self.capacity && room_ends.is_none();
+        while let Some(last) = self.frames.last_entry()
+            && (self.bytes > self.capacity
+                || room_ends.is_some_and(|end| last.key() + last.get().length > end))
+        {
+            self.bytes -= last.remove().cost();
         }
         fits
     }
@@ -123,19 +165,22 @@ impl Held {
     /// Lets go of the frames below the position that the journal has reached.
     pub fn release(&mut self, journalled: u64) {
         self.journalled = Some(journalled);
+        self.sheets.iter_mut().for_each(|sheets| sheets.release(journalled));
         while let Some(first) = self.frames.first_entry()
-            && first.key() + first.get().samples.len() as u64 <= journalled
+            && first.key() + first.get().length <= journalled
         {
-            self.bytes -= cost(&first.remove().samples);
+            self.bytes -= first.remove().cost();
         }
     }
 
     fn overlapping(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, &Kept)> {
         let start = positions.start;
-        let first = self.frames.range(..=start).next_back().map_or(start, |(first, _)| *first);
+        // Most frames come in order, and need no search.
+        let last = self.frames.last_key_value().filter(|(last, _)| **last <= start);
+        let first =
+            last.or_else(|| self.frames.range(..=start).next_back()).map_or(start, |(first, _)| *first);
         let frames = self.frames.range(first..).map(|(position, frame)| (*position, frame));
-        let frames =
-            frames.skip_while(move |(position, frame)| position + frame.samples.len() as u64 <= start);
+        let frames = frames.skip_while(move |(position, frame)| position + frame.length <= start);
         frames.take_while(move |(position, _)| *position < positions.end)
     }
 
@@ -158,18 +203,18 @@ impl Held {
     /// The stretches of these positions that no frame has.
     pub fn missing(&self, positions: Range<u64>) -> Vec<Range<u64>> {
         let (mut next, mut missing) = (positions.start, Vec::new());
-        for (position, samples) in self.frames_in(positions.clone()) {
+        for (position, frame) in self.overlapping(positions.clone()) {
             missing.push(next..position);
-            next = position + samples.len() as u64;
+            next = position + frame.length;
         }
         missing.push(next..positions.end);
         missing.retain(|range| !range.is_empty());
         missing
     }
 
-    /// Whether all of these positions can be journalled.
-    pub fn is_ready(&self, positions: Range<u64>) -> bool {
-        positions.end <= self.settled || positions.end <= self.last_end && self.missing(positions).is_empty()
+    /// The end of the frame that came last.
+    pub(crate) fn last_end(&self) -> u64 {
+        self.last_end
     }
 
     /// What can be journalled of these positions, from their start, with about `most` bytes of samples.
@@ -202,8 +247,4 @@ impl Held {
         }
         runs
     }
-}
-
-fn cost(samples: &Bytes) -> u64 {
-    samples.len() as u64 + FRAME_OVERHEAD
 }

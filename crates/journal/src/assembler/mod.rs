@@ -3,8 +3,10 @@
 mod clock;
 mod held;
 mod senders;
+mod sheets;
 #[cfg(test)]
 mod tests;
+mod uncached;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,6 +16,7 @@ use bytes::Bytes;
 
 use self::clock::{Clock, Verdict};
 pub use self::held::{Held, Run};
+use self::sheets::Sheets;
 use crate::Station;
 
 /// What holding a frame costs beyond its samples.
@@ -95,6 +98,7 @@ pub struct Assembler {
     streams: BTreeMap<Station, Held>,
     /// Frames before this position are of no interest.
     start: Option<u64>,
+    makes_blocks: bool,
 }
 
 impl Assembler {
@@ -107,16 +111,21 @@ impl Assembler {
         memory: u64,
     ) -> Self {
         let (clock, streams) = (Clock::new(rate, 0), BTreeMap::new());
-        let mut assembler = Self { rate, lateness, memory, clock, streams, start: None };
+        let mut assembler = Self { rate, lateness, memory, clock, streams, start: None, makes_blocks: false };
         assembler.listen_to(stations);
         assembler
+    }
+
+    /// One with no stations yet, whose frames are taken out as whole blocks.
+    pub(crate) fn of_blocks(rate: Rate, lateness: Duration, memory: u64) -> Self {
+        Self { makes_blocks: true, ..Self::new(rate, [], lateness, memory) }
     }
 
     /// Changes the stations. Those that stay keep their frames.
     pub fn listen_to(&mut self, stations: impl IntoIterator<Item = Station>) {
         let (mut old, jitter) = (std::mem::take(&mut self.streams), self.rate.bytes(JITTER));
-        let held =
-            |station| (station, old.remove(&station).unwrap_or_else(|| Held::new(self.memory, jitter)));
+        let new = || Held::new(self.memory, jitter, self.makes_blocks.then(|| Sheets::new(self.rate)));
+        let held = |station| (station, old.remove(&station).unwrap_or_else(new));
         self.streams = stations.into_iter().map(held).collect();
         self.clock.memory = self.memory / 2 * self.streams.len() as u64;
     }

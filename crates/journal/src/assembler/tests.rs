@@ -196,7 +196,7 @@ fn a_late_frame_is_reported_and_a_repeat_is_not() {
 
 #[test]
 fn only_settled_holes_become_gaps() {
-    let mut held = Held::new(1 << 20, 0);
+    let mut held = Held::new(1 << 20, 0, None);
     for (position, samples) in [(24, "efgh"), (8, "ABCD"), (12, "abcd"), (14, "over"), (12, "copy")] {
         held.fill(position, samples.into());
     }

@@ -13,7 +13,7 @@ use crate::{BLOCK_TIME, Block, Content, HolderStatus, Reply, Request, Station, S
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// An owner that gets no news sooner goes on with the blocks that others have whole.
-const DRAFT_PATIENCE: Duration = Duration::from_millis(500);
+const DRAFT_PATIENCE: Duration = Duration::from_millis(900);
 /// A listener that knows no time after this long hears nothing, and no gap waits for it.
 const DEAF_AFTER: Duration = Duration::from_secs(3);
 /// Even a full disk takes this many blocks from those that jobs keep on, so that they can go on and free it.
@@ -43,8 +43,8 @@ impl<W: World> Holder<W> {
                 over.unwrap_or(if is_at_work { Reply::Done } else { Reply::NotYet })
             }
             Request::Drafts { process, .. } if process != self.me.process => Reply::Fenced,
-            Request::Drafts { station, process, epoch, from } => {
-                self.drafts(station, epoch.map(|epoch| Term { epoch, process }), from).await
+            Request::Drafts { station, process, epoch, from, until } => {
+                self.drafts(station, epoch.map(|epoch| Term { epoch, process }), from..until).await
             }
             Request::Fetch { station, block, checksum, ranges } => {
                 let bytes = self.load(station, block, checksum).await.and_then(|content| match ranges {
@@ -81,7 +81,12 @@ impl<W: World> Holder<W> {
         })
     }
 
-    async fn drafts(&self, station: Station, term: Option<Term>, from: Block) -> Reply {
+    async fn drafts(
+        &self,
+        station: Station,
+        term: Option<Term>,
+        Range { start: from, end: until }: Range<Block>,
+    ) -> Reply {
         let over = |state: &mut State| {
             let listens =
                 state.plan.listeners.get(&station).is_some_and(|all| all.contains(&self.me.address));
@@ -91,8 +96,11 @@ impl<W: World> Holder<W> {
         if let Some(term) = term {
             self.enter(station, term, from);
             let has_news = |state: &mut State| {
-                (self.is_out(state.shelf(station), term) || over(state).is_none_or(|over| over > from))
-                    .then_some(())
+                let (listens, shelf) = (over(state).is_some(), state.shelf(station));
+                // The owner has gone on without one that is behind, and must not wait for it in every round.
+                let is_due = listens && (from..until).contains(&shelf.heard());
+                shelf.wanted = shelf.wanted.min(if is_due { until } else { Block::MAX });
+                (self.is_out(shelf, term) || !is_due).then_some(())
             };
             self.wait(station, DRAFT_PATIENCE, has_news).await;
         }
@@ -100,7 +108,8 @@ impl<W: World> Holder<W> {
         if term.is_some_and(|term| self.is_out(state.shelf(station), term)) {
             return Reply::Fenced;
         }
-        Reply::Drafts(Drafts { over: over(state), digests: state.shelf(station).digests(from) })
+        let (over, shelf) = (over(state), state.shelf(station));
+        Reply::Drafts(Drafts { over, digests: shelf.digests(from), lacking: shelf.lacking })
     }
 
     /// A version of a block. One that is damaged is forgotten, so that it can be copied again.
@@ -167,7 +176,13 @@ impl<W: World> Holder<W> {
                 return Ok(Reply::Full);
             }
             new.into_iter().for_each(|(block, content)| state.add_version(station, block, content));
-            for Record { block, digest, .. } in &records {
+            for Record { block, digest, supply } in &records {
+                if let (Purpose::Acknowledge(_), Some(digest)) = (purpose, digest) {
+                    state.shelf(station).note_lacking(supply.bytes(), digest);
+                }
+                if let (Supply::Patch(draft, _), Some(digest)) = (supply, digest) {
+                    state.drop_unwritten(station, *block, *draft, digest);
+                }
                 let entry =
                     Entry::Seal { epoch, checksum: digest.as_ref().map(|digest| digest.checksum), released };
                 state.space.push(Label { station, block: *block, entry }, Default::default());

@@ -55,7 +55,7 @@ impl<W: World> Holder<W> {
         let drafts = async |holder: Member| match ask(
             &self.world,
             holder.address,
-            Request::Drafts { station, process: holder.process, epoch: None, from: start },
+            Request::Drafts { station, process: holder.process, epoch: None, from: start, until: start },
         )
         .await?
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::owner::{Ending, Owner, SLOW};
+use super::owner::{DEAF, Ending, Owner, SLOW};
 use super::{Holder, State};
 use crate::epoch::{epoch_of, keepers};
 use crate::message::{Purpose, Term};
@@ -60,7 +60,10 @@ impl<W: World> Holder<W> {
                             sleep(exile).await;
                             // It would only hold the others up again. If they fail, their change asks it anyway.
                             self.wait(station, LONGEST_EXILE, |state| {
-                                (state.space.write_time < SLOW / 2).then_some(())
+                                let shelf = state.shelf(station);
+                                shelf.wanted = 0;
+                                (shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2)
+                                    .then_some(())
                             })
                             .await;
                             (exile, returned_at) = (LONGEST_EXILE.min(2 * exile), Instant::now());

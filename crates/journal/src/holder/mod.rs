@@ -124,11 +124,25 @@ impl<W: World> Holder<W> {
             Some(_) if state.space.unwritten_bytes > self.memory => {
                 self.world.notice(station, Notice::DiskFailing("it is too slow".into()))
             }
-            Some(content) => state.add_version(station, over - 1, content),
+            Some((block, content)) => {
+                let shelf = state.shelf(station);
+                shelf.note_draft(block, content.digest.checksum);
+                if !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me)) {
+                    shelf.note_lacking(content.digest.gap_bytes(), &content.digest);
+                }
+                state.add_version(station, block, content);
+            }
+        }
+        if state.space.unwritten_bytes > self.memory / 2 {
+            self.wants_sync.notify_one();
         }
         let shelf = state.shelf(station);
+        let is_first = shelf.over.is_none();
         shelf.over = shelf.over.max(Some(over));
-        shelf.changed.notify_waiters();
+        if is_first || shelf.heard() >= shelf.wanted {
+            shelf.changed.notify_waiters();
+            shelf.wanted = Block::MAX;
+        }
     }
 
     /// Writes, seals and changes epochs. It never returns, and dropping it is as safe as a crash.

@@ -15,6 +15,14 @@ use crate::planted::{Bug, planted};
 use crate::world::{SILENCE, ask};
 use crate::{BLOCK_TIME, Block, Content, Digest, Epoch, Member, Notice, Reply, Request, Station, World};
 
+/// A round costs eight messages and three syncs, however many blocks it has. So it waits for this many.
+const ROUND: u64 = 4;
+/// A listener that lacks this share of its samples does its holder's work at twice the cost, and is replaced.
+pub const DEAF: f32 = 0.5;
+/// That is done only while the other listeners lack less than this, or its frames would be missed.
+const SOUND: f32 = 0.02;
+/// Nor is it done sooner in an epoch than this many blocks, since there may be nobody to take its place.
+const SHORTEST_TRIAL: u64 = 100;
 /// A longer silence is recorded by a new epoch, and not block by block.
 const LONGEST_SEALED_SILENCE: u64 = 100;
 /// A listener that is this many blocks behind another, and holds a gap up, is replaced.
@@ -52,6 +60,7 @@ impl<W: World> Owner<'_, W> {
         let (mut released, mut slow_rounds) = (self.epoch.first_sealed, [0; 3]);
         loop {
             let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
+            self.judge_hearing(released, &heard)?;
             let blocks = self.decidable(released, &heard)?;
             let decisions = try_join_all(blocks.clone().map(|block| self.decide(block, &heard))).await?;
             let Some(decisions) =
@@ -83,7 +92,10 @@ impl<W: World> Owner<'_, W> {
 
     async fn drafts(&self, holder: Member, from: Block) -> Result<Drafts, Ending> {
         let (process, epoch) = (holder.process, Some(self.epoch.id));
-        match self.ask(holder, Request::Drafts { station: self.station, process, epoch, from }).await? {
+        // Owners take turns, or all antennas' samples would enter the network in one burst.
+        let until = from + ROUND - from.wrapping_add(self.holder.me.process) % ROUND;
+        match self.ask(holder, Request::Drafts { station: self.station, process, epoch, from, until }).await?
+        {
             Reply::Drafts(drafts) if planted(Bug::AskAll) && holder != self.holder.me => {
                 Ok(Drafts { over: drafts.over, ..Drafts::default() })
             }
@@ -100,10 +112,9 @@ impl<W: World> Owner<'_, W> {
         if silent_until(from, heard) > from + LONGEST_SEALED_SILENCE {
             return Err(Ending::Change(None));
         }
-        let is_whole =
-            |block, drafts: &Drafts| drafts.digests.get(&block).is_some_and(|it| it.gaps.is_empty());
-        let is_open =
-            |&block: &Block| block >= over(heard) && !heard.iter().any(|drafts| is_whole(block, drafts));
+        let is_open = |&block: &Block| {
+            block >= over(heard) && !heard.iter().any(|drafts| drafts.whole(block).is_some())
+        };
         let end = (from..from + WINDOW).find(is_open).unwrap_or(from + WINDOW);
         let furthest = heard.iter().filter_map(|drafts| drafts.over).max().unwrap_or(0);
         let lags = |drafts: &Drafts| drafts.over.is_some_and(|over| over > 0 && over + MOST_LAG < furthest);
@@ -113,12 +124,13 @@ impl<W: World> Owner<'_, W> {
         }
     }
 
-    /// Joins the drafts. Where they differ, the earlier holder's frames win. Returns `None` if one was damaged.
+    /// Joins the drafts. Where they differ, a whole one wins, and then the earlier holder. Returns `None` if one was damaged.
     async fn decide(&self, block: Block, heard: &[Drafts]) -> Result<Option<Decision>, Ending> {
         let digests: Vec<_> = heard.iter().map(|drafts| drafts.digests.get(&block)).collect();
         if digests.iter().all(|digest| *digest == digests[0]) {
             return Ok(Some(Decision { block, digest: digests[0].cloned(), content: None }));
         }
+        let whole = self.epoch.holders.iter().zip(heard).find_map(|(&it, has)| Some((it, has.whole(block)?)));
         let mut joined: Option<Content> = None;
         for (&holder, digest) in
             self.epoch.holders.iter().zip(digests).filter_map(|(it, has)| Some((it, has?)))
@@ -134,6 +146,15 @@ impl<W: World> Owner<'_, W> {
                 Some(joined) => joined.patched(&bytes, gaps),
                 None => Some(Content { digest: digest.clone(), samples: bytes }),
             };
+        }
+        // A draft that is not its listener's last word may have frames with a wrong time.
+        if let Some((holder, digest)) =
+            whole.filter(|(_, whole)| joined.as_ref().is_none_or(|it| it.digest != **whole))
+        {
+            let fetch =
+                Request::Fetch { station: self.station, block, checksum: digest.checksum, ranges: None };
+            let Reply::Bytes(samples) = self.ask(holder, fetch).await? else { return Ok(None) };
+            joined = Some(Content { digest: digest.clone(), samples });
         }
         Ok(joined.map(|content| Decision {
             block,
@@ -194,6 +215,22 @@ impl<W: World> Owner<'_, W> {
             }
         }
         Err(Ending::Change(None))
+    }
+
+    fn judge_hearing(&self, released: Block, heard: &[Drafts]) -> Result<(), Ending> {
+        let plan = &self.holder.lock().plan;
+        let listens = |holder: &Member| {
+            plan.listeners.get(&self.station).is_some_and(|all| all.contains(&holder.address))
+        };
+        let listeners = self.epoch.holders.iter().zip(heard).filter(|(holder, _)| listens(holder));
+        let (sound, others): (Vec<_>, Vec<_>) = listeners.partition(|(_, drafts)| drafts.lacking < SOUND);
+        let may_change = released >= self.epoch.first_sealed + SHORTEST_TRIAL && plan.machines.len() > 3;
+        match others[..] {
+            [(deaf, drafts)] if drafts.lacking > DEAF && !sound.is_empty() && may_change => {
+                Err(Ending::Change(Some(deaf.address)))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn judge_speeds(&self, took: &[Duration], slow_rounds: &mut [u32; 3]) -> Result<(), Ending> {

@@ -12,7 +12,10 @@ use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Epoch, Place, Station};
 
 /// So many blocks stay in memory after they are written, for their repair and their first reading.
-const CACHED: usize = 8;
+const CACHED: usize = 12;
+/// The share that a listener lacks is a mean over about so many blocks.
+const LACKING_BLOCKS: f32 = 64.0;
+const MOST_NEWEST: usize = 256;
 
 /// What an entry on a disk is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +72,14 @@ pub struct Shelf {
     pub named_in: Option<u64>,
     /// The station's epochs, as they were last read.
     pub history: Arc<[Epoch]>,
+    /// The block after the last that the listener has drafted, finally or not.
+    pub drafted: Block,
+    /// The checksum of its newest draft of each of the last blocks.
+    newest: BTreeMap<Block, u32>,
+    /// See [`Drafts::lacking`](crate::message::Drafts::lacking). Outside an epoch, it follows the drafts' gaps.
+    pub lacking: f32,
+    /// Drafts wake those who wait only once they reach this block.
+    pub wanted: Block,
     pub changed: Arc<Notify>,
     unwritten: BTreeMap<(Block, u32), Bytes>,
     cached: VecDeque<((Block, u32), Bytes)>,
@@ -78,6 +89,23 @@ impl Shelf {
     pub fn add_unwritten(&mut self, block: Block, digest: Digest, samples: Bytes) {
         self.unwritten.insert((block, digest.checksum), samples);
         self.versions.insert((block, digest.checksum), Version { digest, place: None });
+    }
+
+    pub fn note_draft(&mut self, block: Block, checksum: u32) {
+        self.drafted = self.drafted.max(block + 1);
+        self.newest.insert(block, checksum);
+        if self.newest.len() > MOST_NEWEST {
+            self.newest.pop_first();
+        }
+    }
+
+    /// The listener has drafted all that it is likely to hear before this block.
+    pub fn heard(&self) -> Block {
+        self.drafted.max(self.over.unwrap_or(0))
+    }
+
+    pub fn note_lacking(&mut self, bytes: u32, of: &Digest) {
+        self.lacking += (bytes as f32 / of.length as f32 - self.lacking) / LACKING_BLOCKS;
     }
 
     /// Takes in an entry that is on the disk.
@@ -146,13 +174,14 @@ impl Shelf {
         *known = released.max(*known);
     }
 
-    /// The fullest version of each of the first blocks that it has, from one on.
+    /// The fullest version of each of the first blocks that it has, from one on. Among equals the newest draft wins.
     pub fn digests(&self, from: Block) -> BTreeMap<Block, Digest> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (&(block, _), Version { digest, .. }) in self.versions.range((from, 0)..) {
+            let rank = |it: &Digest| (it.gap_bytes(), self.newest.get(&block) != Some(&it.checksum));
             match digests.get(&block) {
                 None if digests.len() as u64 == WINDOW => break,
-                Some(other) if other.gap_bytes() <= digest.gap_bytes() => {}
+                Some(other) if rank(other) <= rank(digest) => {}
                 _ => _ = digests.insert(block, digest.clone()),
             }
         }

@@ -11,10 +11,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::shelf::Entry;
 use super::{Holder, Label, State, WINDOW};
 use crate::planted::{Bug, planted};
-use crate::{Block, Notice, Place, World};
+use crate::{Block, Digest, Notice, Place, Station, World};
 
 /// Drafts wait this long for their seals, so that one sync does for both.
-const DRAFTS_WAIT: Duration = Duration::from_millis(200);
+const DRAFTS_WAIT: Duration = Duration::from_millis(600);
 /// Other owners' seals of the same block come at about the same time.
 const SEALS_WAIT: Duration = Duration::from_millis(15);
 /// A disk that failed is offered to no new epoch for this long.
@@ -99,6 +99,27 @@ pub fn reserve(capacity: u64) -> u64 {
 }
 
 impl State {
+    /// Spares the disk a draft that was repaired before its turn came. The `repaired` version has all of its frames.
+    pub fn drop_unwritten(&mut self, station: Station, block: Block, draft: u32, repaired: &Digest) {
+        let names_it = |(label, _): &&(Label, Bytes)| {
+            let checksum = match &label.entry {
+                Entry::Version(digest) => Some(digest.checksum),
+                Entry::Seal { checksum, .. } => *checksum,
+            };
+            (label.station, label.block, checksum) == (station, block, Some(draft))
+        };
+        let queue = &mut self.space.queue;
+        let named = Vec::from_iter(queue.iter().enumerate().filter(|(_, it)| names_it(it)).map(|(at, _)| at));
+        // Another epoch may have sealed the draft as it is.
+        if let [at] = named[..]
+            && matches!(queue[at].0.entry, Entry::Version(_))
+            && draft != repaired.checksum
+        {
+            self.space.unwritten_bytes -= queue.remove(at).1.len() as u64;
+            self.shelf(station).forget((block, draft));
+        }
+    }
+
     pub fn add_written(&mut self, label: Label, place: Place) {
         let (segment, bytes) =
             (self.space.segments.entry(place.segment).or_default(), ENTRY_BYTES + u64::from(place.length));

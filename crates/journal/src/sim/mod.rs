@@ -76,10 +76,12 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
         return;
     };
     for draft in drafts {
-        let key = (process, draft.station, draft.over - 1);
-        let gaps = draft.content.as_ref().map(|content| content.digest.gaps.clone());
+        let (block, gaps) =
+            draft.content.as_ref().map(|(block, it)| (*block, it.digest.gaps.clone())).unzip();
+        let key = (process, draft.station, block.unwrap_or(0));
         // Frames of a block that the machine drafted before it restarted have come too late.
-        let is_late = gaps.is_some() && sim.lock().machines[machine].has_written(key.1, key.2);
+        let is_first = !sim.lock().drafted.contains_key(&key);
+        let is_late = gaps.is_some() && is_first && sim.lock().machines[machine].has_written(key.1, key.2);
         // A listener that took over 3 s to learn the time was not in service meanwhile.
         let is_stale = crate::BLOCK_TIME * (key.2 + 1).saturating_sub(FIRST_BLOCK) as u32
             + Duration::from_secs(3)

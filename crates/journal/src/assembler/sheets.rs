@@ -1,0 +1,191 @@
+//! Putting frames straight into the blocks that go to the disk, while they are still in the cache.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use crc32fast::Hasher;
+
+use super::Rate;
+use super::uncached::copy_uncached;
+use crate::{Block, Content};
+
+/// A block that starts on a page of memory goes to the disk without being copied.
+const PAGE: usize = 4096;
+/// Blocks come back a round at a time.
+const MOST_SPARES: usize = 6;
+
+type Spares = Arc<Mutex<Vec<Vec<u8>>>>;
+
+/// A block's memory. It is used again without being cleared.
+struct Pages {
+    bytes: Vec<u8>,
+    block: Range<usize>,
+    spares: Spares,
+}
+
+impl Pages {
+    fn new(length: usize, spares: &Spares) -> Self {
+        let mut bytes = spares.lock().expect("no holder panics").pop().unwrap_or_default();
+        bytes.resize(length + PAGE, 0);
+        let start = bytes.as_ptr().addr().wrapping_neg() % PAGE;
+        Self { bytes, block: start..start + length, spares: spares.clone() }
+    }
+
+    fn block_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.block.clone()]
+    }
+}
+
+impl AsRef<[u8]> for Pages {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes[self.block.clone()]
+    }
+}
+
+impl Drop for Pages {
+    fn drop(&mut self) {
+        let mut spares = self.spares.lock().expect("no holder panics");
+        if spares.len() < MOST_SPARES {
+            spares.push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+enum Sheet {
+    /// With the checksum of its first so many bytes.
+    Open(Pages, Hasher, usize),
+    /// A frame that comes after this opens a copy.
+    Drafted(Content),
+}
+
+/// One antenna's unfinished blocks. Where no frame was written, their bytes are anything.
+pub struct Sheets {
+    rate: Rate,
+    sheets: BTreeMap<Block, Sheet>,
+    spares: Spares,
+}
+
+/// A frame's bytes in each block that it touches, with their offset there.
+fn pieces(rate: Rate, mut position: u64, mut samples: &[u8]) -> impl Iterator<Item = (Block, usize, &[u8])> {
+    std::iter::from_fn(move || {
+        let block = (!samples.is_empty()).then(|| rate.block(position))?;
+        let Range { start, end } = rate.positions(block);
+        let piece = samples.split_off(..samples.len().min((end - position) as usize))?;
+        Some((block, (std::mem::replace(&mut position, end) - start) as usize, piece))
+    })
+}
+
+impl Sheets {
+    pub fn new(rate: Rate) -> Self {
+        Self { rate, sheets: BTreeMap::new(), spares: Spares::default() }
+    }
+
+    pub fn write(&mut self, position: u64, samples: &[u8]) {
+        for (block, offset, piece) in pieces(self.rate, position, samples) {
+            let open = || {
+                let Range { start, end } = self.rate.positions(block);
+                Pages::new((end - start) as usize, &self.spares)
+            };
+            let sheet = self.sheets.entry(block).or_insert_with(|| Sheet::Open(open(), Hasher::new(), 0));
+            if let Sheet::Drafted(draft) = sheet {
+                let mut pages = open();
+                pages.block_mut().copy_from_slice(&draft.samples);
+                *sheet = Sheet::Open(pages, Hasher::new(), 0);
+            }
+            let Sheet::Open(pages, hasher, hashed) = sheet else { unreachable!("it was opened") };
+            copy_uncached(&mut pages.block_mut()[offset..][..piece.len()], piece);
+            if offset < *hashed {
+                (*hasher, *hashed) = (Hasher::new(), 0);
+            }
+            if offset == *hashed {
+                hasher.update(piece);
+                *hashed += piece.len();
+            }
+        }
+    }
+
+    /// Whether these samples are here, as far as their blocks still are.
+    pub fn has(&self, position: u64, samples: &[u8]) -> bool {
+        pieces(self.rate, position, samples).all(|(block, offset, piece)| match self.sheets.get(&block) {
+            Some(Sheet::Open(pages, ..)) => pages.as_ref()[offset..].starts_with(piece),
+            Some(Sheet::Drafted(draft)) => draft.samples[offset..].starts_with(piece),
+            None => true,
+        })
+    }
+
+    /// The blocks that are here, and whether each has been drafted since its last frame.
+    pub fn blocks(&self) -> impl Iterator<Item = (Block, bool)> {
+        self.sheets.iter().map(|(&block, sheet)| (block, matches!(sheet, Sheet::Drafted(_))))
+    }
+
+    /// A block with zeros in these gaps, unless that is just what it gave before.
+    pub fn draft(&mut self, block: Block, gaps: Box<[Range<u32>]>) -> Option<Content> {
+        let (mut pages, mut hasher, mut hashed) = match self.sheets.remove(&block)? {
+            Sheet::Open(pages, hasher, hashed) => (pages, hasher, hashed),
+            Sheet::Drafted(draft) if draft.digest.gaps == gaps => {
+                self.sheets.insert(block, Sheet::Drafted(draft));
+                return None;
+            }
+            Sheet::Drafted(draft) => {
+                let mut pages = Pages::new(draft.samples.len(), &self.spares);
+                pages.block_mut().copy_from_slice(&draft.samples);
+                (pages, Hasher::new(), 0)
+            }
+        };
+        gaps.iter().for_each(|gap| pages.block_mut()[gap.start as usize..gap.end as usize].fill(0));
+        if gaps.first().is_some_and(|gap| (gap.start as usize) < hashed) {
+            (hasher, hashed) = (Hasher::new(), 0);
+        }
+        hasher.update(&pages.as_ref()[hashed..]);
+        let draft = Content::hashed(Bytes::from_owner(pages), hasher, gaps);
+        self.sheets.insert(block, Sheet::Drafted(draft.clone()));
+        Some(draft)
+    }
+
+    /// Lets go of the blocks that end by this position.
+    pub fn release(&mut self, position: u64) {
+        self.sheets.extract_if(..self.rate.block(position), |_, _| true).count();
+    }
+
+    /// Drops the last block if they take more than `capacity`, and returns where it began.
+    pub fn shed(&mut self, capacity: u64) -> Option<u64> {
+        let is_over = self.sheets.len().saturating_sub(2) as u64 * self.rate.positions(0).end > capacity;
+        let (block, _) = is_over.then(|| self.sheets.pop_last())??;
+        Some(self.rate.positions(block).start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drafts_have_what_was_last_written_in_any_order_and_never_change() {
+        let (rate, mut random) = (Rate(5000), fastrand::Rng::with_seed(1));
+        let (mut sheets, mut model, mut drafts) = (Sheets::new(rate), vec![0; 400_000], Vec::new());
+        for block in 0..390 {
+            let start = rate.positions(block).start as usize;
+            sheets.write(start as u64, &model[start..start + 1000]);
+            for _ in 0..random.usize(..8) {
+                let position = start + random.usize(..1000);
+                let samples = &mut model[position..position + random.usize(1..1500)];
+                random.fill(samples);
+                sheets.write(position as u64, samples);
+                assert!(sheets.has(position as u64, samples) && !sheets.has(position as u64, &[!samples[0]]));
+                let gap = random.bool().then(|| random.u32(..500)..random.u32(500..=1000));
+                if let Some(draft) =
+                    random.bool().then(|| sheets.draft(block, gap.iter().cloned().collect())).flatten()
+                {
+                    gap.iter().for_each(|gap| model[start..][gap.start as usize..gap.end as usize].fill(0));
+                    let samples = Bytes::copy_from_slice(&model[start..start + 1000]);
+                    drafts.push((draft, Content::new(samples, gap.into_iter().collect())));
+                }
+            }
+            sheets.release(start as u64 + 1000);
+        }
+        assert!(drafts.len() > 300);
+        assert!(drafts.iter().all(|(it, right)| it.digest == right.digest && it.samples == right.samples));
+    }
+}
