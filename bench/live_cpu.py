@@ -62,7 +62,13 @@ def main() -> None:
     flags += [f"--{name}={value}" for name, value in vars(options).items()] + ["--threads=1"]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
         modes = {"generators": ["--pace=1"], "live": ["--live"]}
-        nights = dict(zip(modes, pool.map(lambda name: night(Path(folder, name), flags + modes[name], options.seconds), modes), strict=True))
+        nights = dict(
+            zip(
+                modes,
+                pool.map(lambda name: night(Path(folder, name), flags + modes[name], options.seconds), modes),
+                strict=True,
+            )
+        )
     totals = []
     for mode, (threads, saved) in nights.items():
         cores, turns = Counter[str](), Counter[str]()

@@ -29,8 +29,8 @@ const GIVE_UP_ALL_AFTER: Duration = Duration::from_secs(600);
 struct Tail {
     /// The blocks that may have been released, though no holder knows that all three have them.
     unconfirmed: Range<Block>,
-    /// The holders that answered.
-    fenced: Vec<SocketAddr>,
+    /// The holders that answered, as they then were.
+    fenced: Vec<Member>,
     /// Whether one of them has not restarted. A restarted one cannot know that its disk is not old.
     has_witness: bool,
 }
@@ -118,9 +118,16 @@ impl<W: World> Holder<W> {
     /// Gives the next holders the end of an epoch, and returns the block after it.
     async fn close(&self, station: Station, epoch: &Epoch, next: [Member; 3]) -> Result<Block> {
         let Tail { unconfirmed, fenced, has_witness } = self.fence(station, epoch).await;
-        let fetched = unconfirmed.clone().map(|block| self.copy_of(station, epoch.id, block, &fenced));
-        // A block that no holder can read any more is lost, and must not be decided again.
+        let keepers = Vec::from_iter(fenced.iter().map(|holder| holder.address));
+        let fetched = unconfirmed.clone().map(|block| self.copy_of(station, epoch.id, block, &keepers));
         let records: Vec<_> = try_join_all(fetched).await?.into_iter().flatten().collect();
+        // A block that a holder has and cannot read is lost, and must not be decided again. But one that has lost
+        // its disk since it listed them may have been alone in having blocks that were never released.
+        for holder in fenced.iter().filter(|_| records.len() < unconfirmed.clone().count()) {
+            let reply = ask(&self.world, holder.address, Request::Fence { station, epoch: epoch.id }).await?;
+            let is_same = matches!(reply, Reply::Listing { process, .. } if process == holder.process);
+            ensure!(is_same, "{} has restarted", holder.address);
+        }
         let give = async |holder: Member| {
             let (epoch, records, purpose) = (epoch.id, records.clone(), Purpose::Tail);
             let request = Request::Seal { station, epoch, released: unconfirmed.start, records, purpose };
@@ -135,7 +142,7 @@ impl<W: World> Holder<W> {
             return Ok(unconfirmed.end);
         }
         let absent: Vec<_> =
-            epoch.addresses().into_iter().filter(|holder| !fenced.contains(holder)).collect();
+            epoch.addresses().into_iter().filter(|holder| !keepers.contains(holder)).collect();
         if !absent.is_empty() {
             self.world.notice(station, Notice::GaveUp(absent));
         }
@@ -164,7 +171,7 @@ impl<W: World> Holder<W> {
             has_witness = process == holder.process || planted(Bug::Witness);
             released = released.max(known);
             sealed.extend(blocks);
-            fenced.push(holder.address);
+            fenced.push(Member { process, ..holder });
         }
         let first_hole = (released..).find(|block| !sealed.contains(block)).expect("the list has an end");
         let end = sealed

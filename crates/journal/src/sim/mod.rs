@@ -211,6 +211,12 @@ async fn a_slow_or_deaf_listener_does_not_set_the_pace() {
     }
 }
 
+/// The only holder with an epoch's last blocks lists them, and comes back empty before they are copied.
+#[test]
+fn a_tail_that_vanishes_is_decided_again() {
+    run(511).unwrap();
+}
+
 #[test]
 fn a_seed_replays() {
     (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
