@@ -25,6 +25,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 pub use kahn_client as client;
+pub use kahn_external as external;
 pub use kahn_kinds as kinds;
 pub use kahn_network as network;
 pub use kahn_process as process;
@@ -39,9 +40,10 @@ pub mod prelude {
     pub use kahn_process::{FED, SAVED};
 }
 
-/// The kinds that come with kahn: the general-purpose ones, recordings and the radio stages.
+/// The kinds that come with kahn: the general-purpose ones, programs, files, recordings and the radio stages.
 pub fn registry() -> Registry {
     let mut registry = kahn_kinds::registry();
+    kahn_external::register(&mut registry);
     kahn_recordings::register(&mut registry);
     kahn_radio::register(&mut registry);
     registry.trust_all();

@@ -24,6 +24,7 @@ impl LocalWorkers {
             let mut command = Command::new(std::env::current_exe()?);
             command.args([
                 "worker".into(),
+                "--allow-programs".into(),
                 format!("--store={store}"),
                 format!("--threads={threads}"),
                 format!("--memory={memory}"),

@@ -85,7 +85,8 @@ pub fn stream_until(
     most_firings: Option<u64>,
     mut save: impl FnMut(ProcessId, &[u8]) -> Result<()>,
 ) -> Result<Meaning> {
-    let mut executor = Executor::new(graph, registry, feeds, most_firings.unwrap_or(u64::MAX))?;
+    let (owner, firings) = (kahn_process::engine::ScopeOwner::default(), most_firings.unwrap_or(u64::MAX));
+    let mut executor = owner.scope().enter(|| Executor::new(graph, registry, feeds, firings))?;
     for (name, &position) in stops {
         let source = graph.find(name).filter(|&id| graph.process(id).inputs.is_empty());
         let source =

@@ -58,7 +58,7 @@ pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCoun
 pub use firing::{Halt, Read, Reads, Writes};
 pub use kind::{Kind, Start, is_defined};
 pub use port::{FED, In, Out, SAVED};
-pub use registry::{KindEntry, Params, Registry, Yardstick};
+pub use registry::{Environment, KindEntry, Params, Registry, Yardstick};
 pub use token::{Element, Token};
 
 /// Everything that a kind's source file usually needs.

@@ -53,19 +53,43 @@ pub struct Yardstick {
 /// Makes a process's view from its parameters.
 type MakeView = fn(&Params) -> Result<Box<dyn View>>;
 
+/// For a kind that uses a worker's programs or files, which only `kahn worker --allow-programs` has. A job runs only on workers that offer all that
+/// its processes need. Each is a short text, such as a package with its version.
+#[derive(Clone, Copy)]
+pub struct Environment {
+    /// The kind.
+    pub kind: &'static str,
+    /// What a process with these parameters needs.
+    pub needs: fn(&Params) -> Vec<String>,
+    /// What this machine has. A worker asks once, as it starts.
+    pub offers: fn() -> Vec<String>,
+}
+
+impl Environment {
+    /// For a kind that needs no more than leave to run.
+    pub const fn plain(kind: &'static str) -> Self {
+        Self { kind, needs: |_| Vec::new(), offers: Vec::new }
+    }
+
+    fn with_kind(&self, facts: Vec<String>) -> impl Iterator<Item = String> + use<> {
+        facts.into_iter().chain([format!("--allow-programs for `{}`", self.kind)])
+    }
+}
+
 /// The kinds that a build knows.
 #[derive(Clone, Default)]
 pub struct Registry {
     kinds: BTreeMap<&'static str, KindEntry>,
+    environments: BTreeMap<&'static str, Environment>,
     yardsticks: Vec<Yardstick>,
     views: BTreeMap<&'static str, MakeView>,
 }
 
 impl Registry {
-    /// Adds a kind.
+    /// Adds a kind. It takes the place of a trusted one of its name, since a later kahn may have new built-in kinds.
     ///
     /// # Panics
-    /// If another has its name.
+    /// If another that is not trusted has its name.
     pub fn add<K: Kind>(&mut self) -> &mut Self {
         let entry = KindEntry {
             name: K::NAME,
@@ -90,7 +114,9 @@ impl Registry {
 
     /// As [`Registry::add`], for a kind from another registry.
     pub fn add_entry(&mut self, entry: KindEntry) -> &mut Self {
-        assert!(self.kinds.insert(entry.name, entry).is_none(), "two kinds are called `{}`", entry.name);
+        let other = self.kinds.insert(entry.name, entry);
+        assert!(other.is_none_or(|other| other.is_trusted), "two kinds are called `{}`", entry.name);
+        self.environments.remove(entry.name);
         self
     }
 
@@ -101,9 +127,30 @@ impl Registry {
         self
     }
 
-    /// The fingerprints of the kinds that are not trusted.
+    /// Takes out the kinds that have an [`Environment`], for a worker that must not lend its machine to jobs.
+    pub fn remove_environments(&mut self) {
+        let environments = std::mem::take(&mut self.environments);
+        self.kinds.retain(|name, _| !environments.contains_key(name));
+    }
+
+    /// Says what a kind needs of a worker.
+    pub fn add_environment(&mut self, environment: Environment) -> &mut Self {
+        self.environments.insert(environment.kind, environment);
+        self
+    }
+
+    /// The fingerprints of the kinds that are not trusted, and 0 for all that the environments offer.
     pub fn code(&self) -> BTreeMap<String, u64> {
-        self.iter().filter_map(|kind| Some((kind.name.to_owned(), kind.code()?))).collect()
+        let offers = self.environments.values().flat_map(|it| it.with_kind((it.offers)()));
+        let kinds = self.iter().filter_map(|kind| Some((kind.name.to_owned(), kind.code()?)));
+        offers.map(|offer| (offer, 0)).chain(kinds).collect()
+    }
+
+    /// What a worker's [`Registry::code`] must include, to run a process.
+    pub fn code_for(&self, kind: &str, params: &Params) -> impl Iterator<Item = (String, u64)> {
+        let needs = self.environments.get(kind).into_iter().flat_map(|it| it.with_kind((it.needs)(params)));
+        let own = self.get(kind).and_then(|kind| Some((kind.name.to_owned(), kind.code()?)));
+        needs.map(|need| (need, 0)).chain(own)
     }
 
     /// Adds a yardstick. Kinds that have none are taken to run as plain code does.

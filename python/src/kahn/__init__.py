@@ -4,22 +4,33 @@ Everything is done by the `kahn` binary, which this package starts. `kahn.radio`
 """
 
 from .cluster import Cluster
-from .errors import BadInput, JobStopped, KahnError
+from .errors import BadInput, JobStopped, KahnError, StageError
 from .feeder import Feeder
 from .job import Job
 from .network import Network
+from .stages.ports import In, Out
+from .stages.shipping import process_of
+from .stages.stage import End, Stage
+from .stages.trial import Trial
 from .status import Event, SinkStatus, State, Status
 
 __all__ = [
     "BadInput",
     "Cluster",
+    "End",
     "Event",
     "Feeder",
+    "In",
     "Job",
     "JobStopped",
     "KahnError",
     "Network",
+    "Out",
     "SinkStatus",
+    "Stage",
+    "StageError",
     "State",
     "Status",
+    "Trial",
+    "process_of",
 ]

@@ -6,6 +6,7 @@ import logging
 import os
 import shutil
 import subprocess
+import sys
 import threading
 import weakref
 from collections import deque
@@ -38,7 +39,7 @@ class Command:
 
     def __init__(self, arguments: list[str], note_level: int) -> None:
         pipe = subprocess.PIPE
-        settings = os.environ | {"KAHN_OWNER": str(os.getpid())}
+        settings = {"KAHN_PYTHON": sys.executable, **os.environ} | {"KAHN_OWNER": str(os.getpid())}
         # In a session of its own it misses the SIGINT that interrupts some other cell of a notebook.
         self._process = subprocess.Popen(
             arguments, bufsize=0, stdin=pipe, stdout=pipe, stderr=pipe, env=settings, start_new_session=True

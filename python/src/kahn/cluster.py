@@ -75,7 +75,9 @@ class Cluster:
         with ExitStack() as workers:
             flags: dict[str, Any] = {"store": self.store, "threads": threads, "memory": memory}
             for _ in range(count):
-                worker = workers.enter_context(self.binary.start("worker", quiet=True, **flags))
+                worker = workers.enter_context(
+                    self.binary.start("worker", quiet=True, allow_programs=True, **flags)
+                )
             # A refused flag or store must not look like a job that is slow to start.
             with suppress(TimeoutError):
                 worker.finish(REFUSAL_SECONDS)

@@ -11,6 +11,10 @@ class BadInput(KahnError, ValueError):
     """The request was refused before anything ran."""
 
 
+class StageError(BadInput):
+    """A Python stage breaks a rule, or its own declaration."""
+
+
 class JobStopped(KahnError):
     """A job stopped without finishing. The message has the cycle or the cause."""
 

@@ -12,6 +12,8 @@ import numpy as np
 
 from .binary import PathLike
 from .errors import BadInput
+from .stages.shipping import process_of
+from .stages.stage import Stage
 
 Size = int | str
 """Bytes, or text such as `"4KiB"`."""
@@ -34,11 +36,14 @@ class Network:
     def name(self) -> str:
         return str(self.document["name"])
 
-    def add(self, name: str, kind: str, /, *, group: str | None = None, **parameters: object) -> str:
-        """Adds a process, and returns its name. Parameters that are None keep their defaults."""
+    def add(self, name: str, kind: str | Stage, /, *, group: str | None = None, **parameters: object) -> str:
+        """Adds a process of a kind, or a Python stage, and returns its name. A parameter of None is left out."""
         if name in self.document["processes"]:
             raise BadInput(f"the network already has a process `{name}`")
-        self.document["processes"][name] = _given(kind=kind, group=group, **parameters)
+        if parameters and not isinstance(kind, str):
+            raise BadInput(f"give `{next(iter(parameters))}` to the stage's class, and not to `add`")
+        process = {"kind": kind} if isinstance(kind, str) else process_of(kind)
+        self.document["processes"][name] = process | _given(group=group, **parameters)
         return name
 
     def connect(

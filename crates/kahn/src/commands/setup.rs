@@ -106,6 +106,9 @@ pub struct Worker {
     /// The most that the directory may take [default: four fifths of what is free]
     #[arg(long, value_name = "SIZE", requires = "disk")]
     disk_size: Option<ByteSize>,
+    /// Take jobs with Python stages, commands or files. Whoever can submit one can then act as this worker's user
+    #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_programs: bool,
     /// Die with this process, which started the worker
     #[arg(long, value_name = "PID", hide = true)]
     parent: Option<i32>,
@@ -115,8 +118,11 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn run(self, registry: Registry) -> Result<()> {
+    pub fn run(self, mut registry: Registry) -> Result<()> {
         self.parent.map_or(Ok(()), die_with)?;
+        if !self.allow_programs {
+            registry.remove_environments();
+        }
         if !self.listen.ip().is_loopback() && is_log_cached(&self.store.location) {
             let cause = "the store's log is on NFS or SMB, whose caches can lose its records if several machines \
                          use it: make a new store with `kahn init --etcd URLS`, or leave out --listen";

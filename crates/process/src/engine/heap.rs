@@ -5,6 +5,8 @@
 //! and another frees them.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any thread allocates.
 const UNLIMITED: i64 = i64::MAX / 2;
@@ -12,6 +14,18 @@ const UNLIMITED: i64 = i64::MAX / 2;
 thread_local! {
     /// What the running process may still allocate before it passes its limit.
     static ROOM: Cell<i64> = const { Cell::new(UNLIMITED) };
+}
+
+static CHILDREN: AtomicU64 = AtomicU64::new(0);
+
+/// Tells how much is resident in all the programs that kinds have started.
+pub fn note_children(bytes: u64) {
+    CHILDREN.store(bytes, Relaxed);
+}
+
+/// What [`note_children`] was last told. It counts against the worker's memory.
+pub fn children() -> u64 {
+    CHILDREN.load(Relaxed)
 }
 
 /// Tells this thread's count of bytes that were allocated, or freed if they are negative.

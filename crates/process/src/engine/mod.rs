@@ -5,6 +5,7 @@ pub mod heap;
 mod ports;
 mod process;
 mod queue;
+mod scope;
 #[cfg(test)]
 mod tests;
 
@@ -13,3 +14,4 @@ pub use ports::{InputPort, OutputPort, Ports};
 pub(crate) use process::Instance;
 pub use process::{Blocked, Burst, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes, checksum};
+pub use scope::{Scope, ScopeOwner};

@@ -154,7 +154,7 @@ pub struct Submission {
     pub graph: Option<StoredGraph>,
     /// The kinds that it uses, with their versions.
     pub kinds: BTreeMap<String, u32>,
-    /// The fingerprints of those that are not trusted.
+    /// The fingerprints of those that are not trusted, and what they [need](kahn_process::Environment) of a worker.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub code: BTreeMap<String, u64>,
     /// Its sinks and their names. A job keeps these in [`Job::sinks`](super::Job::sinks) instead.
@@ -183,7 +183,7 @@ impl Submission {
             graph: None,
             folder,
             kinds: kinds.values().map(|kind| (kind.name.to_owned(), kind.version)).collect(),
-            code: kinds.values().filter_map(|kind| Some((kind.name.to_owned(), kind.code()?))).collect(),
+            code: graph.processes.iter().flat_map(|it| registry.code_for(&it.kind, &it.params)).collect(),
             sinks: having(|role| role == Role::Sink),
             live_sources: having(|role| matches!(role, Role::Live { .. })),
             lockstep: network.lockstep,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kahn_core::io::Input;
+use kahn_process::engine::Scope;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, NEVER, Time};
@@ -26,6 +27,7 @@ pub(super) struct Hosted {
     /// Until the lane's own thread has built the shard.
     seed: Option<Box<ShardSeed>>,
     pub shard: Option<Shard>,
+    scope: Scope,
     /// One of its long firings has yet to return.
     pub is_firing: bool,
     workers: Arc<[Contact]>,
@@ -34,8 +36,16 @@ pub(super) struct Hosted {
 }
 
 impl Hosted {
-    pub fn new(run: RunId, seed: Box<ShardSeed>, workers: Arc<[Contact]>) -> Self {
-        Self { run, seed: Some(seed), shard: None, is_firing: false, workers, connections: BTreeMap::new() }
+    pub fn new(run: RunId, seed: Box<ShardSeed>, workers: Arc<[Contact]>, scope: Scope) -> Self {
+        Self {
+            run,
+            seed: Some(seed),
+            shard: None,
+            scope,
+            is_firing: false,
+            workers,
+            connections: BTreeMap::new(),
+        }
     }
 
     /// Runs kinds' code, so only the lane's own thread calls it. Returns when the next turn is due, and any long
@@ -49,7 +59,7 @@ impl Hosted {
         if let Some(seed) = self.seed.take() {
             let address = |worker: u32| self.workers[worker as usize].address.ip();
             let own = address(seed.plan.slot.worker);
-            let shard = self.shard.insert(Shard::new(*seed, &lanes.registry, &entering));
+            let shard = self.shard.insert(self.scope.enter(|| Shard::new(*seed, &lanes.registry, &entering)));
             shard.pack_tokens(|worker| address(worker) != own);
         }
         self.open(lanes, mail);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
+use kahn_process::engine::ScopeOwner;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits;
 use kahn_protocol::time::{NEVER, Time};
@@ -30,6 +31,8 @@ pub(super) struct Entry {
     suspect: Option<(u32, Time)>,
     /// The one that has been named, until it returns.
     named: Option<u32>,
+    /// It is here, so that it ends with the run even if a thread that is stuck has the shard.
+    _scope: ScopeOwner,
 }
 
 /// A shard that a thread has taken, and must put back.
@@ -50,6 +53,11 @@ pub(super) struct Schedule {
 }
 
 impl Entry {
+    fn new(hosted: Box<Hosted>, _scope: ScopeOwner) -> Self {
+        let (hosted, process) = (Some(hosted), Arc::new(AtomicU32::new(NO_PROCESS)));
+        Self { hosted, inbox: vec![], due: 0, used: 0, process, suspect: None, named: None, _scope }
+    }
+
     fn take(&mut self, run: RunId) -> Option<Taken> {
         let hosted = self.hosted.take()?;
         self.process.store(NO_PROCESS, Relaxed);
@@ -84,11 +92,9 @@ impl Schedule {
     pub fn post(&mut self, mail: Mail) -> Option<Mail> {
         match mail {
             Mail::Start(run, seed, workers) => {
-                let hosted = Some(Box::new(Hosted::new(run, seed, workers)));
-                let process = Arc::new(AtomicU32::new(NO_PROCESS));
-                let entry =
-                    Entry { hosted, inbox: vec![], due: 0, used: 0, process, suspect: None, named: None };
-                self.stopped.extend(self.entries.insert(run, entry));
+                let owner = ScopeOwner::default();
+                let hosted = Box::new(Hosted::new(run, seed, workers, owner.scope()));
+                self.stopped.extend(self.entries.insert(run, Entry::new(hosted, owner)));
             }
             Mail::Stop(run) => self.stopped.extend(self.entries.remove(&run)),
             Mail::Order(run, _) | Mail::Message(run, _) | Mail::Fired(run, ..) => {
@@ -131,19 +137,9 @@ impl Schedule {
     }
 
     /// As [`Schedule::put_back`], for a thread that may not drop a shard. What it did may have left work to do.
-    pub fn hand_back(&mut self, Taken { run, hosted, process, .. }: Taken) {
-        let hosted = self.put_back(run, hosted, 0);
-        if hosted.is_some() {
-            self.stopped.push(Entry {
-                hosted,
-                inbox: vec![],
-                due: 0,
-                used: 0,
-                process,
-                suspect: None,
-                named: None,
-            });
-        }
+    pub fn hand_back(&mut self, Taken { run, hosted, .. }: Taken) {
+        let stopped = self.put_back(run, hosted, 0);
+        self.stopped.extend(stopped.map(|hosted| Entry::new(hosted, ScopeOwner::default())));
     }
 
     pub fn charge(&mut self, run: RunId, time: Time) {

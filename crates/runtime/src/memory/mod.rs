@@ -83,14 +83,14 @@ impl Gauge {
         })
     }
 
-    /// The resident bytes of data, and of mapped files.
+    /// The resident bytes of data, with all of stages' own programs, and of mapped files.
     fn read(&self) -> Option<(u64, u64)> {
         let mut text = [0; 128];
         let length = self.statm.read_at(&mut text, 0).ok()?;
         let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
         let mut next = || Some(fields.next()?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
         let (all, files) = (next()?, next()?);
-        Some((all.saturating_sub(files), files))
+        Some((all.saturating_sub(files) + heap::children(), files))
     }
 
     /// What the resident size can come to if nothing is allocated.

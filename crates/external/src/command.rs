@@ -1,0 +1,157 @@
+//! The kind that runs a command.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read as _, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process;
+
+use kahn_network::ByteSize;
+use kahn_process::engine::Scope;
+use kahn_process::prelude::*;
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::child::{Child, Fate};
+use crate::files::Identity;
+
+/// The end of a command's standard error is in the cause if it fails.
+const MESSAGE_BYTES: usize = 2000;
+
+/// Runs a command once for each token, which is its standard input. Its standard output is the next token.
+///
+/// After a crash it is run again on the tokens since the last checkpoint. So its output must depend only on its
+/// input, and it must change nothing else.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct Command {
+    /// The program and its arguments, like `["grep", "-i", "error"]`. No shell sees them.
+    pub command: Vec<String>,
+    /// The most that one run writes.
+    #[serde(default = "usual_size")]
+    pub size: ByteSize,
+    /// The most that it has resident.
+    #[serde(default = "usual_memory")]
+    pub memory: ByteSize,
+    /// The exit codes that mean success.
+    #[serde(default = "usual_codes")]
+    pub success: Vec<i32>,
+    /// Its environment, beside the worker's `PATH`, `LC_ALL=C` and `TZ=UTC`.
+    #[serde(default)]
+    pub environment: BTreeMap<String, String>,
+    /// Where the program is. It is filled in when the job is submitted.
+    pub program: Option<PathBuf>,
+    /// What the program's file must be on every worker. It is filled in when the job is submitted.
+    pub identity: Option<Identity>,
+    #[serde(skip)]
+    scope: Scope,
+}
+
+fn usual_size() -> ByteSize {
+    ByteSize(4 << 20)
+}
+
+fn usual_memory() -> ByteSize {
+    ByteSize(64 << 20)
+}
+
+fn usual_codes() -> Vec<i32> {
+    vec![0]
+}
+
+impl Command {
+    /// Each token is one run's standard input.
+    pub const IN: In = In::new(0, "in");
+    /// Each token is one run's standard output.
+    pub const OUT: Out = Out::new(0, "out");
+
+    /// With the usual limits.
+    pub fn new(words: &[&str]) -> Self {
+        Self::deserialize(serde_json::json!({ "command": words })).expect("the other keys have defaults")
+    }
+
+    fn find_program(&self) -> Result<PathBuf> {
+        let name = self.command.first().context("`command` is empty; list a program and its arguments")?;
+        self.program.clone().map_or_else(|| which::which(name), Ok).map_err(|_| {
+            let fix = match name.contains(' ') {
+                true => "give each word as a string of its own, like [\"sort\", \"-n\"]",
+                false => "give the path of a file that can be executed",
+            };
+            anyhow::anyhow!("`command`: there is no program {name:?}; {fix}")
+        })
+    }
+
+    fn run(&self, token: &[u8]) -> Result<Vec<u8>> {
+        // Its input is all there from the start, and its messages never fill a pipe, so one thread is enough.
+        let in_memory = || io::Result::Ok(File::from(memfd_create("kahn", MemfdFlags::CLOEXEC)?));
+        let (mut input, messages, (output, output_end)) = (in_memory()?, in_memory()?, io::pipe()?);
+        input.write_all(token)?;
+        input.rewind()?;
+        let mut command = process::Command::new(self.find_program()?);
+        command
+            .args(&self.command[1..])
+            .env_clear()
+            .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        command.envs([("LC_ALL", "C"), ("TZ", "UTC")]).envs(&self.environment).current_dir("/");
+        command.stdin(input).stdout(output_end).stderr(messages.try_clone()?);
+        let child = Child::start(command, self.memory.0, self.scope.clone())?;
+        let mut written = Vec::new();
+        output.take(self.size.0 + 1).read_to_end(&mut written)?;
+        let name = &self.command[0];
+        ensure!(
+            written.len() as u64 <= self.size.0,
+            "`{name}` wrote over {} for one token; raise `size`",
+            self.size
+        );
+        let failure = match child.fate() {
+            Fate::Ended(status) => match status.code() {
+                Some(code) if self.success.contains(&code) => return Ok(written),
+                Some(code) => format!("exited with code {code}; if that is no failure, add it to `success`"),
+                None => format!("ended with {status}"),
+            },
+            Fate::TooLarge(held) => format!("took {held}, but may take {}; raise `memory`", self.memory),
+            Fate::Unwanted => "was killed, since its run has stopped".into(),
+        };
+        let mut message = [0; MESSAGE_BYTES];
+        let from = messages.metadata()?.len().saturating_sub(MESSAGE_BYTES as u64);
+        let length = messages.read_at(&mut message, from)?;
+        bail!("{}", format!("`{name}` {failure}\n{}", String::from_utf8_lossy(&message[..length])).trim_end())
+    }
+}
+
+impl Kind for Command {
+    const NAME: &str = "command";
+    type State = ();
+    type Input = Token;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        let program = self.find_program()?;
+        let identity = self.identity.map_or_else(|| Identity::of_whole(&program), Ok)?;
+        declare.pinned.insert("program".into(), serde_json::to_value(program)?);
+        declare.pinned.insert("identity".into(), serde_json::to_value(identity)?);
+        declare.input(Self::IN);
+        declare.output(Self::OUT, Size::AtMost(self.size.0 as usize));
+        declare.scratch_bytes = self.memory.0.saturating_add(self.size.0.saturating_mul(2)) as usize;
+        Ok(())
+    }
+
+    fn open(&mut self) -> Result<()> {
+        let program = self.find_program()?;
+        let own = Identity::of_whole(&program)?;
+        ensure!(
+            self.identity.is_none_or(|pinned| pinned == own),
+            "{} is not the program that the job was submitted with; install the same on every worker",
+            program.display()
+        );
+        (self.program, self.scope) = (Some(program), Scope::current());
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
+        reads.read(Self::IN)
+    }
+
+    fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
+        writes.write(Self::OUT, Token::from_slice(&self.run(&token)?));
+        Ok(())
+    }
+}

@@ -1,0 +1,9 @@
+//! Kinds that read and write files.
+
+mod identity;
+mod read;
+mod write;
+
+pub use identity::Identity;
+pub use read::{ReadLines, ReadRecords};
+pub use write::WriteFile;

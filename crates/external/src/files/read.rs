@@ -1,0 +1,257 @@
+//! Sources that read a file.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read as _, Take};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use kahn_network::ByteSize;
+use kahn_process::prelude::*;
+
+use super::Identity;
+
+const BUFFER_BYTES: usize = 64 << 10;
+const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
+
+/// Pins the file, and returns its length.
+fn declare_file(path: &Path, pinned: Option<Identity>, declare: &mut Declaration) -> Result<u64> {
+    let identity = pinned.map_or_else(|| Identity::of_data(path, None).map(|(_, own)| own), Ok)?;
+    declare.pinned.insert("identity".into(), serde_json::to_value(identity)?);
+    declare.table_bytes = BUFFER_BYTES;
+    Ok(identity.length)
+}
+
+/// An open file, read up to the length that it had when the job was submitted.
+#[derive(Debug)]
+struct Reader {
+    buffered: BufReader<File>,
+    position: u64,
+    length: u64,
+}
+
+impl Reader {
+    fn open(path: &Path, pinned: Option<Identity>) -> Result<Self> {
+        let (file, Identity { length, .. }) = Identity::of_data(path, pinned)?;
+        Ok(Self { buffered: BufReader::with_capacity(BUFFER_BYTES, file), position: 0, length })
+    }
+
+    /// Lets `read` have up to `most` bytes from an offset, and returns how many it took.
+    fn read_at(
+        &mut self,
+        offset: u64,
+        most: u64,
+        read: impl FnOnce(&mut Take<&mut BufReader<File>>) -> std::io::Result<usize>,
+    ) -> Result<u64> {
+        self.buffered.seek_relative(offset as i64 - self.position as i64)?;
+        let count = read(&mut (&mut self.buffered).take(most.min(self.length - offset)))? as u64;
+        self.position = offset + count;
+        Ok(count)
+    }
+}
+
+fn is_before_end(reader: &Option<Reader>, offset: u64) -> bool {
+    reader.as_ref().is_some_and(|reader| offset < reader.length)
+}
+
+fn shortened(path: &Path) -> String {
+    format!("{} has become shorter since the job was submitted", path.display())
+}
+
+/// Writes the lines of a text file. Each ends in a line feed alone, whatever it has in the file.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ReadLines {
+    /// The file, which every worker must have.
+    pub path: PathBuf,
+    /// The most lines in a token.
+    #[serde(default = "one")]
+    pub lines: u64,
+    /// The most bytes in a token. No line may be longer.
+    #[serde(default = "usual_size")]
+    pub size: ByteSize,
+    /// Lines to leave out at the start, such as a heading.
+    #[serde(default)]
+    pub skip: u64,
+    /// What the file must be on every worker. It is filled in when the job is submitted.
+    pub identity: Option<Identity>,
+    #[serde(skip)]
+    reader: Option<Reader>,
+}
+
+fn one() -> u64 {
+    1
+}
+
+fn usual_size() -> ByteSize {
+    ByteSize(64 << 10)
+}
+
+/// Where the next line starts.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Place {
+    offset: u64,
+    line: u64,
+}
+
+impl ReadLines {
+    /// Whole lines.
+    pub const OUT: Out = Out::new(0, "lines");
+
+    /// One line to a token.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into(), lines: 1, size: usual_size(), skip: 0, identity: None, reader: None }
+    }
+
+    /// Puts a line in `line`, and returns its length in the file.
+    fn read_line(&mut self, place: &Place, line: &mut Vec<u8>) -> Result<u64> {
+        let reader = self.reader.as_mut().expect("it is open");
+        let most = self.size.0 + (BYTE_ORDER_MARK.len() + b"\r\n".len()) as u64;
+        line.clear();
+        let length = reader.read_at(place.offset, most, |file| file.read_until(b'\n', line))?;
+        let is_whole = line.pop_if(|last| *last == b'\n').is_some() || place.offset + length == reader.length;
+        ensure!(is_whole || length == most, shortened(&self.path));
+        line.pop_if(|last| *last == b'\r');
+        line.push(b'\n');
+        if place.offset == 0 && line.starts_with(BYTE_ORDER_MARK) {
+            line.drain(..BYTE_ORDER_MARK.len());
+        }
+        let (path, number) = (self.path.display(), place.line + 1);
+        ensure!(
+            line.len() as u64 <= self.size.0,
+            "line {number} of {path} is over {}; raise `size`",
+            self.size
+        );
+        Ok(length)
+    }
+
+    fn check_text(&self) -> Result<()> {
+        let mut start = [0; 4096];
+        let length = File::open(&self.path)?.read_at(&mut start, 0)?;
+        let (start, path) = (&start[..length], self.path.display());
+        ensure!(!matches!(start, [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..]), "{path} is UTF-16; save it as UTF-8");
+        ensure!(
+            start.contains(&b'\n') || !start.split_last().is_some_and(|(_, rest)| rest.contains(&b'\r')),
+            "the lines of {path} end in a carriage return alone; save it with line feeds"
+        );
+        Ok(())
+    }
+}
+
+impl Kind for ReadLines {
+    const NAME: &str = "read_lines";
+    type State = Place;
+    type Input = ();
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        ensure!(self.lines > 0, "`lines` must be at least 1");
+        ensure!(self.size.0 > 0, "`size` must be at least 1");
+        declare_file(&self.path, self.identity, declare)?;
+        if self.identity.is_none() {
+            self.check_text()?;
+        }
+        declare.output(Self::OUT, Size::AtMost(self.size.0 as usize));
+        declare.scratch_bytes = self.size.0.saturating_mul(4) as usize;
+        Ok(())
+    }
+
+    fn open(&mut self) -> Result<()> {
+        self.reader = Some(Reader::open(&self.path, self.identity)?);
+        Ok(())
+    }
+
+    fn read(&self, place: &Place, reads: &mut Reads) -> Read<()> {
+        if is_before_end(&self.reader, place.offset) { Ok(()) } else { reads.end() }
+    }
+
+    fn fire(&mut self, place: &mut Place, (): (), writes: &mut Writes) -> Result<()> {
+        let (mut token, mut line) = (Vec::new(), Vec::new());
+        let is_skipping = place.line < self.skip;
+        for _ in 0..if is_skipping { 1 } else { self.lines } {
+            let length = self.read_line(place, &mut line)?;
+            if (token.len() + line.len()) as u64 > self.size.0 {
+                break;
+            }
+            token.extend_from_slice(&line);
+            (place.offset, place.line) = (place.offset + length, place.line + 1);
+            if !is_before_end(&self.reader, place.offset) {
+                break;
+            }
+        }
+        if !is_skipping {
+            writes.write(Self::OUT, Token::from_slice(&token));
+        }
+        Ok(())
+    }
+}
+
+/// Writes the records of a binary file, which all have one size.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ReadRecords {
+    /// The file, which every worker must have.
+    pub path: PathBuf,
+    /// The size of a record.
+    pub size: ByteSize,
+    /// The records in a token. The last token may have fewer.
+    #[serde(default = "one")]
+    pub records: u64,
+    /// Bytes to leave out at the start, such as a header.
+    #[serde(default)]
+    pub skip: ByteSize,
+    /// What the file must be on every worker. It is filled in when the job is submitted.
+    pub identity: Option<Identity>,
+    #[serde(skip)]
+    reader: Option<Reader>,
+}
+
+impl ReadRecords {
+    /// Whole records.
+    pub const OUT: Out = Out::new(0, "records");
+
+    /// One record to a token.
+    pub fn new(path: impl Into<PathBuf>, size: u64) -> Self {
+        let (size, skip) = (ByteSize(size), ByteSize(0));
+        Self { path: path.into(), size, records: 1, skip, identity: None, reader: None }
+    }
+
+    fn token_bytes(&self) -> u64 {
+        self.size.0.saturating_mul(self.records)
+    }
+}
+
+impl Kind for ReadRecords {
+    const NAME: &str = "read_records";
+    /// The bytes that it has written.
+    type State = u64;
+    type Input = ();
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        ensure!(self.size.0 > 0, "`size` must be at least 1");
+        ensure!(self.records > 0, "`records` must be at least 1");
+        let (length, path) = (declare_file(&self.path, self.identity, declare)?, self.path.display());
+        let rest = length.checked_sub(self.skip.0);
+        let over =
+            rest.with_context(|| format!("`skip` is more than the {length} bytes of {path}"))? % self.size.0;
+        ensure!(over == 0, "{path} ends {over} bytes into a record; check `size` and `skip`");
+        declare.output(Self::OUT, Size::Exactly(self.token_bytes() as usize));
+        Ok(())
+    }
+
+    fn open(&mut self) -> Result<()> {
+        self.reader = Some(Reader::open(&self.path, self.identity)?);
+        Ok(())
+    }
+
+    fn read(&self, written: &u64, reads: &mut Reads) -> Read<()> {
+        if is_before_end(&self.reader, self.skip.0 + written) { Ok(()) } else { reads.end() }
+    }
+
+    fn fire(&mut self, written: &mut u64, (): (), writes: &mut Writes) -> Result<()> {
+        let (offset, most) = (self.skip.0 + *written, self.token_bytes());
+        let reader = self.reader.as_mut().expect("it is open");
+        let mut token = Token::zeroed(most.min(reader.length - offset) as usize);
+        let bytes = token.make_mut();
+        let read = reader.read_at(offset, most, |file| file.read_exact(bytes).map(|()| bytes.len()));
+        *written += read.with_context(|| shortened(&self.path))?;
+        writes.write(Self::OUT, token);
+        Ok(())
+    }
+}

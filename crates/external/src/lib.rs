@@ -1,0 +1,24 @@
+//! The kinds that reach outside a worker: Python stages, commands, and files.
+//!
+//! A job that has them can do whatever the worker's user can, so a worker offers them only when it is told to.
+
+#![deny(unsafe_code)]
+
+mod child;
+mod command;
+mod files;
+mod python;
+
+pub use command::Command;
+pub use files::{ReadLines, ReadRecords, WriteFile};
+use kahn_process::{Environment, Kind, Registry};
+pub use python::Python;
+
+/// Adds them all.
+pub fn register(registry: &mut Registry) {
+    registry.add::<Python>().add_environment(python::ENVIRONMENT);
+    registry.add::<Command>().add::<ReadLines>().add::<ReadRecords>().add::<WriteFile>();
+    for kind in [Command::NAME, ReadLines::NAME, ReadRecords::NAME, WriteFile::NAME] {
+        registry.add_environment(Environment::plain(kind));
+    }
+}

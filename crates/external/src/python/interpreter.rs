@@ -1,0 +1,226 @@
+//! A Python process, and the requests that it answers. `kahn/stages/host.py` is the other end.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read as _, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, Mutex, Weak};
+
+use anyhow::anyhow;
+use kahn_network::ByteSize;
+use kahn_process::Params;
+use kahn_process::engine::Scope;
+use kahn_process::prelude::*;
+use memmap2::{MmapMut, MmapOptions};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+use serde::de::DeserializeOwned;
+
+use super::program::{NextReads, Program};
+use crate::child::{Child, Fate, lock};
+
+/// Only the pages that are used take memory.
+const SHARED_BYTES: usize = 16 << 30;
+/// The start of the shared memory is where Python writes if it dies.
+const LAST_WORDS_BYTES: usize = 16 << 10;
+const MESSAGE_BYTES: usize = 3000;
+const TOKEN_ALIGNMENT: usize = 64;
+
+const START: &str = "import sys; sys.stderr = sys.stdout; from kahn.stages.host import main; main()";
+
+/// What keeps a stage's results the same from run to run, and to one thread.
+const SETTINGS: [(&str, &str); 8] = [
+    ("PYTHONHASHSEED", "0"),
+    ("PYTHONUNBUFFERED", "1"),
+    ("OMP_NUM_THREADS", "1"),
+    ("OPENBLAS_NUM_THREADS", "1"),
+    ("MKL_NUM_THREADS", "1"),
+    ("NUMBA_NUM_THREADS", "1"),
+    // Without these, each firing's temporary arrays go back to the kernel, and come again a page at a time.
+    ("MALLOC_MMAP_THRESHOLD_", "33554432"),
+    ("MALLOC_TRIM_THRESHOLD_", "33554432"),
+];
+
+/// A token's port, and its start and length in the shared memory.
+type Span = (usize, usize, usize);
+
+#[derive(Serialize)]
+#[serde(tag = "call", rename_all = "snake_case")]
+enum Call<'a> {
+    Offer,
+    Describe { file: &'a Path, name: Option<&'a str>, parameters: &'a Params },
+    Open { process: u64, code: &'a str, needs: &'a [String], state_bytes: u64, kept_bytes: u64 },
+    Fire { process: u64, inputs: &'a [Span], free: usize },
+    Save { process: u64 },
+    Restore { process: u64 },
+}
+
+#[derive(Serialize)]
+struct Request<'a> {
+    #[serde(flatten)]
+    call: Call<'a>,
+    bytes: usize,
+}
+
+#[derive(Deserialize)]
+struct Reply<T> {
+    answer: Result<T, String>,
+    bytes: u64,
+}
+
+#[derive(Deserialize)]
+struct Fired {
+    writes: Vec<Span>,
+    reads: NextReads,
+}
+
+pub struct Interpreter {
+    child: Child,
+    link: BufReader<UnixStream>,
+    memory: MmapMut,
+    settings: BTreeMap<String, String>,
+    processes: u64,
+    shared_bytes: u64,
+    kept_bytes: u64,
+}
+
+/// `$KAHN_PYTHON`, or else the Python of the environment that this binary is installed in, or else the `PATH`'s.
+fn python() -> PathBuf {
+    let beside = std::env::current_exe().ok().map(|own| own.with_file_name("python3"));
+    let chosen = std::env::var_os("KAHN_PYTHON").filter(|path| !path.is_empty()).map(PathBuf::from);
+    chosen.or(beside.filter(|path| path.exists())).unwrap_or("python3".into())
+}
+
+impl Interpreter {
+    pub fn start(settings: &BTreeMap<String, String>, scope: Scope) -> Result<Self> {
+        let file = File::from(memfd_create("kahn-python", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+        file.set_len(SHARED_BYTES as u64)?;
+        fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        #[allow(unsafe_code)]
+        // SAFETY: the seal keeps every page mapped. Python uses the memory only between a request and its reply,
+        // and this side only copies plain bytes in and out at other times.
+        let memory = unsafe { MmapOptions::new().map_mut(&file)? };
+        let (link, far_end) = UnixStream::pair()?;
+        let mut command = Command::new(python());
+        command.args(["-P", "-c", START]).envs(SETTINGS).envs(settings);
+        if !settings.is_empty() {
+            command.env_remove("NPY_DISABLE_CPU_FEATURES");
+        }
+        command.stdin(OwnedFd::from(far_end)).stdout(file);
+        let child = Child::start(command, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
+        let (link, settings) = (BufReader::new(link), settings.clone());
+        Ok(Self { child, link, memory, settings, processes: 0, shared_bytes: 0, kept_bytes: 0 })
+    }
+
+    /// The one for the processes that are being opened: those of one job on one thread.
+    pub fn of_this_scope(settings: &BTreeMap<String, String>) -> Result<Arc<Mutex<Self>>> {
+        static ALL: Mutex<Vec<(Scope, Weak<Mutex<Interpreter>>)>> = Mutex::new(Vec::new());
+        let (scope, mut all) = (Scope::current(), lock(&ALL));
+        all.retain(|(_, interpreter)| interpreter.strong_count() > 0);
+        let mut own =
+            all.iter().filter(|(other, _)| other.is_same(&scope)).filter_map(|(_, it)| it.upgrade());
+        if let Some(found) = own.find(|interpreter| lock(interpreter).settings == *settings) {
+            return Ok(found);
+        }
+        let interpreter = Arc::new(Mutex::new(Self::start(settings, scope.clone())?));
+        all.push((scope, Arc::downgrade(&interpreter)));
+        Ok(interpreter)
+    }
+
+    /// What this Python has, in the words of [`Program::needs`].
+    pub fn offer(&mut self) -> Result<Vec<String>> {
+        Ok(self.call(Call::Offer, &[])?.0)
+    }
+
+    pub fn describe(&mut self, file: &Path, name: Option<&str>, parameters: &Params) -> Result<Program> {
+        Ok(self.call(Call::Describe { file, name, parameters }, &[])?.0)
+    }
+
+    /// Makes a process in its first state, and returns its number.
+    pub fn open(&mut self, program: &Program) -> Result<u64> {
+        let (Program { code, needs, state_bytes, .. }, kept_bytes) = (program, program.kept_bytes());
+        self.processes += 1;
+        self.shared_bytes = self.shared_bytes.max(program.shared_bytes());
+        self.kept_bytes = self.kept_bytes.saturating_add(kept_bytes);
+        self.child.set_limit(self.limit());
+        let process = self.processes;
+        self.call::<()>(Call::Open { process, code, needs, state_bytes: *state_bytes, kept_bytes }, &[])?;
+        Ok(process)
+    }
+
+    pub fn fire(
+        &mut self,
+        process: u64,
+        tokens: Vec<(usize, Token)>,
+        writes: &mut Writes,
+    ) -> Result<NextReads> {
+        let (mut inputs, mut free) = (Vec::with_capacity(tokens.len()), LAST_WORDS_BYTES);
+        for (port, token) in tokens {
+            let place = self.memory.get_mut(free..free + token.len()).context("one firing reads too much")?;
+            place.copy_from_slice(&token);
+            inputs.push((port, free, token.len()));
+            free = (free + token.len()).next_multiple_of(TOKEN_ALIGNMENT);
+        }
+        let fired: Fired = self.call(Call::Fire { process, inputs: &inputs, free }, &[])?.0;
+        for (port, start, length) in fired.writes {
+            writes.write(Out::new(port, ""), Token::<u8>::from_slice(&self.memory[start..][..length]));
+        }
+        Ok(fired.reads)
+    }
+
+    pub fn save(&mut self, process: u64) -> Result<Vec<u8>> {
+        Ok(self.call::<()>(Call::Save { process }, &[])?.1)
+    }
+
+    pub fn restore(&mut self, process: u64, state: &[u8]) -> Result<()> {
+        self.call::<()>(Call::Restore { process }, state).map(drop)
+    }
+
+    fn limit(&self) -> u64 {
+        self.shared_bytes.saturating_add(self.kept_bytes)
+    }
+
+    fn call<T: DeserializeOwned>(&mut self, call: Call, state: &[u8]) -> Result<(T, Vec<u8>)> {
+        let mut line = serde_json::to_vec(&Request { call, bytes: state.len() })?;
+        line.push(b'\n');
+        self.exchange(&mut line, state).map_err(|_| self.explain_death())?;
+        let reply: Reply<T> = serde_json::from_slice(&line).context("Python's reply makes no sense")?;
+        let mut state = vec![0; reply.bytes as usize];
+        self.link.read_exact(&mut state).map_err(|_| self.explain_death())?;
+        Ok((reply.answer.map_err(|message| anyhow!(message))?, state))
+    }
+
+    /// Sends a line, and puts the reply in its place.
+    fn exchange(&mut self, line: &mut Vec<u8>, state: &[u8]) -> io::Result<()> {
+        self.link.get_mut().write_all(line)?;
+        self.link.get_mut().write_all(state)?;
+        line.clear();
+        self.link.read_until(b'\n', line)?;
+        if line.ends_with(b"\n") { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
+    fn explain_death(&self) -> anyhow::Error {
+        let fate = self.child.fate();
+        let words = self.memory[..MESSAGE_BYTES].split(|&byte| byte == 0).next().unwrap_or_default();
+        let words = String::from_utf8_lossy(words);
+        let noise = ["/kahn/stages/", "File \"<string>\"", "Extension modules:"];
+        let is_users = |line: &&str| !noise.iter().any(|noise| line.contains(noise));
+        let words: Vec<_> = words.lines().filter(|line| !line.is_empty()).filter(is_users).collect();
+        let python = python();
+        let summary = match fate {
+            Fate::Ended(_) if words.last().is_some_and(|line| line.contains("No module named")) => {
+                format!("{} lacks kahn's package; install it, or set KAHN_PYTHON", python.display())
+            }
+            Fate::Ended(status) => format!("Python ended with {status}"),
+            Fate::TooLarge(held) => format!(
+                "Python took {held}, but this thread's stages declared {}; look for a leak, or raise `memory` \
+                 or `state_bytes` in the class",
+                ByteSize(self.limit())
+            ),
+            Fate::Unwanted => "Python was killed, since its run has stopped".into(),
+        };
+        anyhow!([&[summary.as_str()], &words[..]].concat().join("\n"))
+    }
+}

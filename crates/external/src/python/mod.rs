@@ -1,0 +1,149 @@
+//! The kind that runs a stage written in Python.
+//!
+//! The reads happen here, so a stage blocks as any other does. Each firing is a request to a Python process, whose
+//! reply says what the next firing reads.
+
+mod interpreter;
+mod program;
+mod state;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use kahn_process::engine::Scope;
+use kahn_process::prelude::*;
+use kahn_process::{Environment, Params};
+
+use self::interpreter::Interpreter;
+use self::program::Program;
+use self::state::{Remote, State};
+use crate::child::lock;
+
+pub const ENVIRONMENT: Environment = Environment {
+    kind: Python::NAME,
+    needs: |params| {
+        let needs = params.get("program").and_then(|program| Vec::deserialize(&program["needs"]).ok());
+        needs.unwrap_or_default()
+    },
+    offers: || {
+        let offers = Interpreter::start(&BTreeMap::new(), Scope::default()).and_then(|mut it| it.offer());
+        offers
+            .inspect_err(|error| tracing::info!("Python stages cannot run here: {error:#}"))
+            .unwrap_or_default()
+    },
+};
+
+/// Runs a stage that is written in Python, as a class that extends `kahn.Stage`.
+#[derive(Default, Serialize, Deserialize, JsonSchema)]
+pub struct Python {
+    /// The file that defines the class. Its code travels with the job, so workers don't need it.
+    pub file: Option<PathBuf>,
+    /// The name of the class, if the file has several stages.
+    pub class: Option<String>,
+    /// The arguments of the class, by name.
+    #[serde(default)]
+    pub parameters: Params,
+    /// The stage's code and declarations. It is filled in when the job is submitted.
+    #[schemars(with = "Option<Params>")]
+    program: Option<Program>,
+    #[serde(skip)]
+    remote: Option<Remote>,
+    #[serde(skip)]
+    has_fired: bool,
+}
+
+impl Python {
+    /// Asks Python, unless the job has been submitted. A network is declared several times over, and may have
+    /// thousands of like stages, so the interpreter and its answers are kept.
+    fn program(&self) -> Result<Program> {
+        static ASKED: Mutex<(Option<Interpreter>, BTreeMap<String, Program>)> =
+            Mutex::new((None, BTreeMap::new()));
+        if let Some(program) = &self.program {
+            return Ok(program.clone());
+        }
+        let file =
+            self.file.as_ref().context("`file` is missing; give the path of the stage's Python file")?;
+        let file = std::path::absolute(file)?;
+        ensure!(file.is_file(), "`file`: there is no file {}", file.display());
+        let key = serde_json::to_string(&(&file, &self.class, &self.parameters))?;
+        let (interpreter, answers) = &mut *lock(&ASKED);
+        if !answers.contains_key(&key) {
+            let start = || Interpreter::start(&BTreeMap::new(), Scope::default());
+            let started = interpreter.take().map_or_else(start, Ok)?;
+            let interpreter = interpreter.insert(started);
+            answers
+                .insert(key.clone(), interpreter.describe(&file, self.class.as_deref(), &self.parameters)?);
+        }
+        Ok(answers[&key].clone())
+    }
+
+    fn opened(&self) -> (&Program, &Remote) {
+        self.program.as_ref().zip(self.remote.as_ref()).expect("it is open")
+    }
+}
+
+impl Kind for Python {
+    const NAME: &str = "python";
+    type State = State;
+    type Input = Vec<(usize, Token)>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        let program = self.program()?;
+        program.declare(declare);
+        if self.program.is_none() {
+            declare.pinned.insert("program".into(), serde_json::to_value(program)?);
+        }
+        Ok(())
+    }
+
+    fn open(&mut self) -> Result<()> {
+        let program = self.program()?;
+        let program = self.program.insert(program);
+        let interpreter = Interpreter::of_this_scope(&program.settings)?;
+        let process = lock(&interpreter).open(program)?;
+        self.remote = Some(Remote { interpreter, process });
+        Ok(())
+    }
+
+    /// Python is told of an input's end by the tokens that are missing.
+    fn read(&self, state: &State, reads: &mut Reads) -> Read<Self::Input> {
+        let (program, _) = self.opened();
+        let ports = match state {
+            State::First => &program.first_reads,
+            State::Saved(ports, _) | State::InPython(ports, ..) => ports,
+        };
+        let Some(ports) = ports else { return reads.end() };
+        let mut tokens = Vec::with_capacity(ports.len());
+        for &port in ports {
+            match reads.read_or_none(In::new(port, ""))? {
+                Some(token) => tokens.push((port, token)),
+                None if program.inputs[port].may_end => {}
+                None => break,
+            }
+        }
+        Ok(tokens)
+    }
+
+    fn fire(&mut self, state: &mut State, tokens: Self::Input, writes: &mut Writes) -> Result<()> {
+        let (program, remote) = self.opened();
+        let mut remote = remote.clone();
+        let mut interpreter = lock(&remote.interpreter);
+        match std::mem::take(state) {
+            State::Saved(_, pickle) => interpreter.restore(remote.process, &pickle)?,
+            // An audit tries the first firing twice.
+            State::First if self.has_fired => remote.process = interpreter.open(program)?,
+            _ => {}
+        }
+        let reads = interpreter.fire(remote.process, tokens, writes)?;
+        drop(interpreter);
+        (self.has_fired, self.remote) = (true, Some(remote.clone()));
+        *state = State::InPython(reads, remote, Default::default());
+        Ok(())
+    }
+
+    /// Fetches the state here, since an error from serializing it would lose its message.
+    fn sync(&mut self, state: &State) -> Result<()> {
+        state.stored().map(drop)
+    }
+}

@@ -1,0 +1,96 @@
+//! What a Python stage is: its pickled code, and what it declares. `kahn/stages/shipping.py` writes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+
+use kahn_process::prelude::*;
+use kahn_process::{InputDeclaration, OutputDeclaration};
+
+use crate::child::lock;
+
+/// The ports that a firing reads, a token at each mention. `None` once the stage has ended.
+pub type NextReads = Option<Vec<usize>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub code: String,
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    pub first_reads: NextReads,
+    pub memory: u64,
+    pub state_bytes: u64,
+    pub table_bytes: u64,
+    pub cost: Option<f64>,
+    /// What a worker must have.
+    pub needs: Vec<String>,
+    /// Variables that make NumPy choose the same code on every processor that has those.
+    pub settings: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Input {
+    name: String,
+    element: String,
+    tokens: u32,
+    pub may_end: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Output {
+    name: String,
+    element: String,
+    tokens: u32,
+    /// `None` if its tokens are no longer than the inputs'.
+    most_bytes: Option<usize>,
+    is_fixed: bool,
+}
+
+impl Program {
+    pub fn declare(&self, declare: &mut Declaration) {
+        declare.inputs.extend(self.inputs.iter().enumerate().map(|(first, port)| InputDeclaration {
+            first,
+            row: None,
+            name: lasting(&port.name),
+            element: lasting(&port.element),
+            tokens: port.tokens,
+        }));
+        declare.outputs.extend(self.outputs.iter().enumerate().map(|(first, port)| OutputDeclaration {
+            first,
+            row: None,
+            name: lasting(&port.name),
+            element: lasting(&port.element),
+            size: match port.most_bytes {
+                Some(bytes) if port.is_fixed => Size::Exactly(bytes),
+                Some(bytes) => Size::AtMost(bytes),
+                None => Size::LikeInputs { first: 0 },
+            },
+            tokens: port.tokens,
+            traffic: None,
+        }));
+        let reads: usize = self.inputs.iter().map(|port| port.tokens as usize).sum();
+        // The state is in Python, and this worker keeps its last pickle.
+        declare.state_bytes = (self.state_bytes as usize).saturating_add(reads * size_of::<usize>());
+        declare.table_bytes = self.kept_bytes() as usize;
+        declare.scratch_bytes = self.shared_bytes() as usize;
+        declare.cost = self.cost;
+    }
+
+    /// What each process adds to its interpreter.
+    pub fn kept_bytes(&self) -> u64 {
+        self.state_bytes.saturating_add(self.table_bytes)
+    }
+
+    /// What an interpreter needs once, whichever of its processes fires or is saved.
+    pub fn shared_bytes(&self) -> u64 {
+        self.memory.saturating_add(self.state_bytes.saturating_mul(2))
+    }
+}
+
+/// Declarations name ports by `&'static str`. Each different name is kept once.
+fn lasting(name: &str) -> &'static str {
+    static NAMES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    let mut names = lock(&NAMES);
+    let kept = names.get(name).copied().unwrap_or_else(|| String::from(name).leak());
+    names.insert(kept);
+    kept
+}

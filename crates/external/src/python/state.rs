@@ -1,0 +1,58 @@
+//! The state of a Python stage, which lives in Python and is fetched only to be saved.
+
+use std::cell::OnceCell;
+use std::sync::{Arc, Mutex};
+
+use kahn_process::prelude::*;
+use serde::{Deserializer, Serializer, ser};
+use serde_bytes::ByteBuf;
+
+use super::interpreter::Interpreter;
+use super::program::NextReads;
+use crate::child::lock;
+
+/// One process in an interpreter.
+#[derive(Clone)]
+pub struct Remote {
+    pub interpreter: Arc<Mutex<Interpreter>>,
+    pub process: u64,
+}
+
+/// It is stored as what the next firing reads and the pickle, or as nothing before the first firing.
+#[derive(Default)]
+pub enum State {
+    #[default]
+    First,
+    /// Restored, and not yet given to Python.
+    Saved(NextReads, ByteBuf),
+    /// With its pickle, if that has been fetched since the last firing.
+    InPython(NextReads, Remote, OnceCell<ByteBuf>),
+}
+
+impl State {
+    pub fn stored(&self) -> Result<Option<(&NextReads, &ByteBuf)>> {
+        Ok(match self {
+            Self::First => None,
+            Self::Saved(reads, pickle) => Some((reads, pickle)),
+            Self::InPython(reads, remote, pickle) => {
+                if pickle.get().is_none() {
+                    _ = pickle.set(lock(&remote.interpreter).save(remote.process)?.into());
+                }
+                pickle.get().map(|pickle| (reads, pickle))
+            }
+        })
+    }
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.stored().map_err(ser::Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let stored = Option::deserialize(deserializer)?;
+        Ok(stored.map_or(Self::First, |(reads, pickle)| Self::Saved(reads, pickle)))
+    }
+}

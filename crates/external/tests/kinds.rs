@@ -1,0 +1,106 @@
+//! The kinds for files and commands, each by itself.
+
+use std::fs;
+use std::path::PathBuf;
+
+use kahn_external::{Command, ReadLines, ReadRecords, WriteFile};
+use kahn_network::{ByteSize, Outcome, Trial};
+use kahn_process::Result;
+use tempfile::TempDir;
+
+fn file_of(bytes: impl AsRef<[u8]>) -> (TempDir, PathBuf) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("file");
+    fs::write(&path, bytes).unwrap();
+    (directory, path)
+}
+
+fn texts(outcome: Result<Outcome>) -> Vec<String> {
+    outcome.unwrap().outputs[0].iter().map(|token| String::from_utf8_lossy(token).into()).collect()
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<Outcome>, words: &str) {
+    let message = format!("{:#}", outcome.unwrap_err());
+    assert!(message.contains(words), "{message}");
+}
+
+#[test]
+fn lines_are_the_same_however_the_file_was_saved() {
+    for text in ["a\n\nbé\n", "a\n\nbé", "\u{feff}a\r\n\r\nbé\r\n"] {
+        let (_directory, path) = file_of(text);
+        assert_eq!(texts(Trial::new(ReadLines::new(path)).check()), ["a\n", "\n", "bé\n"]);
+    }
+    let (_directory, path) = file_of("");
+    assert!(texts(Trial::new(ReadLines::new(path)).check()).is_empty());
+}
+
+#[test]
+fn a_token_has_whole_lines_up_to_both_limits() {
+    let (_directory, path) = file_of("heading\n1\n2\n3\n4\n5555555\r\n6");
+    let mut kind = ReadLines::new(path);
+    (kind.lines, kind.size, kind.skip) = (3, ByteSize(8), 1);
+    assert_eq!(texts(Trial::new(kind).check()), ["1\n2\n3\n", "4\n", "5555555\n", "6\n"]);
+}
+
+#[test]
+fn text_that_cannot_be_read_is_refused() {
+    let long = format!("ok\n{}\n", "x".repeat(70_000));
+    for (bytes, words) in
+        [(long.as_bytes(), "line 2 of"), (b"\xFF\xFEa\0", "UTF-16"), (b"a\rb\r", "line feeds")]
+    {
+        let (_directory, path) = file_of(bytes);
+        assert_refused(Trial::new(ReadLines::new(path)).run(), words);
+    }
+    let (directory, _) = file_of("");
+    assert_refused(Trial::new(ReadLines::new(directory.path())).run(), "no regular file");
+    assert_refused(Trial::new(ReadLines::new(directory.path().join("none"))).run(), "cannot be read");
+}
+
+#[test]
+fn records_follow_a_header_and_must_be_whole() {
+    let (_directory, path) = file_of("#aabbcc");
+    let mut kind = ReadRecords::new(&path, 2);
+    (kind.records, kind.skip) = (2, ByteSize(1));
+    assert_eq!(texts(Trial::new(kind).check()), ["aabb", "cc"]);
+    assert_refused(Trial::new(ReadRecords::new(&path, 2)).run(), "ends 1 bytes into a record");
+}
+
+#[test]
+fn a_file_is_completed_but_never_overwritten_unasked() {
+    let write = |kind| Trial::new(kind).feed(WriteFile::IN, ["ab", "cd"]).check();
+    for earlier in ["", "abc", "a\0\0", "abcd"] {
+        let (_directory, path) = file_of(earlier);
+        write(WriteFile::new(&path)).unwrap();
+        assert_eq!(fs::read(path).unwrap(), b"abcd");
+    }
+    for other in ["aX", "abcde"] {
+        let (_directory, path) = file_of(other);
+        assert_refused(write(WriteFile::new(&path)), "holds something else");
+        assert_eq!(fs::read_to_string(&path).unwrap(), other);
+        let mut kind = WriteFile::new(&path);
+        kind.replace = true;
+        write(kind).unwrap();
+        assert_eq!(fs::read(path).unwrap(), b"abcd");
+    }
+}
+
+#[test]
+fn a_command_is_run_on_each_token() {
+    let long = "x\n".repeat(500_000);
+    let outcome = Trial::new(Command::new(&["sort"])).feed(Command::IN, ["b\nB\na\n", "", &long]).check();
+    assert!(texts(outcome) == ["B\na\nb\n", "", &long]);
+}
+
+#[test]
+fn a_command_that_fails_says_why() {
+    for (script, words) in [
+        ("echo no such column >&2; exit 3", "add it to `success`\nno such column"),
+        ("kill -SEGV $$", "SIGSEGV"),
+        ("exec yes", "raise `size`"),
+        ("head -c 500000000 /dev/zero | tail -n 1", "raise `memory`"),
+    ] {
+        assert_refused(Trial::new(Command::new(&["sh", "-c", script])).feed(Command::IN, ["x"]).run(), words);
+    }
+    assert_refused(Trial::new(Command::new(&["sort -n"])).run(), "each word as a string");
+}

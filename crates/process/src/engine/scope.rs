@@ -1,0 +1,51 @@
+//! Which processes belong together, for kinds that start programs.
+//!
+//! The processes of one job on one thread may share a program, since they take turns and fail together. When their
+//! run stops it can be killed, which frees a thread that is stuck waiting for it.
+
+use std::cell::RefCell;
+use std::sync::{Arc, Weak};
+
+thread_local! {
+    static CURRENT: RefCell<Scope> = RefCell::default();
+}
+
+/// Its [`Scope`] ends when this is dropped.
+#[derive(Default)]
+pub struct ScopeOwner(Arc<()>);
+
+impl ScopeOwner {
+    /// The scope.
+    pub fn scope(&self) -> Scope {
+        Scope(Some(Arc::downgrade(&self.0)))
+    }
+}
+
+/// Some processes that are opened together. The default is a process by itself, and never ends.
+#[derive(Clone, Debug, Default)]
+pub struct Scope(Option<Weak<()>>);
+
+impl Scope {
+    /// That of the processes which this thread is opening.
+    pub fn current() -> Self {
+        CURRENT.with_borrow(Self::clone)
+    }
+
+    /// Makes this the current one while `open` runs.
+    pub fn enter<T>(&self, open: impl FnOnce() -> T) -> T {
+        let outer = CURRENT.replace(self.clone());
+        let opened = open();
+        CURRENT.set(outer);
+        opened
+    }
+
+    /// Whether their processes belong together.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.0.as_ref().zip(other.0.as_ref()).is_some_and(|(own, other)| own.ptr_eq(other))
+    }
+
+    /// Whether its processes are no longer wanted.
+    pub fn has_ended(&self) -> bool {
+        self.0.as_ref().is_some_and(|owner| owner.strong_count() == 0)
+    }
+}

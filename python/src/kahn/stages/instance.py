@@ -1,0 +1,201 @@
+"""A stage that runs: its state, its firings, and the checks of what it declared."""
+
+import copy
+import functools
+import inspect
+import itertools
+import pickle
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import cloudpickle
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import StageError
+from .ports import Bytes, In, Out, Port
+from .stage import End, Stage, State
+
+Allocate = Callable[[int, int], Bytes]
+"""Gives the memory for a token, from its output's number and its length."""
+
+Written = list[tuple[int, bytes]]
+
+
+class Instance:
+    """Takes over a stage, which gets ports of its own, and gives it its first state."""
+
+    def __init__(self, stage: Stage) -> None:
+        self.stage, self.name = stage, type(stage).__name__
+        self.inputs: list[In] = []
+        self.outputs: list[Out] = []
+        # For each argument of `fire`, the number of its input, or those of a list of them.
+        self._arguments: list[int | range] = []
+        self._bind_ports()
+        self._check_form()
+        self._chooses = type(stage).reads is not Stage.reads
+        self._every_input = [number for number, port in enumerate(self.inputs) for _ in range(port.tokens)]
+        self.state, self._longest_read = State(), 0
+        if stage.start(self.state) is not None:  # type: ignore[func-returns-value]
+            raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
+        self.reads = self._next_reads()
+        """The inputs of the next firing, or None once the stage has ended."""
+
+    def mistake(self, message: str, method: str = "start") -> StageError:
+        """For a mistake that no traceback leads to."""
+        methods = [vars(type(self.stage)).get(method), *vars(type(self.stage)).values()]
+        code = next((function.__code__ for function in methods if inspect.isfunction(function)), None)
+        place = f" ({code.co_filename}, line {code.co_firstlineno})" if code else ""
+        return StageError(f"`{self.name}`{place}: {message}")
+
+    def _bind_ports(self) -> None:
+        found: dict[str, Any] = {}
+        for owner in [*reversed(type(self.stage).__mro__), self.stage]:
+            found.update(vars(owner))
+        for name, value in found.items():
+            first = len(self.inputs)
+            if isinstance(value, Port):
+                setattr(self.stage, name, self._bind(value, name))
+                self._arguments += range(first, len(self.inputs))
+            elif isinstance(value, list | tuple) and value and all(isinstance(it, Port) for it in value):
+                setattr(self.stage, name, [self._bind(it, f"{name}{at}") for at, it in enumerate(value)])
+                self._arguments += [range(first, len(self.inputs))] * (len(self.inputs) > first)
+
+    def _bind(self, declared: Port, name: str) -> Port:
+        port = copy.copy(declared)
+        port.name = name
+        if isinstance(port, In):
+            self.inputs.append(port)
+        elif isinstance(port, Out):
+            self.outputs.append(port)
+        return port
+
+    def _check_form(self) -> None:
+        if not self.outputs:
+            raise self.mistake("it has no output; declare a `kahn.Out`, and connect it to a `sink`", "fire")
+        for port in self.outputs:
+            if port.most_bytes is None and not self.inputs:
+                raise self.mistake(f"`{port.name}` has no greatest size; give it a shape, or `most`", "fire")
+        for name in ["memory", "state_bytes", "table_bytes"]:
+            size = getattr(self.stage, name)
+            if not (isinstance(size, int) and size >= 0) and (name, size) != ("state_bytes", None):
+                raise self.mistake(f"`{name}` is {size!r}; give a whole number of bytes, such as `256 << 20`")
+        names = [self.inputs[it if isinstance(it, int) else it[0]].name for it in self._arguments]
+        try:
+            inspect.signature(self.stage.fire).bind("state", *names)
+        except (AttributeError, TypeError):
+            wanted = ", ".join(["self", "state", *names])
+            raise self.mistake(f"it needs a method `def fire({wanted})`", "fire") from None
+
+    def open(self) -> None:
+        self.stage.open()
+        self.stage._is_running = True
+
+    def _next_reads(self) -> list[int] | None:
+        if not self._chooses:
+            return self._every_input
+        chosen = self.stage.reads(self.state)
+        ports: list[Any] = (
+            list(chosen) if isinstance(chosen, list | tuple) or inspect.isgenerator(chosen) else [None]
+        )
+        if not all(port in self.inputs for port in ports):
+            raise self.mistake("`reads` must return a list of its inputs, such as `[self.values]`", "reads")
+        for port in self.inputs:
+            if (count := ports.count(port)) > port.tokens:
+                fix = f"declare it with `tokens={count}`"
+                raise self.mistake(f"`reads` names `{port.name}` {count} times; {fix}", "reads")
+        return [self.inputs.index(port) for port in ports]
+
+    def fire(self, tokens: Sequence[tuple[int, Bytes]], allocate: Allocate) -> None:
+        """`tokens` are those of `reads`, with their inputs' numbers. Any that are missing will never come."""
+        assert self.reads is not None
+        arrays: list[list[NDArray[Any]]] = [[] for _ in self.inputs]
+        for number, token in tokens:
+            try:
+                arrays[number].append(self.inputs[number].view(token))
+            except StageError as error:
+                raise self.mistake(str(error), "fire") from None
+            self._longest_read = max(self._longest_read, len(token))
+        for number, port in enumerate(self.outputs):
+            port.send = functools.partial(self._write, number, itertools.count(1), allocate)
+        try:
+            if len(tokens) < len(self.reads) and self._has_ended(self.reads, arrays):
+                self.stage.finish(self.state)
+                raise End
+            if self.stage.fire(self.state, *self._arguments_of(arrays)) is not None:
+                fix = f"call `self.{self.outputs[0].name}.write(...)` instead"
+                raise self.mistake(f"`fire` returned or yielded something; {fix}", "fire")
+            self.reads = self._next_reads()
+        except End:
+            self.reads = None
+        finally:
+            for port in self.outputs:
+                port.send = None
+
+    def _has_ended(self, reads: list[int], arrays: list[list[NDArray[Any]]]) -> bool:
+        short = [port for number, port in enumerate(self.inputs) if len(arrays[number]) < reads.count(number)]
+        return not all(port.may_end for port in short) or not (self._chooses or any(arrays))
+
+    def _arguments_of(self, arrays: list[list[NDArray[Any]]]) -> list[Any]:
+        each = [
+            own if port.tokens > 1 else own[0] if own else None
+            for port, own in zip(self.inputs, arrays, strict=True)
+        ]
+        return [each[it] if isinstance(it, int) else each[it.start : it.stop] for it in self._arguments]
+
+    def _write(
+        self, number: int, counter: "itertools.count[int]", allocate: Allocate, array: NDArray[Any]
+    ) -> None:
+        port, count = self.outputs[number], next(counter)
+        if count > port.tokens:
+            raise StageError(
+                f"this is token {count} of `{port.name}` in one firing; declare it with `tokens={count}` or more"
+            )
+        if array.nbytes > (most := port.most_bytes or self._longest_read):
+            limit = "it is declared with at most" if port.most_bytes else "the longest input has had"
+            raise StageError(
+                f"`{port.name}` was given {array.nbytes} bytes, but {limit} {most}; declare it with "
+                f"`most={array.nbytes // port.step_bytes}` or more"
+            )
+        token = allocate(number, array.nbytes)
+        if array.dtype.names:
+            # The padding between fields is not copied, and must not depend on what was there.
+            token[:] = 0
+            target = token.view(array.dtype).reshape(array.shape)
+            for field in array.dtype.names:
+                target[field] = array[field]
+        else:
+            token.view(array.dtype).reshape(array.shape)[...] = array
+
+    def fire_apart(self, tokens: Sequence[tuple[int, bytes]]) -> Written:
+        """As `fire`, on tokens in memory of their own."""
+        written: list[tuple[int, Bytes]] = []
+
+        def allocate(number: int, length: int) -> Bytes:
+            written.append((number, np.empty(length, np.uint8)))
+            return written[-1][1]
+
+        self.fire([(number, np.frombuffer(token, np.uint8).copy()) for number, token in tokens], allocate)
+        return [(number, token.tobytes()) for number, token in written]
+
+    def save(self, declared: int | None = None) -> bytes:
+        try:
+            saved: bytes = cloudpickle.dumps((vars(self.state), self._longest_read, self.reads))
+        except Exception as error:  # noqa: BLE001
+            fix = "keep only data in it, and make files and the like in `open`"
+            raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
+        if declared is not None and len(saved) > declared:
+            fix = "set `state_bytes` in the class to the most that it can reach"
+            raise self.mistake(f"its state takes {len(saved)} bytes, but may take {declared}; {fix}")
+        return saved
+
+    def restore(self, saved: bytes) -> None:
+        attributes, self._longest_read, self.reads = pickle.loads(saved)
+        self.state = State(**attributes)
+
+    def unrepeatable(self, firing: int) -> StageError:
+        return self.mistake(
+            f"firing {firing} did something else when it was tried again from the saved state. Use no clock or "
+            "unseeded random numbers, and keep in `state` all that one firing leaves for the next",
+            "fire",
+        )

@@ -1,0 +1,126 @@
+"""The ports of a stage, and the checks of what passes through them."""
+
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike, NDArray
+
+from ..errors import StageError
+
+Bytes = NDArray[np.uint8]
+
+ANY_ELEMENT = "u8"
+
+
+class Port:
+    """Its tokens are arrays of `dtype` and `shape`, in which one axis may be -1 for any length.
+
+    One firing may move up to `tokens` of them. `element` is the name of their type in a network, such as
+    `"ci16"`; it follows from a plain `dtype`.
+    """
+
+    def __init__(
+        self,
+        dtype: DTypeLike,
+        shape: int | Sequence[int] = -1,
+        *,
+        tokens: int = 1,
+        element: str | None = None,
+    ) -> None:
+        given = np.dtype(dtype)
+        self.dtype = given.base
+        self.shape = (*map(operator.index, np.atleast_1d(shape).tolist()), *given.shape)
+        if self.dtype.hasobject or self.dtype.itemsize == 0:
+            raise StageError(
+                f"a token cannot hold `{self.dtype}`; use a type of fixed size, such as np.uint8"
+            )
+        if self.shape.count(-1) > 1 or any(length < 1 and length != -1 for length in self.shape):
+            raise StageError(f"the shape {self.shape} must have lengths from 1 up, and at most one -1")
+        if tokens < 1:
+            raise StageError(f"`tokens` is {tokens}, and must be at least 1")
+        self.tokens = operator.index(tokens)
+        self.element = element or _element(self.dtype)
+        self.is_fixed = -1 not in self.shape
+        self.step_bytes = abs(math.prod(self.shape)) * self.dtype.itemsize
+        """The size of a token, or of one step along its free axis."""
+        self.name = ""
+
+    def view(self, token: Bytes) -> NDArray[Any]:
+        if len(token) % self.step_bytes or (self.is_fixed and len(token) != self.step_bytes):
+            size = f"{'' if self.is_fixed else 'a multiple of '}{self.step_bytes} bytes"
+            raise StageError(
+                f"a token of {len(token)} bytes came to `{self.name}`, but its {self.dtype} and shape "
+                f"{self.shape} make {size}; declare what the channel carries, with -1 for a length that varies"
+            )
+        return token.view(self.dtype).reshape(self.shape)
+
+    def checked(self, token: ArrayLike | bytes) -> NDArray[Any]:
+        """Python's own numbers are converted. An array never is, since that could lose precision unseen."""
+        if isinstance(token, bytes | bytearray | memoryview):
+            return self.view(np.frombuffer(token, np.uint8))
+        array = np.asarray(token, None if isinstance(token, np.ndarray | np.generic) else self.dtype)
+        if array.dtype != self.dtype:
+            raise StageError(
+                f"`{self.name}` is declared as {self.dtype}, but was given {array.dtype}; convert it with "
+                f"`.astype(self.{self.name}.dtype)`, or change the declaration"
+            )
+        if array.shape == self.shape or (array.ndim == 0 and self.shape in [(1,), (-1,)]):
+            return array
+        lengths = zip(self.shape, array.shape, strict=False)
+        if array.ndim != len(self.shape) or any(declared not in (-1, own) for declared, own in lengths):
+            raise StageError(
+                f"`{self.name}` is declared with the shape {self.shape}, but was given {array.shape}; "
+                "reshape it, or change the declaration"
+            )
+        return array
+
+
+class In(Port):
+    """An input. When it ends, so does the stage, unless it `may_end`: then `fire` gets None for it."""
+
+    def __init__(
+        self,
+        dtype: DTypeLike,
+        shape: int | Sequence[int] = -1,
+        *,
+        tokens: int = 1,
+        element: str | None = None,
+        may_end: bool = False,
+    ) -> None:
+        super().__init__(dtype, shape, tokens=tokens, element=element)
+        self.may_end = may_end
+
+
+class Out(Port):
+    """An output. An axis of -1 has up to `most` steps. Without that, no token is longer than the inputs' are."""
+
+    def __init__(
+        self,
+        dtype: DTypeLike,
+        shape: int | Sequence[int] = -1,
+        *,
+        tokens: int = 1,
+        element: str | None = None,
+        most: int | None = None,
+    ) -> None:
+        super().__init__(dtype, shape, tokens=tokens, element=element)
+        if most is not None and (self.is_fixed or most < 1):
+            raise StageError("`most` is the greatest length of an axis of -1, and must be at least 1")
+        steps = 1 if self.is_fixed else most
+        self.most_bytes = None if steps is None else operator.index(steps) * self.step_bytes
+        self.send: Callable[[NDArray[Any]], None] | None = None
+
+    def write(self, token: ArrayLike | bytes) -> None:
+        """Sends a copy of an array as one token. It never waits."""
+        if self.send is None:
+            raise StageError("a token can be written only to a port of `self`, in `fire` or `finish`")
+        self.send(self.checked(token))
+
+
+def _element(dtype: np.dtype[Any]) -> str:
+    if dtype == np.complex64:
+        return "cf32"
+    return f"{dtype.kind}{8 * dtype.itemsize}" if dtype.kind in "uif" and dtype.isnative else ANY_ELEMENT

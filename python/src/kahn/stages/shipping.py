@@ -1,0 +1,193 @@
+"""A stage as a process of a network. Its code travels in the job, so every worker runs the same."""
+
+import base64
+import dis
+import functools
+import hashlib
+import importlib.util
+import inspect
+import io
+import pickle
+import runpy
+import site
+import sys
+import zlib
+from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+
+from ..errors import StageError
+from . import environment
+from .instance import Instance
+from .stage import Stage
+
+SPARE_STATE_BYTES = 4096
+MOST_CODE_BYTES = 4 << 20
+
+
+def process_of(stage: Stage) -> dict[str, Any]:
+    """The keys of a process in a network file, with the stage's code and its attributes as they are now."""
+    if not isinstance(stage, Stage):
+        fix = (
+            f"write `{stage.__name__}()`" if inspect.isclass(stage) else "make its class extend `kahn.Stage`"
+        )
+        raise StageError(f"{stage!r} is no instance of a stage; {fix}")
+    code, modules = pack(stage)
+    instance = Instance(unpack(code))
+    needs, settings = environment.needed(modules, stage.avx512)
+    usual_state_bytes = 2 * len(instance.save()) + SPARE_STATE_BYTES
+    program = {
+        "code": code,
+        "inputs": [
+            {"name": port.name, "element": port.element, "tokens": port.tokens, "may_end": port.may_end}
+            for port in instance.inputs
+        ],
+        "outputs": [
+            {"name": port.name, "element": port.element, "tokens": port.tokens}
+            | {"most_bytes": port.most_bytes, "is_fixed": port.is_fixed}
+            for port in instance.outputs
+        ],
+        "first_reads": instance.reads,
+        "memory": stage.memory,
+        "state_bytes": usual_state_bytes if stage.state_bytes is None else stage.state_bytes,
+        "table_bytes": stage.table_bytes,
+        "cost": stage.cost,
+        "needs": needs,
+        "settings": settings,
+    }
+    return {"kind": "python", "program": program}
+
+
+def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:
+    """Makes the stage that a network file names."""
+    found = _stages_in(file)
+    if name is None and len(found) == 1:
+        (name,) = found
+    if name not in found:
+        fix = (
+            f"set `class` to one of {', '.join(found)}"
+            if found
+            else "define a class that extends `kahn.Stage`"
+        )
+        raise StageError(f"{file} has no {f'stage `{name}`' if name else 'single stage'}; {fix}")
+    signature = inspect.signature(found[name])
+    try:
+        signature.bind(**parameters)
+    except TypeError as error:
+        raise StageError(f"the `parameters` don't fit `{name}{signature}`: {error}") from None
+    return found[name](**parameters)
+
+
+@functools.cache
+def _stages_in(file: str) -> dict[str, type[Stage]]:
+    sys.path.insert(0, str(Path(file).parent))
+    names = runpy.run_path(file, run_name="__stage__")
+    classes = {name: value for name, value in names.items() if inspect.isclass(value)}
+    return {name: it for name, it in classes.items() if issubclass(it, Stage) and hasattr(it, "fire")}
+
+
+def pack(stage: Stage) -> tuple[str, set[str]]:
+    """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
+    first, _ = _Packer("").pack(stage)
+    pickled, modules = _Packer(hashlib.sha256(first).hexdigest()).pack(stage)
+    if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
+        raise StageError(
+            f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
+            f"uses, and the most is {MOST_CODE_BYTES}; build or read large tables in `open`"
+        )
+    return base64.b64encode(compressed).decode(), modules
+
+
+def unpack(code: str) -> Stage:
+    stage: Stage = pickle.loads(zlib.decompress(base64.b64decode(code)))
+    return stage
+
+
+def _is_own(name: str, file: str | None) -> bool:
+    """Whether a module is the user's, and neither Python's nor an installed package's."""
+    installed = (*site.getsitepackages(), site.getusersitepackages(), sys.prefix + "/lib/")
+    is_known = name.partition(".")[0] in {*sys.stdlib_module_names, "kahn", "__main__"}
+    return not (is_known or file is None or file.startswith(installed) or "/site-packages/" in file)
+
+
+class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
+    """Pickles the user's own code by value, and notes the packages that it refers to."""
+
+    def __init__(self, identity: str) -> None:
+        self._file = io.BytesIO()
+        super().__init__(self._file)
+        self._identity, self._classes = identity, 0
+        self._modules: set[str] = set()
+        self._own: list[ModuleType] = []
+
+    def pack(self, stage: Stage) -> tuple[bytes, set[str]]:
+        try:
+            self.dump(stage)
+        except (TypeError, pickle.PicklingError) as error:
+            fix = "make files, connections and the like in `open`, not in `__init__` or as globals"
+            raise StageError(f"`{type(stage).__name__}` cannot be sent to workers ({error}); {fix}") from None
+        finally:
+            for module in self._own:
+                cloudpickle.unregister_pickle_by_value(module)
+        return self._file.getvalue(), self._modules
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, CodeType):
+            self._note_imports(value)
+            return self._with_file_name(value)
+        if isinstance(value, ModuleType):
+            self._note(value.__name__)
+        elif callable(value) and isinstance(module := getattr(value, "__module__", None), str):
+            self._note(module)
+        if isinstance(value, functools._lru_cache_wrapper) and self._is_by_value(value.__wrapped__):
+            return _cached, (value.__wrapped__, value.cache_parameters())
+        reduced = super().reducer_override(value)
+        if isinstance(value, type) and reduced is not NotImplemented:
+            # cloudpickle gives each class a random name, by which a restored state finds it again.
+            self._classes += 1
+            random = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
+            steady = f"{self._identity}-{self._classes}"
+            reduced = (reduced[0], tuple(steady if it is random else it for it in reduced[1]), *reduced[2:])
+        return reduced
+
+    def _with_file_name(self, code: CodeType) -> Any:
+        """cloudpickle leaves it out, but a traceback needs it. A notebook's changes with each kernel."""
+        make, arguments = self.dispatch_table[CodeType](code)
+        name = "".join(code.co_filename if Path(code.co_filename).is_file() else "<cell>")
+        return make, tuple(name if it == "<dynamic-code>" else it for it in arguments)
+
+    def _is_by_value(self, function: object) -> bool:
+        module = sys.modules.get(function.__module__)
+        is_own = module is None or module in self._own or module.__name__ == "__main__"
+        return isinstance(function, FunctionType) and is_own
+
+    def _note(self, name: str) -> None:
+        module = sys.modules.get(name)
+        if module is None or module in self._own:
+            return
+        if not _is_own(name, file := getattr(module, "__file__", None)):
+            self._modules.add(name.partition(".")[0])
+        elif not str(file).endswith(".py"):
+            raise StageError(f"the compiled module {file} cannot be sent to workers; install it as a package")
+        elif name not in cloudpickle.list_registry_pickle_by_value():
+            cloudpickle.register_pickle_by_value(module)
+            self._own.append(module)
+
+    def _note_imports(self, code: CodeType) -> None:
+        for step in dis.get_instructions(code):
+            if step.opname == "IMPORT_NAME":
+                name = step.argval.partition(".")[0]
+                found = importlib.util.find_spec(name) if name else None
+                if not name or (found and _is_own(name, found.origin)):
+                    line = step.positions and step.positions.lineno
+                    raise StageError(
+                        f"{code.co_filename}, line {line}: move this import to the top of the file, so that "
+                        "its code is sent to the workers"
+                    )
+                self._modules.add(name)
+
+
+def _cached(function: FunctionType, settings: dict[str, Any]) -> object:
+    return functools.lru_cache(**settings)(function)
