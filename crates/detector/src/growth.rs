@@ -1,54 +1,15 @@
 //! Growing the first of some queues that has room, and reporting it.
 
-use kahn_network::placement::Slot;
-use kahn_network::{ChannelId, ProcessId};
+use kahn_network::ProcessId;
 use kahn_protocol::budget::Claim;
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::time::Time;
-use serde::{Deserialize, Serialize};
 
 use crate::choice::Candidate;
 use crate::context::Context;
-use crate::message::Body;
-use crate::view::{Judgement, Local, Need, Queues};
-
-/// Who asked for a growth.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Requester {
-    /// The least member of a proven cycle.
-    Cycle(Local),
-    /// A starved sink, in the wait with this number.
-    Sink(Local, u32),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Outcome {
-    /// A queue has grown, or a wait had ended so that none needed to.
-    Moved,
-    NoRoom,
-}
-
-/// A decision to grow one queue. It goes from candidate to candidate until one has room.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Growth {
-    /// The best is last.
-    candidates: Vec<Candidate>,
-    spared: Vec<ChannelId>,
-    claim: Claim,
-    processes: Vec<ProcessId>,
-    requester: (Slot, Requester),
-    timing: Timing,
-}
-
-/// When the waits were seen. No two workers share a clock, so each is taken to have been seen in its turn.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Timing {
-    /// How long it took to see them all.
-    pub lap_time: Time,
-    /// The position and the age of the wait that began last.
-    pub youngest: (u32, Time),
-}
+use crate::message::{Body, Growth, Outcome, Requester, Timing};
+use crate::view::{Judgement, Need, Queues};
 
 impl Growth {
     pub fn request(

@@ -10,101 +10,14 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ChannelId;
-use kahn_network::placement::Slot;
 use kahn_protocol::finding::{Activity, ChainEnd, Evidence};
-use kahn_protocol::time::{NEVER, Time, scramble};
-use serde::{Deserialize, Serialize};
+use kahn_protocol::time::{Time, scramble};
 
 use crate::context::Context;
 use crate::limits::*;
-use crate::message::{Address, Body, Lap, Probe};
-use crate::proofs::{Proofs, Refusal};
-use crate::scouts::Scout;
+use crate::message::{Asker, Body, FirstFull, Inquiry, Lap, Mode, Probe, Refusal, Scout, Summary};
+use crate::proofs::Proofs;
 use crate::view::{Blocked, Judgement, Local, Peer, Wait, Waits};
-
-/// What an inquiry does on its way. Only inquiries of one mode share an answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Mode {
-    /// It has come from a sink by reads alone. It marks each writer as awaited, and stops at a reader that has
-    /// just moved. At a full queue it becomes plain, since growing that may be all that the sink needs.
-    Demand,
-    /// It goes to the end.
-    Plain,
-    /// It comes from a sink whose full queues cannot grow, and marks every process as wanted.
-    Insistent,
-    /// It comes from a root and looks only for a cycle, so it stops at a bridge.
-    Root,
-}
-
-/// Who is to be answered.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Asker {
-    /// A sink, in the wait with this number.
-    Sink(Local, u32),
-    /// A root, likewise.
-    Root(Local, u32),
-    /// A person who asks about this process, with the number of the question.
-    Person(Local, u64),
-    /// A junction, with the label that it sent.
-    Junction(Local, Mode, u64),
-}
-
-/// A chain of waits, in a fixed size.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub length: u32,
-    /// The age of its youngest wait.
-    pub still_for: Time,
-    pub first_full: Option<FirstFull>,
-    /// The longest that any full queue on it has not been read.
-    pub unmoved: Time,
-    pub end: ChainEnd,
-    /// Set if it ends in a parked cycle.
-    pub refusal: Option<Refusal>,
-    /// How long junctions have kept it.
-    kept_for: Time,
-}
-
-/// The first process on a chain that waits to write.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct FirstFull {
-    pub writer: Address,
-    /// How many waits come before it.
-    pub distance: u32,
-    /// The signature of the last proof that passed it.
-    pub cycle: u64,
-}
-
-impl Summary {
-    /// Of no waits.
-    pub fn ending(end: ChainEnd) -> Self {
-        Self { length: 0, still_for: NEVER, first_full: None, unmoved: 0, end, refusal: None, kept_for: 0 }
-    }
-
-    /// These waits, and then the rest.
-    fn then(self, rest: Self) -> Self {
-        let later = |full: FirstFull| FirstFull { distance: self.length + full.distance, ..full };
-        Self {
-            length: self.length + rest.length,
-            still_for: self.still_for.min(rest.still_for),
-            first_full: self.first_full.or(rest.first_full.map(later)),
-            unmoved: self.unmoved.max(rest.unmoved),
-            ..rest
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Inquiry {
-    asker: (Slot, Asker),
-    mode: Mode,
-    label: u64,
-    /// In [`Mode::Demand`], a reader that has waited less than this has just moved.
-    youth: Time,
-    /// The waits that its label has passed, and the last parked cycle that it has met.
-    lap: Lap,
-    refusal: Option<Refusal>,
-}
 
 impl Inquiry {
     pub fn send(cx: &mut Context<impl Waits>, process: Local, asker: Asker, mode: Mode, youth: Time) {
@@ -327,7 +240,9 @@ fn unless_saving(cx: &Context<impl Waits>, wait: &Blocked, rest: Summary) -> Sum
 fn come_round(cx: &mut Context<impl Waits>, member: Local, lap: Lap, refusal: Option<Refusal>) -> Summary {
     let refusal = refusal.filter(|refusal| refusal.signature == lap.signature);
     if refusal.is_none() {
-        Scout::send_round(cx, member, lap.length);
+        // Once round, to bring it to its least member.
+        let address = cx.address(member);
+        cx.visit(address, Probe::Scout(Scout::new(cx.id(member), address, lap.length)));
     }
     Summary { refusal, ..Summary::ending(ChainEnd::Cycle(cx.id(member))) }
 }

@@ -39,15 +39,14 @@ use kahn_protocol::time::Time;
 use self::allowance::Allowance;
 pub use self::allowance::Work;
 use self::context::{Context, Marks, Post};
-use self::growth::{Requester, Unreported};
-use self::inquiries::{Asker, Inquiries, Inquiry, Mode, Summary};
+use self::growth::Unreported;
+use self::inquiries::Inquiries;
 pub use self::message::Message;
-use self::message::{Body, Probe};
+use self::message::{Asker, Body, Inquiry, Mode, Probe, Purpose, Requester, Summary, Trace};
 use self::predictions::Predictions;
 use self::proofs::Proofs;
 use self::scouts::Scouts;
 use self::sinks::Sinks;
-use self::traces::{Purpose, Trace};
 pub use self::view::*;
 
 /// One shard's detector.

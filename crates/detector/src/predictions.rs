@@ -8,12 +8,11 @@ use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::Grew;
 use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::time::Time;
-use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::growth::Unreported;
 use crate::limits::{LEAST_PREDICTED_PART, PREDICTION_LIFE};
-use crate::message::Body;
+use crate::message::{Body, Shortfall};
 use crate::view::{Blocked, Overfull, QueueState, Queues};
 
 #[derive(Default)]
@@ -73,15 +72,6 @@ impl Predictions {
             cx.post.send(slot, Body::PredictAtReader(Box::new(prediction.clone()), queues));
         }
     }
-}
-
-/// A full queue, as its writer's end knows it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Shortfall {
-    channel: ChannelId,
-    excess: u64,
-    writers_share: u64,
-    readers_share: u64,
 }
 
 pub(crate) fn apply_at_readers(

@@ -9,49 +9,16 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::ProcessId;
 use kahn_protocol::budget::Claim;
 use kahn_protocol::finding::{Cycle, Finding, Hop};
 use kahn_protocol::time::{NEVER, Time};
-use serde::{Deserialize, Serialize};
 
 use crate::alarms::Alarms;
 use crate::choice::Choice;
 use crate::context::Context;
-use crate::growth::{Growth, Outcome, Requester, Timing};
 use crate::limits::*;
-use crate::message::{Address, Body, Lap, Probe};
+use crate::message::{Body, Growth, Lap, Outcome, Part, Probe, Proof, Refusal, Requester, Timing};
 use crate::view::{Local, Peer, Queues};
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Proof {
-    /// The least member, and the wait in which the lap found it.
-    origin: Address,
-    first_wait: u32,
-    /// What the first lap found, and what this one has so far.
-    expected: Lap,
-    lap: Lap,
-    /// The members that it has passed since it last sent some to the origin.
-    part: Part,
-    /// The wait along which it is crossing to another shard.
-    crossing: Option<Hop>,
-    choice: Choice,
-    youngest: (u32, Time),
-    claim: Claim,
-    /// Whether the cycle is parked, so that its members have nothing new to expect.
-    is_retry: bool,
-}
-
-/// Members in a row. A proof sends them ahead, so that a long cycle is not copied at every crossing.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Part {
-    /// Differs for every proof.
-    attempt: u64,
-    /// The position of the first.
-    start: u32,
-    processes: Vec<ProcessId>,
-    hops: Vec<Hop>,
-}
 
 impl Proof {
     /// Follows waits from a process for as long as they stay in this shard. Returns itself once it is round.
@@ -128,13 +95,6 @@ impl Proof {
             self.part.hops.push(hop);
         }
     }
-}
-
-/// A cycle whose growth was refused, as inquiries tell it to the sinks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Refusal {
-    pub signature: u64,
-    pub claim: Claim,
 }
 
 /// A cycle, as its least member knows it.

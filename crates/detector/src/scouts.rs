@@ -7,65 +7,13 @@
 //! Scouts only make detection quick, and are dropped when the allowance is spent. A root that stays blocked also
 //! sends an inquiry, which is never dropped.
 
-use kahn_network::ProcessId;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
-use serde::{Deserialize, Serialize};
 
 use crate::alarms::{Alarms, shared_time};
 use crate::context::{Context, Marks};
-use crate::inquiries::{Asker, Inquiry, Mode};
 use crate::limits::*;
-use crate::message::{Address, Body, Lap, Probe};
+use crate::message::{Anchor, Asker, Body, Inquiry, Mode, Probe, Scout};
 use crate::view::{Blocked, Local, Peer, Waits};
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Scout {
-    /// It has found a cycle if it comes back to either. The second moves up to the scout after `span` waits, and
-    /// the span then doubles, so a cycle that it only runs into is found too (Brent's method).
-    origin: Anchor,
-    moving: Anchor,
-    span: u32,
-    /// How many more waits it may follow without an allowance.
-    range: u32,
-    /// How many more processes it gives a free scout.
-    gifts: u32,
-    /// For how many milliseconds the processes that it meets stay alert.
-    alert_for: u16,
-}
-
-/// A process that a scout has passed, the waits since, and the least process among them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Anchor {
-    process: ProcessId,
-    lap: Lap,
-    least: (ProcessId, Address),
-}
-
-impl Anchor {
-    fn new(process: ProcessId, address: Address) -> Self {
-        Self { process, lap: Lap::default(), least: (process, address) }
-    }
-
-    fn add(&mut self, process: ProcessId, address: Address, wait_number: u32) {
-        self.lap.add(process, wait_number);
-        if process < self.least.0 {
-            self.least = (process, address);
-        }
-    }
-}
-
-impl Scout {
-    fn new(cx: &Context<impl Waits>, process: Local, range: u32) -> Self {
-        let origin = Anchor::new(cx.id(process), cx.address(process));
-        Self { origin, moving: origin, span: 4, range, gifts: 0, alert_for: 0 }
-    }
-
-    /// Goes once round a cycle that an inquiry has found, to bring it to its least member.
-    pub fn send_round(cx: &mut Context<impl Waits>, member: Local, length: u32) {
-        let scout = Self::new(cx, member, length);
-        cx.visit(cx.address(member), Probe::Scout(scout));
-    }
-}
 
 /// What has been done about one wait of a process.
 #[derive(Clone, Copy, Default)]
@@ -136,7 +84,7 @@ impl Scouts {
     }
 
     fn launch(&mut self, cx: &mut Context<impl Waits>, process: Local, blocked: &Blocked) {
-        let mut scout = Scout::new(cx, process, SCOUT_RANGE);
+        let mut scout = Scout::new(cx.id(process), cx.address(process), SCOUT_RANGE);
         let (now, is_allowed) = (cx.now, cx.allowance.is_left());
         let marks = cx.marks(process);
         if !is_allowed {

@@ -1,33 +1,12 @@
 //! Listing the first waits of a chain, for a report or a growth. An inquiry has already found its end.
 
-use kahn_network::placement::Slot;
-use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
-use serde::{Deserialize, Serialize};
+use kahn_protocol::finding::{Activity, Chain, ChainEnd};
 
 use crate::context::Context;
-use crate::inquiries::{Summary, outside};
+use crate::inquiries::outside;
 use crate::limits::MOST_HOPS;
-use crate::message::{Address, Body, Probe};
+use crate::message::{Address, Body, Probe, Purpose, Summary, Trace};
 use crate::view::{Local, Peer, Wait, Waits};
-
-/// Who wants a trace.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    /// A sink, in the wait with this number.
-    Sink(Local, u32),
-    /// A person, with the number of the question.
-    Person(u64),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Trace {
-    origin: (Slot, Purpose),
-    /// The chain from where the trace began.
-    summary: Summary,
-    hops: Vec<Hop>,
-    /// How many of them come before the cycle in which the chain ends, once that is known.
-    way: Option<u32>,
-}
 
 impl Trace {
     pub fn send(cx: &mut Context<impl Waits>, from: Address, purpose: Purpose, summary: Summary) {

@@ -21,10 +21,9 @@ use self::stall::{Cause, StallWatch};
 use self::starvation::Starvation;
 use crate::alarms::{Alarms, shared_time};
 use crate::context::Context;
-use crate::growth::{Growth, Outcome, Requester, Timing};
-use crate::inquiries::{Asker, Inquiry, Mode, Summary, outside};
+use crate::inquiries::outside;
 use crate::limits::*;
-use crate::traces::{Purpose, Trace};
+use crate::message::{Asker, Growth, Inquiry, Mode, Outcome, Purpose, Requester, Summary, Timing, Trace};
 use crate::view::{Blocked, Local, Member, Queues, Wait};
 
 /// So many stalls in a row are reported with their waits, and the rest only with their causes.

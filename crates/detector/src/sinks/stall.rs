@@ -5,8 +5,8 @@ use kahn_protocol::finding::{Activity, Chain, ChainEnd, Finding};
 use kahn_protocol::time::Time;
 
 use crate::context::Context;
-use crate::inquiries::Summary;
 use crate::limits::{LASTING_AFTER, STALL_AFTER, STILL_AFTER};
+use crate::message::Summary;
 use crate::view::{Local, Waits};
 
 /// What stalls a sink, without the details that change while it does.

@@ -5,10 +5,8 @@ use kahn_protocol::finding::{Activity, Chain, ChainEnd, Full};
 use kahn_protocol::time::Time;
 
 use crate::choice::{Candidate, Choice};
-use crate::growth::Outcome;
-use crate::inquiries::Summary;
 use crate::limits::*;
-use crate::message::Lap;
+use crate::message::{Lap, Outcome, Summary};
 
 /// What became of the sink's last request for a growth. Each names the waits on still queues that it was about.
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -1,18 +1,24 @@
-//! What detectors tell each other.
+//! What detectors tell each other. These are only data: the modules that handle them all build on this one.
+
+mod growth;
+mod inquiry;
+mod lap;
+mod proof;
+mod scout;
+mod trace;
 
 use kahn_network::ChannelId;
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Chain, Evidence, Grew};
-use kahn_protocol::plan::Place;
-use kahn_protocol::time::{Time, scramble};
+use kahn_protocol::time::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::growth::{Growth, Outcome, Requester};
-use crate::inquiries::{Asker, Inquiry, Summary};
-use crate::predictions::Shortfall;
-use crate::proofs::{Part, Proof};
-use crate::scouts::Scout;
-use crate::traces::{Purpose, Trace};
+pub(crate) use self::growth::{Growth, Outcome, Requester, Shortfall, Timing};
+pub(crate) use self::inquiry::{Asker, FirstFull, Inquiry, Mode, Summary};
+pub(crate) use self::lap::{Address, Lap};
+pub(crate) use self::proof::{Part, Proof, Refusal};
+pub(crate) use self::scout::{Anchor, Scout};
+pub(crate) use self::trace::{Purpose, Trace};
 use crate::view::Local;
 
 /// All that one detector has to say to another at one time.
@@ -73,29 +79,3 @@ pub(crate) enum Probe {
     Inquiry(Inquiry),
     Trace(Box<Trace>),
 }
-
-/// A set of waits, in a fixed size. It is a sum, so it is the same wherever on a cycle a probe begins.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lap {
-    pub length: u32,
-    pub signature: u64,
-}
-
-impl Lap {
-    pub fn add(&mut self, process: u32, wait_number: u32) {
-        self.length += 1;
-        let wait = scramble(u64::from(process) << 32 | u64::from(wait_number));
-        self.signature = self.signature.wrapping_add(wait);
-    }
-
-    /// The waits that were added after this one was `earlier`.
-    pub fn since(self, earlier: Self) -> Self {
-        Self {
-            length: self.length - earlier.length,
-            signature: self.signature.wrapping_sub(earlier.signature),
-        }
-    }
-}
-
-/// A process, by its shard and its index there.
-pub(crate) type Address = Place;
