@@ -14,9 +14,9 @@ use kahn_protocol::limits::{
 };
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time, milliseconds, scramble};
+use kahn_retry::Latency;
 
 use crate::io::{Action, Io, Link, Reply, Request, Requests, Ticket};
-use crate::latency::Latency;
 
 /// The rest between two reads of the log is four times what they take, within these bounds.
 const SHORTEST_REST: Time = 100 * MILLISECOND;
@@ -95,7 +95,7 @@ pub(crate) struct Election {
     trusts_refusal: bool,
     /// Whether the last dial that ended was refused.
     was_refused: bool,
-    log_latency: Latency,
+    log_latency: Latency<Time>,
     /// Each with the time at which it was made.
     requests: Requests<Time>,
 }

@@ -10,11 +10,11 @@ use kahn_protocol::control::{Control, Listening};
 use kahn_protocol::ledger::{LogTail, RunId};
 use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, Moment, NEVER, SECOND, Time};
+use kahn_protocol::time::{Moment, NEVER, SECOND, Time};
+use kahn_retry::Backoff;
 use kahn_shard::{Order, Report, ShardSeed};
 use serde::{Deserialize, Serialize};
 
-const RETRY_DELAY: Time = 200 * MILLISECOND;
 /// A quiet journal is an answer too, so that any request which lasts is the store's doing.
 pub const QUIET_AFTER: Time = SECOND;
 
@@ -255,6 +255,7 @@ struct Open<P> {
     purpose: P,
     since: Time,
     retry_at: Time,
+    backoff: Backoff<Time>,
     error: Option<String>,
     is_wanted: bool,
 }
@@ -271,7 +272,15 @@ impl<P> Requests<P> {
         io.act(Action::Request(ticket, request.clone()));
         self.open.insert(
             ticket,
-            Open { request, purpose, since: io.now, retry_at: NEVER, error: None, is_wanted: true },
+            Open {
+                request,
+                purpose,
+                since: io.now,
+                retry_at: NEVER,
+                backoff: Backoff::default(),
+                error: None,
+                is_wanted: true,
+            },
         );
     }
 
@@ -291,7 +300,7 @@ impl<P> Requests<P> {
                 if open.error.is_none() {
                     tracing::warn!("{error}");
                 }
-                (open.retry_at, open.error) = (io.now + RETRY_DELAY, Some(error));
+                (open.retry_at, open.error) = (io.now + open.backoff.pause(), Some(error));
                 None
             }
             result => self
@@ -325,8 +334,8 @@ impl<P> Requests<P> {
     }
 
     /// The wanted requests that have lasted this long, oldest first, with their purposes and last errors.
-    pub fn overdue(&self, now: Time, patience: Time) -> impl Iterator<Item = (&P, &Request, Option<&str>)> {
-        let overdue = self.open.values().take_while(move |open| now >= open.since + patience);
+    pub fn overdue(&self, now: Time, length: Time) -> impl Iterator<Item = (&P, &Request, Option<&str>)> {
+        let overdue = self.open.values().take_while(move |open| now >= open.since + length);
         overdue
             .filter(|open| open.is_wanted)
             .map(|open| (&open.purpose, &open.request, open.error.as_deref()))

@@ -8,7 +8,6 @@
 
 mod election;
 pub mod io;
-mod latency;
 mod leader;
 mod node;
 mod plan;

@@ -5,10 +5,10 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use kahn_retry::Backoff;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A failure that passes sooner is not worth an event.
 const REPORT_AFTER: Duration = Duration::from_secs(1);
 /// A call that has had no answer for this long counts as failing.
@@ -63,6 +63,7 @@ impl Troubles {
                 held.replace(HeldWrite(&self.0));
             }
         };
+        let mut backoff = Backoff::default();
         loop {
             let mut attempt = pin!(call());
             let outcome = match timeout(SILENCE, &mut attempt).await {
@@ -75,7 +76,7 @@ impl Troubles {
             match outcome {
                 Err(error) if error.downcast_ref().is_some_and(kahn_store::Error::is_transient) => {
                     complain(format!("{error:#}"));
-                    sleep(RETRY_AFTER).await;
+                    sleep(backoff.pause()).await;
                 }
                 outcome => return outcome,
             }

@@ -6,10 +6,10 @@ use std::time::{Duration, SystemTime};
 use kahn_client::Client;
 use kahn_client::ledger::{Change, Event, EventKind, JobChange, JournalTrouble};
 use kahn_ingest::{Journal, Losses, Trouble};
+use kahn_retry::Backoff;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The leader drops a note that is not renewed, since its writer may have died.
 const RENEW_AFTER: Duration = Duration::from_secs(2);
 const FIRST_GAP_EVENT_AFTER: Duration = Duration::from_secs(1);
@@ -122,11 +122,12 @@ async fn report(
 
 /// The log may be on the disk that is full, and then takes the change once there is room.
 async fn commit(client: &mut Client, job: &str, decide: impl Fn(&Client) -> Option<JobChange>) {
+    let mut backoff = Backoff::default();
     while client
         .commit(|client| Ok(decide(client).map(|change| Change::Job(job.into(), change))))
         .await
         .is_err()
     {
-        sleep(RETRY_AFTER).await;
+        sleep(backoff.pause()).await;
     }
 }

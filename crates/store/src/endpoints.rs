@@ -8,14 +8,17 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use kahn_retry::{Backoff, Latency, Suspicion};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::latency::Latency;
 use crate::{Error, Result};
 
-/// How long a server that failed, or was overtaken, is asked last.
-const SUSPICION: Duration = Duration::from_secs(30);
+/// A server that failed, or was overtaken, is asked last for this long at most.
+const LONGEST_SUSPICION: Duration = Duration::from_secs(60);
+
+/// Below this, a late answer is more likely this machine's doing than the server's.
+const SHORTEST_DELAY: Duration = Duration::from_millis(250);
 
 /// A call that every gateway has failed waits before it says so, twice as long as the one before it. That is the
 /// back-off that a throttling server asks for, whatever the pace at which callers retry.
@@ -79,16 +82,17 @@ pub struct Endpoints<Server> {
 
 struct Standing {
     next: usize,
-    suspect_until: Vec<Instant>,
+    suspicions: Vec<Suspicion<Instant>>,
     /// Whether it answered when it was last asked.
     has_answered: Vec<bool>,
-    backoff: Duration,
+    backoff: Backoff,
     latencies: HashMap<CallKind, Latency>,
 }
 
 impl Standing {
     fn suspect(&mut self, server: usize) {
-        (self.suspect_until[server], self.has_answered[server]) = (Instant::now() + SUSPICION, false);
+        self.suspicions[server].blame(Instant::now());
+        self.has_answered[server] = false;
     }
 }
 
@@ -106,9 +110,9 @@ impl<Server> Endpoints<Server> {
     pub fn new(servers: Vec<Server>, role: Role) -> Self {
         let standing = Standing {
             next: fastrand::usize(..servers.len()),
-            suspect_until: vec![Instant::now(); servers.len()],
+            suspicions: vec![Suspicion::new(LONGEST_SUSPICION); servers.len()],
             has_answered: vec![false; servers.len()],
-            backoff: SHORTEST_BACKOFF,
+            backoff: Backoff::new(SHORTEST_BACKOFF, LONGEST_BACKOFF),
             latencies: HashMap::new(),
         };
         let second_opinions = Semaphore::new(MOST_SECOND_OPINIONS);
@@ -193,7 +197,7 @@ impl<Server> Endpoints<Server> {
         for _ in 1..order.len() {
             let first = order[0];
             let needs_greeting = |standing: &Standing| {
-                !standing.has_answered[first] && standing.suspect_until[order[1]] <= Instant::now()
+                !standing.has_answered[first] && !standing.suspicions[order[1]].holds(Instant::now())
             };
             if !needs_greeting(&self.standing()) || timeout(GREETING_TIMEOUT, greet(first)).await.is_ok() {
                 break;
@@ -207,29 +211,28 @@ impl<Server> Endpoints<Server> {
     /// It leaves time for a dead server to be passed over well before the call gives up.
     fn delay(&self, timeouts: Timeouts) -> Duration {
         let measured = timeouts.kind.and_then(|kind| self.standing().latencies.get(&kind).copied());
-        measured.map_or(timeouts.ask_another, |latency| latency.limit().min(timeouts.give_up / 3))
+        measured.map_or(timeouts.ask_another, |latency| {
+            latency.second_try_after().max(SHORTEST_DELAY).min(timeouts.give_up / 3)
+        })
     }
 
     /// Only the attempt that won counts. So a few slow keys leave the delay short, and a slow store lengthens it.
     fn note_latency(&self, timeouts: Timeouts, taken: Duration) {
         if let Some(kind) = timeouts.kind {
             let latencies = &mut self.standing().latencies;
-            latencies.entry(kind).and_modify(|latency| latency.note(taken)).or_insert(Latency::new(taken));
+            latencies.entry(kind).and_modify(|latency| latency.note(taken)).or_insert(Latency::around(taken));
         }
     }
 
     fn note_answer(&self, server: usize) {
         let mut standing = self.standing();
-        (standing.has_answered[server], standing.backoff) = (true, SHORTEST_BACKOFF);
+        standing.has_answered[server] = true;
+        standing.backoff.reset();
     }
 
     async fn back_off(&self) {
         if self.role == Role::Gateway {
-            let pause = {
-                let mut standing = self.standing();
-                let next = (2 * standing.backoff).min(LONGEST_BACKOFF);
-                std::mem::replace(&mut standing.backoff, next)
-            };
+            let pause = self.standing().backoff.pause();
             sleep(pause.mul_f64(1.0 - fastrand::f64() / 2.0)).await;
         }
     }
@@ -242,7 +245,7 @@ impl<Server> Endpoints<Server> {
         let (count, now) = (self.servers.len(), Instant::now());
         let mut standing = self.standing();
         let mut order: Vec<usize> = (0..count).map(|step| (standing.next + step) % count).collect();
-        order.sort_by_key(|&server| standing.suspect_until[server] > now);
+        order.sort_by_key(|&server| standing.suspicions[server].holds(now));
         if self.role == Role::Gateway {
             standing.next = order[0] + 1;
         }
@@ -252,7 +255,7 @@ impl<Server> Endpoints<Server> {
     fn record(&self, passed_over: &[usize], best: usize) {
         let mut standing = self.standing();
         passed_over.iter().for_each(|&server| standing.suspect(server));
-        standing.suspect_until[best] = Instant::now();
+        standing.suspicions[best].clear();
         if self.role == Role::ConsensusMember {
             standing.next = best;
         }

@@ -30,7 +30,6 @@ mod guard;
 mod home;
 mod http;
 mod init;
-mod latency;
 mod location;
 mod log;
 mod marks;
@@ -48,7 +47,6 @@ mod tls;
 
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};
-pub use latency::Latency;
 pub use log::{Log, Tail};
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;

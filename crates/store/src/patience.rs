@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
@@ -23,16 +24,16 @@ impl Patience {
         Self(self.0.max(Duration::from_secs(150)))
     }
 
-    /// Repeats a call, with pauses that grow to a second, and warns of its first failure.
+    /// Repeats a call, with growing pauses, and warns of its first failure.
     pub async fn retry<T, F: Future<Output = Result<T>>>(self, call: impl Fn() -> F) -> Result<T> {
-        let (start, mut has_warned) = (Instant::now(), false);
+        let (start, mut has_warned, mut backoff) = (Instant::now(), false, Backoff::default());
         loop {
             match call().await {
                 Err(error) if error.is_transient() && start.elapsed() < self.0 => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!("{error}; trying again");
                     }
-                    sleep(start.elapsed().clamp(Duration::from_millis(20), Duration::from_secs(1))).await;
+                    sleep(backoff.pause()).await;
                 }
                 outcome => return outcome,
             }

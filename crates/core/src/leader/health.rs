@@ -7,22 +7,31 @@ use std::collections::BTreeMap;
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits::STORE_CUT_OFF;
 use kahn_protocol::time::{SECOND, Time};
+use kahn_retry::Suspicion;
 
 use super::members::Members;
 
 /// A worker whose paths fail twice in this time is a suspect.
 const BLAME_MEMORY: Time = 60 * SECOND;
-/// For this long at first, and twice as long each time after, up to so many times.
-const FIRST_SUSPICION: Time = 15 * SECOND;
-const MOST_DOUBLINGS: u32 = 6;
+/// Trying a suspect again costs every job on it a recovery.
+const LONGEST_SUSPICION: Time = 960 * SECOND;
 
 /// The failures of a worker's paths to others.
-#[derive(Default)]
 struct Blame {
     count: u32,
     last_at: Time,
-    doublings: u32,
-    suspect_until: Time,
+    suspicion: Suspicion<Time, Time>,
+}
+
+impl Blame {
+    fn new() -> Self {
+        Self { count: 0, last_at: 0, suspicion: Suspicion::new(LONGEST_SUSPICION) }
+    }
+
+    /// Since when it has been used and has not failed.
+    fn clean_since(&self) -> Time {
+        self.last_at.max(self.suspicion.until().unwrap_or(0))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +54,7 @@ pub(super) struct Health {
 
 impl Health {
     pub fn is_suspect(&self, id: WorkerId, now: Time) -> bool {
-        self.is_cut_off(id) || self.paths.get(&id).is_some_and(|blame| now < blame.suspect_until)
+        self.is_cut_off(id) || self.paths.get(&id).is_some_and(|blame| blame.suspicion.holds(now))
     }
 
     pub fn is_cut_off(&self, id: WorkerId) -> bool {
@@ -58,24 +67,23 @@ impl Health {
     pub fn blame_path(&mut self, now: Time, placed_at: Time, ends: [WorkerId; 2]) {
         let mut has_evidence = false;
         for id in ends {
-            let blame = self.paths.entry(id).or_default();
+            let blame = self.paths.entry(id).or_insert_with(Blame::new);
             if blame.count == 0 || blame.last_at < placed_at {
-                let is_recent = now < blame.last_at.max(blame.suspect_until) + BLAME_MEMORY;
+                let is_recent = now < blame.clean_since() + BLAME_MEMORY;
                 (blame.count, blame.last_at) = (if is_recent { blame.count + 1 } else { 1 }, now);
                 has_evidence = true;
             }
         }
         let worst = ends.into_iter().max_by_key(|id| self.paths[id].count).expect("a path has ends");
         let blame = self.paths.get_mut(&worst).expect("both are blamed");
-        if has_evidence && blame.count >= 2 && now >= blame.suspect_until {
-            blame.suspect_until = now + (FIRST_SUSPICION << blame.doublings.min(MOST_DOUBLINGS));
-            blame.doublings += 1;
+        if has_evidence && blame.count >= 2 {
+            blame.suspicion.blame(now);
         }
     }
 
     /// Finds the workers that the store doesn't answer, while it answers at least as many others.
     pub fn review(&mut self, now: Time, members: &Members) {
-        self.paths.retain(|_, blame| now < blame.last_at.max(blame.suspect_until) + 10 * BLAME_MEMORY);
+        self.paths.retain(|_, blame| now < blame.clean_since() + 10 * BLAME_MEMORY);
         let accesses = || members.iter().map(|(_, member)| (member.contact().id, member.status.store));
         let unanswered: Vec<_> =
             accesses().filter(|(_, access)| access.is_unanswered).map(|(id, _)| id).collect();

@@ -8,10 +8,10 @@ use kahn_protocol::ledger::{self, Change, Event, Extent, JobChange, Ledger, Reco
 use kahn_protocol::limits::{HEARTBEAT, IDLE_HEARTBEAT, LEADER_DOUBT, STALL};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
+use kahn_retry::Latency;
 
 use super::backlog::Backlog;
 use crate::io::{Io, Link, Reply, Request, Requests, Ticket};
-use crate::latency::Latency;
 
 /// The least time between appends.
 const APPEND_GAP: Time = 5 * MILLISECOND;
@@ -142,7 +142,7 @@ pub(super) struct Log {
     commits: Commits,
     requests: Requests<Purpose>,
     state: State,
-    latency: Latency,
+    latency: Latency<Time>,
     /// For how long the log has just kept the leader waiting, and why.
     outage: Option<(Time, String)>,
     appended_at: Time,

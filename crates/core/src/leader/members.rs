@@ -9,10 +9,10 @@ use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use kahn_protocol::usage::Usage;
+use kahn_retry::Latency;
 
 use crate::election::Loss;
 use crate::io::{Io, Link};
-use crate::latency::Latency;
 
 /// Workers have stopped arriving once none has for half as long as they have been, within these bounds.
 const SHORTEST_SETTLING: Time = 500 * MILLISECOND;
@@ -38,7 +38,7 @@ pub(super) struct Member {
     pub parts: BTreeMap<PartId, PartSummary>,
     heard_at: Time,
     status_at: Option<Time>,
-    heartbeat_gap: Latency,
+    heartbeat_gap: Latency<Time>,
 }
 
 impl Member {

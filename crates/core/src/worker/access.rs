@@ -10,9 +10,9 @@ use kahn_protocol::control::StoreAccess;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::limits::STORE_OVERDUE;
 use kahn_protocol::time::{SECOND, Time};
+use kahn_retry::Latency;
 
 use crate::io::{Action, Io, Request, Ticket};
-use crate::latency::Latency;
 
 /// The gap between tries is a tenth of the time that they have failed for, within these bounds.
 const SHORTEST_GAP: Time = SECOND;
@@ -21,7 +21,7 @@ const MOST_OPEN: usize = 8;
 
 pub(super) struct Access {
     worker: WorkerId,
-    latency: Latency,
+    latency: Latency<Time>,
     answered_at: Option<Time>,
     /// Since when it has tried in vain.
     trying_since: Option<Time>,

@@ -33,7 +33,7 @@ pub struct Job {
     /// Its longest stall that lasts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall: Option<Stall>,
-    /// How many of its runs in a row have lost a worker's process before they committed anything.
+    /// The most workers that have died under any one of its processes since it last committed anything.
     #[serde(default)]
     pub deaths: u32,
     /// The workers on which it last ran.

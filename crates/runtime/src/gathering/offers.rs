@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kahn_core::io::Stored;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
-use kahn_store::Latency;
+use kahn_retry::{Latency, Suspicion};
 use kahn_transport::{Credentials, Stream};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout};
@@ -20,10 +20,8 @@ use crate::wire::{self, Greeting};
 
 /// It leaves the gatherer time to overtake its own slow put.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
-/// Longer than a put may take.
+/// Longer than a put may take. A gatherer that failed or was late gets no offer for this long at most.
 const GIVE_UP: Duration = Duration::from_secs(60);
-/// How long a gatherer that failed gets no offer.
-const SUSPICION: Duration = Duration::from_secs(10);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 pub(super) struct Offers {
@@ -38,7 +36,7 @@ struct Standing {
     idle: Vec<Stream>,
     /// Of its answers, less their windows.
     latency: Latency,
-    suspect_until: Instant,
+    suspicion: Suspicion<Instant>,
     used_at: Instant,
 }
 
@@ -56,10 +54,10 @@ impl Offers {
         alone: impl Future<Output = Result<Stored>>,
     ) -> Result<Stored> {
         let remote = self.remote(to.id);
-        if Instant::now() < remote.standing().suspect_until {
+        if remote.standing().suspicion.holds(Instant::now()) {
             return alone.await;
         }
-        let limit = offer.window + remote.standing().latency.limit().max(LEAST_WAIT);
+        let limit = offer.window + remote.standing().latency.second_try_after().max(LEAST_WAIT);
         // It outlives this call, since its outcome tells whether the gatherer is back.
         let gathered = tokio::spawn(remote.clone().offer(to, self.credentials.clone(), offer, chunks));
         let mut gathered = pin!(async { gathered.await.ok().flatten() });
@@ -67,7 +65,7 @@ impl Offers {
             Ok(Some(stored)) => Ok(stored),
             Ok(None) => alone.await,
             Err(_) => {
-                remote.standing().suspect_until = Instant::now() + GIVE_UP;
+                remote.standing().suspicion.blame(Instant::now());
                 tokio::select! {
                     Some(stored) = gathered => Ok(stored),
                     stored = alone => stored,
@@ -80,8 +78,8 @@ impl Offers {
         let (mut gatherers, now) = (self.gatherers.lock().expect("no holder panics"), Instant::now());
         gatherers.retain(|_, remote| now < remote.standing().used_at + FORGET_AFTER);
         let remote = gatherers.entry(id).or_insert_with(|| {
-            let latency = Latency::new(LEAST_WAIT / 2);
-            Arc::new(Remote(Mutex::new(Standing { idle: vec![], latency, suspect_until: now, used_at: now })))
+            let (latency, suspicion) = (Latency::around(LEAST_WAIT / 2), Suspicion::new(GIVE_UP));
+            Arc::new(Remote(Mutex::new(Standing { idle: vec![], latency, suspicion, used_at: now })))
         });
         remote.standing().used_at = now;
         remote.clone()
@@ -117,12 +115,13 @@ impl Remote {
             Ok((stream, stored)) => {
                 standing.idle.push(stream);
                 standing.latency.note((now - asked_at).saturating_sub(offer.window));
-                standing.suspect_until = now;
+                standing.suspicion.clear();
                 Some(stored)
             }
             Err(error) => {
                 tracing::debug!("worker {} gathers no objects: {error:#}", to.address);
-                (standing.idle, standing.suspect_until) = (vec![], now + SUSPICION);
+                standing.idle.clear();
+                standing.suspicion.blame(now);
                 None
             }
         }

@@ -17,6 +17,7 @@ use kahn_core::io::Input;
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits;
 use kahn_protocol::plan::Contact;
+use kahn_retry::Backoff;
 use kahn_shard::Message;
 use kahn_transport::{Credentials, Stream};
 use tokio::runtime::Handle;
@@ -30,7 +31,6 @@ use crate::wire::{self, Greeting};
 
 const PATH_TIMEOUT: Duration = Duration::from_nanos(limits::PATH_TIMEOUT);
 const DIAL_TIMEOUT: Duration = Duration::from_nanos(limits::DIAL_TIMEOUT);
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct Connections {
@@ -162,7 +162,7 @@ async fn dial(
     credentials: &Credentials,
     timeout: Duration,
 ) -> io::Result<Stream> {
-    let give_up_at = Instant::now() + timeout;
+    let (give_up_at, mut backoff) = (Instant::now() + timeout, Backoff::default());
     loop {
         let attempt = async {
             let greeting = Greeting::Shards { from, to: to.id, patience: PATH_TIMEOUT };
@@ -173,7 +173,7 @@ async fn dial(
         };
         match attempt.await {
             Err(error) if error.kind() != io::ErrorKind::ConnectionRefused && Instant::now() < give_up_at => {
-                tokio::time::sleep(REDIAL_AFTER).await
+                tokio::time::sleep(backoff.pause()).await
             }
             outcome => return outcome,
         }

@@ -10,6 +10,8 @@ use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::{Directive, Survey};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
+use kahn_protocol::time::Time;
+use kahn_retry::Backoff;
 
 use super::roster::Roster;
 use crate::leader::log::OnCommit;
@@ -34,6 +36,9 @@ pub(super) struct Changes {
     /// Shards that have yet to answer.
     unanswered: usize,
     holds: bool,
+    /// A replay may last minutes, and each survey costs every shard a message.
+    backoff: Backoff<Time>,
+    ask_again_at: Time,
     found: Survey,
     /// What waits for the survey under way, and for the next.
     covered: Pending,
@@ -80,7 +85,8 @@ impl Changes {
         }
         let is_choosing =
             job.stopping.is_some() && matches!(self.progress, Progress::Replaying | Progress::Replayed);
-        if self.unanswered > 0 || !is_choosing && self.uncovered.is_empty() {
+        let is_due = is_choosing && scope.io.now >= self.ask_again_at || !self.uncovered.is_empty();
+        if self.unanswered > 0 || !is_due {
             return;
         }
         self.holds = is_choosing && self.progress == Progress::Replayed;
@@ -100,8 +106,10 @@ impl Changes {
             return;
         }
         let Survey { mut reached, is_replaying } = std::mem::take(&mut self.found);
-        if self.progress == Progress::Replaying && !is_replaying {
-            self.progress = Progress::Replayed;
+        match self.progress {
+            Progress::Replaying if is_replaying => self.ask_again_at = scope.io.now + self.backoff.pause(),
+            Progress::Replaying => (self.progress, self.ask_again_at) = (Progress::Replayed, 0),
+            _ => {}
         }
         let stopping = job.stopping.as_ref().filter(|_| self.holds);
         let positions = stopping.map(|stopping| choose_positions(job, stopping, graph, &reached));

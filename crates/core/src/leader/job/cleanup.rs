@@ -42,8 +42,8 @@ enum Step {
 #[derive(Default)]
 pub(super) struct Cleanup {
     requests: Requests<Step>,
-    /// The live sources that have come to their end in this run.
-    pub ended_sources: BTreeSet<ProcessId>,
+    /// The live sources that have come to their end, each with the last run in which it did.
+    pub ended_sources: BTreeMap<ProcessId, RunId>,
     /// A true deadlock may have dropped what they wrote.
     pub has_deadlock: bool,
     /// When it last began on old checkpoints, and how long that last took.
@@ -81,10 +81,9 @@ impl Cleanup {
         let mut used: BTreeMap<_, _> =
             last.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX).collect();
         if !self.has_deadlock && scope.job.sinks.values().all(|sink| sink.ending != Some(Ending::Stuck)) {
-            let over = last
-                .fed
-                .iter()
-                .filter(|(source, offset)| *offset == u64::MAX && self.ended_sources.contains(source));
+            let over = last.fed.iter().filter(|(source, offset)| {
+                *offset == u64::MAX && self.ended_sources.get(source) == Some(&scope.run)
+            });
             used.extend(over.copied());
         }
         // What waits in a source's own output is not used yet, and a deadlock would drop it.
@@ -104,7 +103,7 @@ impl Cleanup {
         self.cancel(scope.io);
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let used =
-            self.ended_sources.iter().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
+            self.ended_sources.keys().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
         self.begin(scope, &used, Obsolete::All);
     }
 

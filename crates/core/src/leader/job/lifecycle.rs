@@ -94,6 +94,14 @@ pub(super) enum Interruption {
     Move(String),
 }
 
+impl Interruption {
+    /// The workers whose processes are known to have ended.
+    pub fn dead(&self) -> Vec<Contact> {
+        let Self::Lost(lost) = self else { return vec![] };
+        lost.iter().filter(|(_, loss)| *loss == Loss::Died).map(|&(worker, _)| worker).collect()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reason {
     Takeover,
@@ -175,9 +183,6 @@ impl Lifecycle {
             if reason == Reason::Failure {
                 scope.record(EventKind::Failure { cause: cause.clone(), fatal: false });
             }
-        }
-        if lost.iter().any(|(_, loss)| *loss == Loss::Died) {
-            scope.commit(RunChange::WorkerDied);
         }
         let since = self.wait.take().map_or(scope.io.now, |(_, since)| since);
         if scope.job.state == JobState::Waiting

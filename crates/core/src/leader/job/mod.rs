@@ -7,6 +7,7 @@ mod changes;
 mod checkpoints;
 mod cleanup;
 mod costs;
+mod deaths;
 mod findings;
 mod gauge;
 mod lifecycle;
@@ -39,6 +40,8 @@ use self::adoption::{Adopted, Adoption};
 use self::balance::History;
 use self::checkpoints::Complete;
 use self::cleanup::Cleanup;
+pub(super) use self::deaths::PROBATION_DEATHS;
+use self::deaths::{Deaths, FATAL_DEATHS};
 use self::lifecycle::{Interruption, Lifecycle, Wait};
 use self::light::Whole;
 pub(super) use self::light::is_part_needed;
@@ -53,13 +56,8 @@ use crate::election::Loss;
 use crate::io::{Io, Link, Reply, Ticket};
 use crate::worker::awaits_commit;
 
-/// After so many runs in a row have lost a worker's process and committed nothing, a job is tried apart from
-/// others like it. After so many, it fails.
-pub(super) const PROBATION_DEATHS: u32 = 2;
-const FATAL_DEATHS: u32 = 5;
-/// Before its last tries, by its deaths, no worker must have died for this long. Otherwise a rack that goes down
-/// over a few seconds would pass for the job's own doing.
-const CALM_BEFORE_TRY: [Time; FATAL_DEATHS as usize] = [0, 0, 0, SECOND, 3 * SECOND];
+/// The most processes that are named as suspects for the deaths of workers.
+const MOST_NAMED: usize = 4;
 /// A store may hang on an old object for minutes. What is left then stays until the job is removed.
 const TIDYING_TIMEOUT: Time = 3 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
@@ -100,8 +98,7 @@ pub(super) struct Job {
     /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
     deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     last_usage: Usage,
-    /// When any worker last died, in one of its runs or not.
-    death_at: Time,
+    deaths: Deaths,
 }
 
 impl Job {
@@ -120,7 +117,7 @@ impl Job {
             audit: None,
             deadlocks: BTreeSet::new(),
             last_usage: Usage::default(),
-            death_at: 0,
+            deaths: Deaths::default(),
         };
         if scope.job.state == JobState::Waiting {
             job.begin(scope);
@@ -249,7 +246,7 @@ impl Job {
 
     pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
         if loss == Loss::Died {
-            self.death_at = scope.io.now;
+            self.deaths.last_at = scope.io.now;
         }
         let is_hit = match &self.state {
             State::Placed(run) => run.roster.links.contains_key(&link),
@@ -378,9 +375,16 @@ impl Job {
 
     fn prepare(&mut self, scope: &mut Scope, since: Time) {
         if scope.job.deaths >= FATAL_DEATHS {
+            let graph = self.placement.as_ref().map(Placement::graph);
+            let names =
+                self.deaths.suspects().filter_map(|id| Some(format!("`{}`", graph?.process(id).name)));
+            let who = match Vec::from_iter(names.take(MOST_NAMED + 1)) {
+                names if (1..=MOST_NAMED).contains(&names.len()) => format!("process {}", names.join(" or ")),
+                _ => "one of its processes".into(),
+            };
             let cause = format!(
-                "{FATAL_DEATHS} runs in a row lost a worker before they saved anything, so one of its processes may be \
-                 killing them; submit it again if not"
+                "{FATAL_DEATHS} runs lost a worker before the job saved anything more, so {who} may be killing them; \
+                 submit it again if not"
             );
             return self.fail(scope, cause);
         }
@@ -402,7 +406,7 @@ impl Job {
         placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
         let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
         let Some(pieces) = pieces.filter(|_| Placement::has_its_workers(scope, since)) else { return };
-        if scope.io.now < self.death_at + CALM_BEFORE_TRY[scope.job.deaths as usize] {
+        if scope.io.now < self.deaths.next_try_at(scope.job.deaths) {
             return self.lifecycle.wait(scope, Wait::Calm);
         }
         let is_on_probation = scope.job.deaths >= PROBATION_DEATHS;
@@ -500,7 +504,7 @@ impl Job {
                 let planned = balance.after_reading(scope, &run.roster, placement, pieces);
                 self.make_move(scope, planned);
             }
-            Outcome::SourceEnded(source) => _ = self.cleanup.ended_sources.insert(source),
+            Outcome::SourceEnded(source) => _ = self.cleanup.ended_sources.insert(source, self.run),
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
             Outcome::NoRoom(worker) => {
                 placement.note_full(worker);
@@ -585,7 +589,6 @@ impl Job {
             self.moves = balance
                 .into_history(self.placement.as_ref().is_some_and(|placement| placement.wish.is_some()));
         }
-        self.cleanup.ended_sources.clear();
         self.run = scope.commits.new_run();
         scope.run = self.run;
         scope.commits.push(scope.name, JobChange::Begin(self.run));
@@ -594,8 +597,16 @@ impl Job {
 
     /// Rolls the job back to its last checkpoint.
     fn restart(&mut self, scope: &mut Scope, interruption: Interruption) {
+        let dead = interruption.dead();
+        // Where the processes were is not known while a run is being adopted.
+        let layout = self.placed().map(|run| &run.roster.layout).filter(|_| !dead.is_empty());
+        let is_hit = layout.map_or(vec![], |layout| layout.is_on(&dead));
+        let counts = !dead.is_empty() && self.deaths.note(scope.job.deaths, &is_hit);
         self.begin(scope);
         self.lifecycle.interrupt(scope, interruption);
+        if counts {
+            scope.commit(RunChange::WorkerDied);
+        }
     }
 
     fn tidy_up(&mut self, scope: &mut Scope) {

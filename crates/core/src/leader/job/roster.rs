@@ -19,6 +19,13 @@ pub(super) struct Layout {
     pub slots: Vec<Slot>,
 }
 
+impl Layout {
+    /// By process: whether it is on one of these workers.
+    pub fn is_on(&self, workers: &[Contact]) -> Vec<bool> {
+        self.slots.iter().map(|slot| workers.contains(&self.workers[slot.worker as usize])).collect()
+    }
+}
+
 pub(super) struct Roster {
     run: RunId,
     pub layout: Layout,
