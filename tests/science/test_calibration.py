@@ -79,7 +79,7 @@ def test_a_carrier_too_faint_to_flag_spoils_no_later_integration(kahn, tmp_path,
         return source + own + (integration == 2) * carrier(100, 0.3, block) * np.exp(1j * phases[antenna])
 
     night = calibrate(kahn, tmp_path, 0.2, 6, change)
-    assert night.weights[:, :, 100].mean() > 0.9
+    assert np.delete(night.weights[:, :, 100].reshape(6, -1), 2, axis=0).mean() > 0.98
     assert max(error(night, integration, 0.2, 100) for integration in (3, 4, 5)) < 0.15
 
 
@@ -89,10 +89,23 @@ def test_a_deaf_antenna_has_no_weight_until_it_hears_again(kahn, tmp_path):
 
     night = calibrate(kahn, tmp_path, 0.3, 6, change)
     kept = night.weights[:, :, 1:].reshape(6, BLOCKS, 6, -1).mean(axis=(1, 3))
-    assert kept[:, 3].round(1).tolist() == [1, 1, 1, 0, 0, 1]
+    assert kept[:, 3].round(1).tolist() == [1, 1, 0, 0, 0, 1]
     assert not night.sink("visibilities_9", "<c8", 21)[3, (ROWS == 3) | (COLUMNS == 3)].any()
     assert np.delete(kept, 3, axis=1).min() > 0.98
-    assert max(error(night, integration, 0.3) for integration in (3, 4, 5)) < 0.1
+    assert max(error(night, integration, 0.3) for integration in (2, 3, 4, 5)) < 0.1
+
+
+@pytest.mark.parametrize("factor", [0, 1j, np.exp(0.5j), 0.6, 1.5])
+def test_a_gain_that_jumps_has_no_weight_until_it_is_solved_again(kahn, tmp_path, factor):
+    def change(integration, block, antenna, source, own):
+        return own + source * (factor if antenna == 3 and integration >= 3 else 1)
+
+    night = calibrate(kahn, tmp_path, 0.3, 6, change)
+    kept = night.weights[:, :, 1:].reshape(6, BLOCKS, 6, -1).mean(axis=(1, 3))
+    assert kept[:, 3].round(1).tolist() == [1, 1, 1, 0, 0, factor != 0]
+    assert not night.sink("visibilities_9", "<c8", 21)[3:5, (ROWS == 3) | (COLUMNS == 3)].any()
+    assert np.delete(kept, 3, axis=1).min() > 0.98
+    assert max(error(night, integration, 0.3) for integration in range(2, 6)) < 0.1
 
 
 def test_a_noisy_antenna_counts_for_less_in_the_beam(kahn, tmp_path):

@@ -57,6 +57,7 @@ def add_troubles(antennas):
     antennas[2][9, 5000:5600] = 0  # A lost packet.
     antennas[3][70:97] = 0  # Dead for a whole integration.
     amplify(antennas[4][30], 8.0)  # Saturated.
+    antennas[0][48:] = antennas[0][48:, :, ::-1] * np.int8([1, -1])  # A gain that jumps by a right angle.
     for samples in antennas:
         # Undispersed flashes, too faint to be flagged. The observation ends before the second has a verdict.
         amplify(samples[75::25, : BLOCK_SAMPLES // 2], 1.07)
@@ -120,6 +121,8 @@ def test_the_troubled_scene_reaches_every_rule(troubled):
     assert set(candidates["confirmed"]) == {0, 1}
     assert candidates["verdict_blocks"].max() == search.LONGEST_VERDICT
     assert troubled.exact.dumps.size > 0
+    assert troubled.exact.weights[48:80, 0].mean() < 0.01
+    assert troubled.exact.weights[80:, 0].mean() > 0.9
 
 
 def test_new_gains_make_no_pulse(turning_sky, two_stations):
@@ -165,6 +168,14 @@ def test_the_strongest_pulse_is_the_one_that_brute_force_finds(scene):
         assert pulse["snr"] == pytest.approx(search.snr(beams[pulse["beam"]], found), abs=0.05)
         assert (pulse["beam"], pulse["snr"]) == (beam, pytest.approx(snr, rel=0.02))
         assert np.abs(np.subtract(found, boxcar)).max() <= 2
+
+
+def test_every_pulse_is_what_the_model_measures(scene):
+    beams = [search.deviations(beam) for beam in scene.exact.beams]
+    for pulse in scene.product.candidates[scene.product.candidates["confirmed"] == 1]:
+        # A brighter event may have erased a little of it.
+        measured = search.snr(beams[pulse["beam"]], search.Boxcar.of(pulse))
+        assert pulse["snr"] == pytest.approx(measured, rel=0.02)
 
 
 def test_the_manifest_states_the_documented_constants(scene):

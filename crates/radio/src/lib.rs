@@ -48,6 +48,7 @@ pub fn register(registry: &mut Registry) {
         .add::<antenna::rfi_filter::RfiFilter>()
         .add::<antenna::rfi_reporter::RfiReporter>()
         .add::<antenna::weigher::Weigher>()
+        .add::<antenna::weight_mask::WeightMask>()
         .add::<antenna::calibrator::Calibrator>()
         .add::<antenna::gate::DumpGate>()
         .add::<antenna::packer::Packer>()

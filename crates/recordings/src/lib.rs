@@ -43,7 +43,7 @@ pub use writer::{StatedBand, Writer};
 /// The samples in one of an antenna's blocks.
 pub const BLOCK_SAMPLES: usize = 262_144;
 
-/// The seeded sky's samples per second, which is also taken for a file that tells none.
+/// The seeded sky's samples per second, which also stands in for an unknown rate in estimates of cost.
 pub const SAMPLE_RATE: u32 = 2_500_000;
 
 /// One complex voltage.

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use kahn_process::prelude::*;
 
 use crate::reader::BUFFER_BYTES;
-use crate::{BLOCK_SAMPLES, Player, Progress, Reader, Sample, Selection};
+use crate::{BLOCK_SAMPLES, Faults, Player, Progress, Reader, Sample, Selection};
 
 const SAMPLES: Out<Sample> = Out::new(0, "samples");
 
@@ -102,6 +102,16 @@ impl Recording {
         Ok(Player::new(reader, start.map(Timestamp::as_nanosecond)))
     }
 
+    /// Reads all that would be played, and counts what is wrong with it.
+    pub fn count_faults(&mut self) -> Result<Faults> {
+        self.open()?;
+        let (mut state, mut block) = (Playing::default(), vec![Sample::default(); BLOCK_SAMPLES]);
+        while !self.has_ended(&state) {
+            self.player().play(&mut state.progress, &mut block)?;
+        }
+        Ok(state.progress.faults())
+    }
+
     fn player(&self) -> &Player {
         self.player.as_ref().expect("a process is opened before it runs")
     }
@@ -151,6 +161,10 @@ impl Kind for Recording {
         if let (Some(truncation), Some(false)) = (&description.truncation, self.allow_truncated) {
             bail!("{path} was cut short, and `allow_truncated` is false: {truncation}");
         }
+        ensure!(
+            description.sample_rate.is_some() || self.pace.is_none() && self.start.is_none(),
+            "{path} tells no sample rate, which `pace` and `start` need; give `sample_rate`"
+        );
         let rate = description.complex_rate();
         if let Some(start) = self.start {
             ensure!(!self.ignore_start, "`start` cannot be given with `ignore_start`");

@@ -38,6 +38,11 @@ class Fit:
     power: Real
     misfit: Real
 
+    @property
+    def is_usable(self) -> NDArray[np.bool_]:
+        square = abs(self.gain) ** 2
+        return (self.variance <= USABLE * square) & (self.power <= 40 * square)
+
 
 def fit(visibilities: Complex, blocks: NDArray[np.int_], model: Complex, applied: Complex) -> Fit:
     """One channel's, in `f64`. All but the `applied` gains are `[antenna][antenna]`."""
@@ -64,6 +69,22 @@ def fit(visibilities: Complex, blocks: NDArray[np.int_], model: Complex, applied
     return Fit(update * applied, np.where(divisor > 0, variance * square, np.inf), power * square, misfit)
 
 
+@np.errstate(all="ignore")
+def were_wrong(applied: Complex, quality: NDArray[np.void], new: Fit) -> NDArray[np.bool_]:
+    """Hindsight on one channel's applied gains."""
+    stated, ratio = quality["error"].astype(float), new.gain / applied
+    errors = np.sqrt(stated**2 + new.variance / abs(applied) ** 2)
+    allowed = np.maximum(0.2, np.where(stated > 0.1, 7, 5) * errors)
+    is_judged = (quality["weight"] == 1) & np.isfinite(allowed) & (new.power > 0)
+    voters, shared = is_judged & new.is_usable, np.sign(ratio)
+    if np.count_nonzero(voters) >= 3:
+        distance = 0
+        for _ in range(4):
+            shared = np.sign((np.sign(ratio) / (allowed**2 / 4 + distance**2))[voters].sum())
+            distance = abs(ratio - shared)
+    return np.asarray(is_judged & (abs(ratio - shared) > allowed))
+
+
 class Estimates:
     """What is known of one channel's gains. It leaves out the rules that take a minute or more to matter."""
 
@@ -73,8 +94,7 @@ class Estimates:
 
     @np.errstate(all="ignore")
     def update(self, new: Fit, seconds: float) -> None:
-        relative = new.variance / abs(new.gain) ** 2
-        is_usable = (relative <= USABLE) & (new.power <= 40 * abs(new.gain) ** 2)
+        relative, is_usable = new.variance / abs(new.gain) ** 2, new.is_usable
         if np.count_nonzero(is_usable) < 3:
             return
         misfit, both = float(np.median(new.misfit[is_usable])), is_usable & (self.variance <= USABLE)

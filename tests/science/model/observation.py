@@ -95,16 +95,19 @@ def observe(
             sums += calibrated @ calibrated.conj().mT
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
-        rows, columns = np.tril_indices(count)
-        visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)
         models = cache(sky.block_visibilities)
         for channel, estimate in enumerate(estimates):
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
             if len(had) > 0:
                 model = models(had[0] * BLOCK_SECONDS, (had[-1] + 1) * BLOCK_SECONDS)[channel]
                 fit = calibration.fit(sums[channel], shared_blocks[channel], model, applied[:, channel])
+                is_wrong = calibration.were_wrong(applied[:, channel], quality[:, channel], fit)
+                quality["weight"][is_wrong, channel] = 0
                 estimate.update(fit, length * BLOCK_SECONDS)
             gains[integration, :, channel], qualities[integration, :, channel] = estimate.solutions()
+        weights[first : first + length] &= quality["weight"] == 1
+        rows, columns = np.tril_indices(count)
+        visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)
     qualities["weight"][..., 0] = 0
 
     verdicts = search.verdicts(product.candidates, blocks, manifest["search"].get("dump_blocks"))

@@ -5,10 +5,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kahn_journal::assembler::{Frame, Rate};
 use kahn_recordings::vdif::{FrameHeader, strip_vtp, unix_second_near};
-use kahn_recordings::{Sample, Sideband};
+use kahn_recordings::{REAL_MARGIN, Sample, Sideband, real_to_complex};
 
 /// Shorter frames would cost more to hold than their samples do.
 const FEWEST_SAMPLES: usize = 64;
+/// A real frame is converted by itself, so that every listener gets the same bytes whatever else it has lost. The
+/// error at its ends is about one sample's power, which is then under a thousandth of the frame's.
+const FEWEST_REAL_SAMPLES: usize = 1000;
 /// Keeps every position within 64 bits.
 pub const HIGHEST_SAMPLE_RATE: u32 = 1_000_000_000;
 
@@ -27,23 +30,32 @@ pub fn parse(packet: &[u8], Expected { rate: Rate(sample_rate), sideband, near }
     let format = header.format;
     ensure!(format.frame_bytes == packet.len(), "it has {} bytes, but claims {format}", packet.len());
     ensure!(header.is_valid(0), "it is marked invalid");
-    ensure!(format.complex && format.channels == 1, "it has {format}, and not one complex channel");
+    ensure!(format.channels == 1, "it has {format}, and not one channel");
     ensure!(header.thread == 0, "it is of thread {}, and only thread 0 is captured", header.thread);
-    let stated = header.sample_rate().unwrap_or(sample_rate.into());
-    ensure!(stated == u64::from(sample_rate), "it has {stated} samples a second, not {sample_rate}");
+    let (per_complex, fewest) = if format.complex { (1, FEWEST_SAMPLES) } else { (2, FEWEST_REAL_SAMPLES) };
+    let stated = header.sample_rate().map_or(sample_rate.into(), |rate| rate / per_complex as u64);
+    ensure!(stated == u64::from(sample_rate), "it has {stated} complex samples a second, not {sample_rate}");
     ensure!(
         sideband.zip(header.sideband()).is_none_or(|(wanted, stated)| wanted == stated),
         "its sideband is not the observation's"
     );
-    let count = format.samples()?;
-    ensure!(count >= FEWEST_SAMPLES, "it has fewer than {FEWEST_SAMPLES} samples");
+    let stored = format.samples()?;
+    ensure!(stored >= fewest, "it has fewer than {fewest} samples");
+    let count = stored / per_complex;
     let first = u64::from(header.number) * count as u64;
     ensure!(first + count as u64 <= stated, "frame {} doesn't fit in a second", header.number);
 
     let mut samples = vec![0; count * size_of::<Sample>()];
-    format.unpack(packet, 0, 0, bytemuck::cast_slice_mut(&mut samples));
     let second = unix_second_near(header.epoch, header.second, near);
     let position = Rate(sample_rate).bytes(Duration::from_secs(second)) + first * size_of::<Sample>() as u64;
+    let out = bytemuck::cast_slice_mut(&mut samples);
+    if format.complex {
+        format.unpack(packet, 0, 0, out);
+    } else {
+        let mut real = vec![Sample::default(); stored + 2 * REAL_MARGIN];
+        format.unpack(packet, 0, 0, &mut real[REAL_MARGIN..][..stored]);
+        real_to_complex(&real, format.bits, position / size_of::<Sample>() as u64, out);
+    }
     Ok(Frame { station: header.station, position, samples: samples.into() })
 }
 
@@ -74,6 +86,29 @@ mod tests {
         assert_eq!((prefixed.position, &prefixed.samples), (frame.position, &frame.samples));
         assert_eq!(frame.samples, [253, 4].repeat(4000));
         assert!(parse(&packet, at(2_000_000)).is_err() && parse(&packet[..8000], at(2_500_000)).is_err());
+    }
+
+    #[test]
+    fn real_frames_become_the_complex_samples_of_their_band() {
+        let mut header = FrameHeader::parse(&packet()).unwrap();
+        header.format.complex = false;
+        // A tone 1.75 MHz above the band's lower edge is 0.5 MHz above its middle.
+        let wave = |hertz: f64, seconds: f64| (std::f64::consts::TAU * hertz * seconds).sin_cos();
+        let mut error = 0.0;
+        for number in 0..3 {
+            let (mut packet, first) = (Vec::new(), f64::from(number) * 0.0016);
+            FrameHeader { number, ..header }.encode(&mut packet);
+            packet
+                .extend((0..8000).map(|n| (128.5 + 50.0 * wave(1.75e6, first + f64::from(n) / 5e6).1) as u8));
+            let frame = parse(&packet, at(2_500_000)).unwrap();
+            assert_eq!((frame.position % 5_000_000, frame.samples.len()), (8000 * u64::from(number), 8000));
+            for (sample, n) in bytemuck::cast_slice::<_, Sample>(&frame.samples).iter().zip(0..) {
+                let (im, re) = wave(0.5e6, first + f64::from(n) / 2.5e6);
+                error +=
+                    (f64::from(sample.re) - 50.0 * re).powi(2) + (f64::from(sample.im) - 50.0 * im).powi(2);
+            }
+        }
+        assert!(error / (12_000.0 * 2500.0) < 3e-4, "{error}");
     }
 
     #[test]

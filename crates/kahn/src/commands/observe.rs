@@ -45,6 +45,9 @@ pub struct Observe {
     /// Print what the generators put in the sky, as JSON
     #[arg(long, group = "instead", help_heading = INSTEAD)]
     truth: bool,
+    /// Read the recordings, and print each one's counts of missing, invalid and misplaced frames
+    #[arg(long, group = "instead", help_heading = INSTEAD)]
+    survey: bool,
     /// Write the generators' samples to this directory, for --input
     #[arg(long, value_name = "DIR", group = "instead", help_heading = INSTEAD)]
     record: Option<PathBuf>,
@@ -76,6 +79,11 @@ impl Observe {
             self.cluster.hand_over(&network, &graph, registry).await?;
         } else if self.truth {
             print_json(&self.observation.truth()?)?;
+        } else if self.survey {
+            for found in self.observation.survey().map_err(bad_input)? {
+                let (antenna, path, faults) = found?;
+                print(format!("antenna {antenna}, {}: {faults}", path.display()))?;
+            }
         } else if let Some(directory) = &self.record {
             self.observation.record(directory, self.format)?;
         } else if let Some(directory) = &self.reference {

@@ -10,6 +10,7 @@ pub mod rfi_filter;
 pub mod rfi_reporter;
 mod sweeps;
 pub mod weigher;
+pub mod weight_mask;
 
 use kahn_dsp::BLOCK_SAMPLES;
 

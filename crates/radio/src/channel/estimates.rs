@@ -11,7 +11,7 @@ use crate::median;
 use crate::units::MOST_POWER;
 
 /// A gain is good once its relative variance is this low: an error of 10%.
-const GOOD: f32 = 0.01;
+pub const GOOD: f32 = 0.01;
 
 /// A fit with more than this (an error of 25%) may have found a pattern in the noise, and is not used.
 const USABLE: f32 = 0.0625;
@@ -81,7 +81,7 @@ impl Estimate {
 }
 
 /// A gain that would make the antenna's noise saturate is of no use either.
-fn is_usable(fit: &Fit) -> bool {
+pub fn is_usable(fit: &Fit) -> bool {
     let power = fit.gain.norm_sqr();
     fit.variance <= USABLE * power && fit.power <= 0.8 * MOST_POWER * power
 }
@@ -190,6 +190,7 @@ impl Estimates {
                 Solution {
                     gain: estimate.gain,
                     quality: Quality { error, weight: is_good.into(), beam_weight },
+                    ..Solution::NONE
                 }
             }
         };
@@ -197,7 +198,7 @@ impl Estimates {
     }
 }
 
-fn phase_of(value: Complex32) -> Option<Complex32> {
+pub fn phase_of(value: Complex32) -> Option<Complex32> {
     (value.norm_sqr() > 0.0).then(|| value / value.norm_sqr().sqrt())
 }
 

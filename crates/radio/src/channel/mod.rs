@@ -4,6 +4,7 @@ pub mod beamformer;
 pub mod correlator;
 mod estimates;
 pub mod gain_table;
+mod hindsight;
 mod least_squares;
 mod sky_model;
 pub mod solution;

@@ -11,6 +11,8 @@ use crate::units::ALIASED_CHANNEL;
 pub struct Solution {
     pub gain: Complex32,
     pub quality: Quality,
+    /// 1 if the integration that this was solved from showed its own applied gain to be wrong, and otherwise 0.
+    pub was_wrong: u32,
 }
 
 impl Solution {
@@ -18,6 +20,7 @@ impl Solution {
     pub const NONE: Self = Self {
         gain: Complex32::ONE,
         quality: Quality { error: f32::INFINITY, weight: 1, beam_weight: Quality::FULL_BEAM_WEIGHT },
+        was_wrong: 0,
     };
 
     /// The same as it applies to this channel.

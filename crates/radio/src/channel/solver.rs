@@ -5,6 +5,7 @@ use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_process::prelude::*;
 
 use super::estimates::{Estimate, Estimates};
+use super::hindsight::wrong_gains;
 use super::least_squares;
 use super::sky_model::sky_model;
 use super::solution::Solution;
@@ -16,7 +17,7 @@ use crate::units::SOLUTION_DELAY;
 
 /// Fits each integration of one channel to the sky model, adds that to what is known of the antennas' gains, and
 /// writes for each antenna the gain to apply and its quality. It passes the visibilities on, with zeros for those
-/// that have no weight.
+/// that have no weight, or whose applied gain the fit contradicts.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Solver {
@@ -94,16 +95,20 @@ impl Kind for Solver {
             true => state.latest.pop_front().context("the applied gains are lost")?,
             false => Token::repeat_with(fits.len(), || Solution::NONE.in_channel(self.channel)),
         };
-        for (antenna, (fit, solution)) in fits.iter_mut().zip(applied.iter()).enumerate() {
+        for (fit, solution) in fits.iter_mut().zip(applied.iter()) {
             *fit = fit.map(|fit| fit.before(solution.gain));
-            if solution.quality.weight == 0 {
+        }
+        let wrong = wrong_gains(&applied, &fits);
+        for (antenna, (solution, &is_wrong)) in applied.iter().zip(&wrong).enumerate() {
+            if solution.quality.weight == 0 || is_wrong {
                 zero_baselines(measured.make_mut(), antenna, applied.len());
             }
         }
         writes.write(VISIBILITIES, measured);
         state.estimates.update(fits, (self.integration as f64 * self.band.block_seconds()) as f32);
 
-        let (solutions, weights): (Vec<_>, Vec<_>) = (state.estimates.solutions().into_iter())
+        let (solutions, weights): (Vec<_>, Vec<_>) = (state.estimates.solutions().into_iter().zip(wrong))
+            .map(|(solution, is_wrong)| Solution { was_wrong: is_wrong.into(), ..solution })
             .map(|solution| (solution.in_channel(self.channel), solution.quality.beam_weight))
             .unzip();
         let solutions = Token::from_slice(&solutions);

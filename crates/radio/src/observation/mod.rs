@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use jiff::Timestamp;
 use kahn_network::Network;
 use kahn_process::prelude::*;
-use kahn_recordings::{StatedBand, Writer};
+use kahn_recordings::{Faults, StatedBand, Writer};
 
 use self::array_file::ArrayFile;
 use self::inputs::Input;
@@ -154,6 +154,19 @@ impl Observation {
         Truth::of(&self.plan()?)
     }
 
+    /// Reads each recording as it would be played, and gives its antenna, its path and what is wrong with it.
+    pub fn survey(&self) -> Result<impl Iterator<Item = Result<(usize, PathBuf, Faults)>>> {
+        let Plan { inputs, blocks, .. } = self.plan()?;
+        let survey = move |(antenna, mut input): (usize, Input)| {
+            let recording = input.recording_mut()?;
+            recording.blocks = blocks.into_iter().chain(recording.blocks).min();
+            Some(recording.count_faults().map(|faults| (antenna, recording.path.clone(), faults)))
+        };
+        let mut surveys = inputs.into_iter().enumerate().filter_map(survey).peekable();
+        ensure!(surveys.peek().is_some(), "the observation has no recording; give --input or --array");
+        Ok(surveys)
+    }
+
     /// Writes what generators would give as one new file for each antenna, for [`Observation::input`].
     pub fn record(&self, directory: &Path, format: RecordingFormat) -> Result<()> {
         /// Antennas that are recorded together share the work on the sky, but each holds a file open.
@@ -217,7 +230,7 @@ impl Observation {
             "VDIF packets cannot carry {} samples a second",
             band.sample_rate
         );
-        tuning.sample_rate.map(|rate| recordings.set_sample_rate(rate)).transpose()?;
+        recordings.set_sample_rate(tuning.sample_rate)?;
         let is_simulated = has_generator || self.input.is_some() && recordings.are_simulated();
         let start = recordings.line_up(start, has_live, &mut doubts)?;
         let instrument = match &file {

@@ -53,8 +53,15 @@ impl<'a> Recordings<'a> {
     }
 
     /// Gives this complex rate to those that tell none, which changes their times.
-    pub fn set_sample_rate(&mut self, rate: f64) -> Result<()> {
+    pub fn set_sample_rate(&mut self, rate: Option<f64>) -> Result<()> {
         for (recording, found) in self.0.iter_mut().filter(|(_, found)| found.sample_rate.is_none()) {
+            let rate = rate.with_context(|| {
+                format!(
+                    "{} tells no sample rate, by its header or by frames of more than one second; give \
+                     --sample-rate, or the array file's `sample_rate`",
+                    recording.path.display()
+                )
+            })?;
             recording.sample_rate = Some(rate * found.samples_per_complex());
             *found = recording.open_player()?.description().clone();
         }
@@ -75,12 +82,6 @@ impl<'a> Recordings<'a> {
         doubts: &mut Vec<String>,
     ) -> Result<Option<Timestamp>> {
         let origin = self.origin(start, has_live, doubts)?;
-        if let Some((recording, _)) = self.0.iter().find(|(_, found)| found.sample_rate.is_none()) {
-            let path = recording.path.display();
-            doubts.push(format!(
-                "{path} tells no sample rate; it is taken to be 2.5 MS/s unless you give --sample-rate"
-            ));
-        }
         let mut longest = 0;
         for (recording, found) in &mut self.0 {
             recording.start = origin.filter(|_| found.start.is_some() && !recording.ignore_start);

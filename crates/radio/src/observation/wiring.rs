@@ -13,6 +13,7 @@ use crate::antenna::packer::{self, Packer};
 use crate::antenna::rfi_filter::{self, RfiFilter};
 use crate::antenna::rfi_reporter::{self, RfiReporter};
 use crate::antenna::weigher::{self, Weigher};
+use crate::antenna::weight_mask::{self, WeightMask};
 use crate::channel::beamformer::{self, Beamformer};
 use crate::channel::correlator::{self, Correlator};
 use crate::channel::gain_table::{self, GainTable};
@@ -88,6 +89,10 @@ impl Wiring<'_> {
     }
 
     fn station(&mut self, number: usize) -> Station {
+        let solutions = self.fork(
+            format!("station_solutions_{number}"),
+            self.gain_table.output(gain_table::STATIONS.nth(number)),
+        );
         let network = &mut self.network;
         let station = Station {
             gains: network.add(format!("station_gains_{number}"), Deal::default()),
@@ -95,12 +100,18 @@ impl Wiring<'_> {
             weights: network.add(format!("station_weights_{number}"), Gather::default()),
             events: network.add(format!("station_rfi_{number}"), Merge {}),
         };
-        network
-            .connect(self.gain_table.output(gain_table::STATIONS.nth(number)), station.gains.input(Deal::IN));
+        network.connect(solutions(0), station.gains.input(Deal::IN));
         network
             .connect(self.verdict_fork.output(Fork::OUT.nth(1 + number)), station.verdicts.input(Fork::IN));
         network.connect(station.events.output(Merge::OUT), self.rfi_merge.input(Merge::IN.nth(number)));
-        self.save(format!("weights_{number}"), station.weights.output(Gather::OUT));
+
+        let (all, Instrument { band, integration, .. }) = (self.plan.inputs.len(), &self.plan.instrument);
+        let antennas = STATION_ANTENNAS.min(all - number * STATION_ANTENNAS);
+        let mask = WeightMask { band: *band, integration: *integration, antennas };
+        let mask = network.add(format!("weight_mask_{number}"), mask);
+        network.connect(solutions(1), mask.input(weight_mask::SOLUTIONS));
+        network.connect(station.weights.output(Gather::OUT), mask.input(weight_mask::UNMASKED));
+        self.save(format!("weights_{number}"), mask.output(weight_mask::WEIGHTS));
         station
     }
 

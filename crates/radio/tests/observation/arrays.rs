@@ -69,7 +69,7 @@ fn a_recording_is_found_beside_the_array_file() {
 fn recordings_of_another_night_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let recorded_at = |time: &str| {
-        let header = format!("HDR_SIZE 4096\nNBIT 8\nNDIM 2\nUTC_START {time}\n");
+        let header = format!("HDR_SIZE 4096\nNBIT 8\nNDIM 2\nTSAMP 0.4\nUTC_START {time}\n");
         std::fs::write(directory.path().join("a.dada"), format!("{header:5000}")).unwrap();
         array(directory.path(), "{ kind = 'recording', path = 'a.dada' }")
             .network()
@@ -80,6 +80,23 @@ fn recordings_of_another_night_are_refused() {
     assert!(recorded_at("2025-01-06-14:00:00").contains("--start 2025-01-06T14:00:00Z"));
     assert_eq!(["2025-01-05-14:00:00", "2000-01-01-00:00:00"].map(recorded_at), ["", ""]);
     assert!(array(directory.path(), "{ kind = 'live' }").doubts().unwrap().concat().contains("--seconds"));
+}
+
+#[test]
+fn no_sample_rate_is_assumed_and_a_survey_counts_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let generated = Observation { antennas: Some(1), seconds: seconds(2), ..Observation::default() };
+    generated.record(directory.path(), RecordingFormat::Vdif).unwrap();
+    let path = directory.path().join("antenna_0.vdif");
+    let mut frames = std::fs::read(&path).unwrap();
+    frames.chunks_mut(8032).for_each(|frame| frame[16..32].fill(0));
+    frames.drain(50 * 8032..53 * 8032);
+    std::fs::write(&path, frames).unwrap();
+
+    let mut played = Observation { input: Some(directory.path().to_owned()), ..Observation::default() };
+    assert!(played.network().unwrap_err().to_string().contains("tells no sample rate"));
+    played.tuning.sample_rate = Some(2.5e6);
+    assert_eq!(played.survey().unwrap().next().unwrap().unwrap().2.missing_frames, 3);
 }
 
 #[test]

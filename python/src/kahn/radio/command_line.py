@@ -23,6 +23,7 @@ def main() -> int:
     try:
         observation = Observation(Cluster(arguments.store).job(arguments.job))
         arguments.write(observation, arguments)
+        _report_gaps(observation)
     except (KahnError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2 if isinstance(error, BadInput) else 1
@@ -101,6 +102,16 @@ def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None
         start // values : -(-(start + max(written.values())) // values)
     ]
     _report_calibration(observation, integrations)
+
+
+def _report_gaps(observation: Observation) -> None:
+    gaps = observation.gap_blocks()
+    if gaps.any():
+        print(
+            f"warning: {np.count_nonzero(gaps)} of {len(gaps)} antennas had missing, damaged or saturated samples, in "
+            f"{gaps.sum()} blocks in all; antenna {gaps.argmax()} has the most, with {gaps.max()}",
+            file=sys.stderr,
+        )
 
 
 def _report_calibration(observation: Observation, integrations: range) -> None:

@@ -26,6 +26,7 @@ RFI_EVENT = np.dtype(
     [("channel", "<u2"), ("antenna", "<u2"), ("end_block", "<u4")]
     + [("blocks", "<u2"), ("class", "<u2"), ("flagged", "<u4")]
 )
+GAP_CLASS = 2
 
 
 @dataclass(frozen=True)

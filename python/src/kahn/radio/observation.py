@@ -15,7 +15,7 @@ from ..cluster import Cluster
 from ..errors import BadInput, KahnError
 from ..job import Job
 from ..network import Network
-from .manifest import CANDIDATE, GAIN_QUALITY, RFI_EVENT, SOLUTION_DELAY, Manifest
+from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
 
 VISIBILITY = np.dtype("<c8")
 
@@ -177,6 +177,15 @@ class Observation:
 
     def rfi_events(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
         return self._read("rfi_log", RFI_EVENT, start, stop)
+
+    def gap_blocks(self) -> NDArray[np.int64]:
+        """For each antenna, how many blocks had missing or saturated samples."""
+        counts = np.zeros(self.manifest.antennas, np.int64)
+        saved = len(self._rows("rfi_log", RFI_EVENT))
+        for events in self.job.stream("rfi_log", RFI_EVENT, 0, saved, rows=1 << 18):
+            gaps = events[events["class"] == GAP_CLASS]
+            np.add.at(counts, gaps["antenna"], gaps["blocks"])
+        return counts
 
     def dumped_blocks(self) -> NDArray[np.intp]:
         """The number of each block in a `dump`."""

@@ -1,0 +1,47 @@
+//! Whether the gains that were applied to an integration were right, going by that integration's own fit.
+
+use num_complex::Complex32;
+
+use super::estimates::{GOOD, is_usable, phase_of};
+use super::least_squares::{FEWEST_ANTENNAS, Fit};
+use super::solution::Solution;
+
+/// A gain that is off by less than this share is still of use, and drift stays well under it.
+const TOLERANCE: f32 = 0.2;
+
+/// By how many standard errors a good gain must be off, and a poor one, in whose place 1 was applied.
+const ERRORS: [f32; 2] = [5.0, 7.0];
+
+/// For each antenna, whether its fit contradicts a solved gain that was applied with weight.
+pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
+    // The fit over the applied gain, and the square of how far that may be from the phase that all share.
+    let residual = |(solution, fit): (&Solution, &Option<Fit>)| {
+        let fit = fit.filter(|_| solution.quality.is_solved())?;
+        let stated = solution.quality.error * solution.quality.error;
+        let errors = ERRORS[usize::from(stated > GOOD)];
+        let variance = stated + fit.variance / solution.gain.norm_sqr();
+        Some((
+            fit.gain / solution.gain,
+            (errors * errors * variance).max(TOLERANCE * TOLERANCE),
+            is_usable(&fit),
+        ))
+    };
+    let residuals: Vec<_> = applied.iter().zip(fits).map(residual).collect();
+    let usable = || residuals.iter().flatten().filter(|&&(_, _, is_usable)| is_usable);
+    // Those that have jumped have little say in the shared phase.
+    let improve = |turn: Option<Complex32>| {
+        let pull = |&(ratio, allowed, _): &(Complex32, f32, bool)| {
+            phase_of(ratio).unwrap_or_default()
+                / (0.25 * allowed + turn.map_or(0.0, |turn| (ratio - turn).norm_sqr()))
+        };
+        phase_of(usable().map(pull).sum())
+    };
+    let turn = (0..4).fold(None, |turn, _| improve(turn));
+    let turn = turn.filter(|_| usable().count() >= FEWEST_ANTENNAS);
+    let is_wrong = |&(ratio, allowed, _): &(Complex32, f32, bool)| {
+        // Without a shared phase, only amplitudes can be compared.
+        let expected = turn.or(phase_of(ratio)).unwrap_or(Complex32::ONE);
+        (ratio - expected).norm_sqr() > allowed
+    };
+    residuals.iter().map(|residual| residual.as_ref().is_some_and(is_wrong)).collect()
+}
