@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use kahn_network::ChannelId;
-use kahn_protocol::finding::{Full, Hop, Side};
+use kahn_protocol::finding::{DiskUse, Full, Hop, Side};
 use serde::{Deserialize, Serialize};
 
 /// A list is cut down to this many of the best, and the cheapest on each worker.
@@ -36,12 +36,15 @@ pub(crate) struct Candidate {
 impl Candidate {
     /// Less is better. Of two equals, the nearer to the reader that the branch waits for goes first.
     fn rank(&self) -> impl Ord + use<> {
-        let lacks_room = self.side.room < 2 * self.full.excess;
+        // A backlog should pass through one disk, and not through one for each queue of its branch.
+        let is_spilling = self.side.disk == DiskUse::Spilling;
+        let lacks_room = self.side.room < 2 * self.full.excess && !is_spilling;
         let price = (self.price.log2() / 2.0).round() as i32;
         let is_writers_end = self.side.slot == self.full.near.slot;
         (
             lacks_room,
             self.branch_bytes,
+            !is_spilling,
             price,
             Reverse(self.side.room),
             Reverse(self.position),

@@ -190,6 +190,12 @@ impl<S: Waits> Context<'_, S> {
     }
 
     fn side(&self, queue: &QueueState) -> Side {
-        Side { slot: self.post.slot, share: queue.share, fill: queue.fill, room: queue.room }
+        Side {
+            slot: self.post.slot,
+            share: queue.share,
+            fill: queue.fill,
+            room: queue.room,
+            disk: queue.disk,
+        }
     }
 }

@@ -2,14 +2,14 @@
 
 use kahn_network::ProcessId;
 use kahn_protocol::budget::Claim;
-use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::finding::{DiskUse, Finding, Grew};
 use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::time::Time;
 
 use crate::choice::Candidate;
 use crate::context::Context;
 use crate::message::{Body, Growth, Outcome, Requester, Timing};
-use crate::view::{Judgement, Need, Queues};
+use crate::view::{Judgement, Medium, Need, Queues};
 
 impl Growth {
     pub fn request(
@@ -23,12 +23,13 @@ impl Growth {
         assert!(!candidates.is_empty(), "a growth needs a full queue");
         let spared = candidates.iter().map(|candidate| candidate.channel).collect();
         let requester = (cx.post.slot, requester);
+        let candidates = with_media(candidates);
         Box::new(Self { candidates, spared, claim, processes, requester, timing }).pass_on(cx);
     }
 
     fn pass_on(self: Box<Self>, cx: &mut Context<impl Queues>) {
         match self.candidates.last() {
-            Some(best) => cx.post.send(best.side.slot, Body::Grow(self)),
+            Some((best, _)) => cx.post.send(best.side.slot, Body::Grow(self)),
             None => self.answer(cx, Outcome::NoRoom),
         }
     }
@@ -40,7 +41,7 @@ impl Growth {
 
     /// Tries the best candidate, which is in this shard. If its wait has ended, so has the decision.
     pub fn try_best(mut self: Box<Self>, cx: &mut Context<impl Queues>) {
-        let best = self.candidates.pop().expect("a growth is sent to a candidate");
+        let (best, medium) = self.candidates.pop().expect("a growth is sent to a candidate");
         let Candidate { channel, full, side, backlog, .. } = &best;
         assert_eq!(side.slot, cx.post.slot, "a growth came to the wrong shard");
         let is_writers_end = side.slot == full.near.slot;
@@ -54,7 +55,7 @@ impl Growth {
         }
         let before = cx.shard.queue(*channel);
         let least = before.fill + if is_writers_end { 0 } else { full.excess };
-        let need = Need { least, backlog: *backlog, claim: self.claim, spared: &self.spared };
+        let need = Need { least, backlog: *backlog, claim: self.claim, medium, spared: &self.spared };
         let Some(share) = cx.shard.grow(*channel, need) else { return self.pass_on(cx) };
         assert!(share >= least, "channel {channel} grew to {share}, but its writer needs {least}");
         self.answer(cx, Outcome::Moved);
@@ -68,6 +69,7 @@ impl Growth {
                 Requester::Cycle(_) => GrowthReason::Deadlock,
                 Requester::Sink(..) => GrowthReason::Starvation,
             },
+            has_spilled: medium == Medium::Disk && before.disk != DiskUse::Spilling,
             stalled: self.stalled_when_seen(best.position),
             cycle: self.processes,
         };
@@ -81,6 +83,26 @@ impl Growth {
         let (youngest, age) = self.timing.youngest;
         (seen(position) + age).saturating_sub(seen(youngest))
     }
+}
+
+/// The tries to make, the first last. A queue begins to spill only if none has memory, and the memory that spilling
+/// needs is given up only if no disk has room.
+fn with_media(candidates: Vec<Candidate>) -> Vec<(Candidate, Medium)> {
+    let again = |medium, is_wanted: fn(DiskUse) -> bool| {
+        let wanted = candidates.iter().filter(move |candidate| is_wanted(candidate.side.disk));
+        wanted.map(move |candidate| (candidate.clone(), medium))
+    };
+    let last = again(Medium::Memory, |disk| disk != DiskUse::None);
+    let mut tries = Vec::from_iter(last.chain(again(Medium::Disk, |disk| disk == DiskUse::Possible)));
+    tries.extend(candidates.into_iter().map(|candidate| {
+        let medium = match candidate.side.disk {
+            DiskUse::None => Medium::Memory,
+            DiskUse::Possible => Medium::SpareMemory,
+            DiskUse::Spilling => Medium::Disk,
+        };
+        (candidate, medium)
+    }));
+    tries
 }
 
 /// Growths whose writers have yet to run. A stall lasts until they can.

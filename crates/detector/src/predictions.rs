@@ -106,6 +106,9 @@ fn grow(
     let worthwhile = wish.min(before + (before + other_share) / LEAST_PREDICTED_PART);
     let Some(share) = cx.shard.grow_as_predicted(channel, least.max(worthwhile), wish) else { return false };
     let (from, to, cycle) = (before + other_share, share + other_share, prediction.cycle.clone());
-    unreported.push(Grew { channel, from, to, reason: GrowthReason::Predicted, stalled: 0, cycle }, None);
+    unreported.push(
+        Grew { channel, from, to, reason: GrowthReason::Predicted, has_spilled: false, stalled: 0, cycle },
+        None,
+    );
     true
 }

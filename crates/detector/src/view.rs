@@ -3,7 +3,7 @@
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::budget::Claim;
-use kahn_protocol::finding::{Activity, Evidence};
+use kahn_protocol::finding::{Activity, DiskUse, Evidence};
 use kahn_protocol::time::Time;
 
 /// A process's index in its shard.
@@ -83,6 +83,8 @@ pub struct QueueState {
     pub fill: u64,
     /// Its worker's free memory.
     pub room: u64,
+    /// What it could do with its worker's disk.
+    pub disk: DiskUse,
     /// The index of the next token to enter it.
     pub position: u64,
     /// Weight that has entered it in this run.
@@ -104,6 +106,17 @@ pub struct Overfull {
     pub since: Time,
 }
 
+/// Where a queue gets more room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Medium {
+    /// In memory, but for what queues need in order to spill.
+    SpareMemory,
+    /// On its worker's disk.
+    Disk,
+    /// In whatever memory is left.
+    Memory,
+}
+
 /// Why a queue must grow, and by how much at least.
 #[derive(Clone, Copy, Debug)]
 pub struct Need<'a> {
@@ -113,6 +126,8 @@ pub struct Need<'a> {
     pub backlog: u64,
     /// How much memory it may have.
     pub claim: Claim,
+    /// Where the room is to come from.
+    pub medium: Medium,
     /// Other full queues of the same waits. Shrinking them to make room would not help.
     pub spared: &'a [ChannelId],
 }

@@ -23,7 +23,7 @@ impl Buffer {
         Self { start: bytes.as_ptr().addr().wrapping_neg() % PAGE, bytes }
     }
 
-    fn pages(&mut self) -> &mut [u8] {
+    pub fn pages(&mut self) -> &mut [u8] {
         let length = self.bytes.len() - PAGE;
         &mut self.bytes[self.start..][..length]
     }
@@ -96,7 +96,7 @@ impl Gather<'_> {
 }
 
 /// A file system without direct I/O works too, at a higher cost.
-fn bypass_cache(file: File) -> File {
+pub fn bypass_cache(file: File) -> File {
     _ = fcntl_setfl(&file, OFlags::DIRECT);
     file
 }

@@ -14,6 +14,7 @@
 
 mod direct;
 mod identity;
+pub mod scratch;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -64,6 +65,8 @@ struct Files {
     open: Option<(u32, File, u64)>,
     next: u32,
     buffer: Buffer,
+    /// What others may take of its size, and what they have taken of the file system for that.
+    lent: (u64, u64),
 }
 
 /// A directory that one process has to itself.
@@ -95,7 +98,7 @@ impl Disk {
             usage.extend(number.map(|number: u32| (number, Usage::default())));
         }
         let next = usage.keys().last().map_or(0, |last| last + 1);
-        let files = Files { usage, open: None, next, buffer: Buffer::new(WRITE_BYTES) }.into();
+        let files = Files { usage, open: None, next, buffer: Buffer::new(WRITE_BYTES), lent: (0, 0) }.into();
         let mut disk = Self { path: path.into(), directory, id, size: 0, capacity: 0.into(), files };
         let mut files = disk.files.lock().expect("no holder panics");
         for (&number, usage) in &mut files.usage {
@@ -119,6 +122,19 @@ impl Disk {
     /// How many bytes of entries it can have in all. It shrinks if others fill the file system.
     pub fn capacity(&self) -> u64 {
         self.capacity.load(Relaxed)
+    }
+
+    /// Its directory.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Lowers its capacity by `lent` bytes, of which [scratch](scratch) files have `used`. Returns its size before that.
+    pub fn lend(&self, lent: u64, used: u64) -> Result<u64> {
+        let files = &mut *self.files.lock().expect("no holder panics");
+        files.lent = (lent, used);
+        self.measure(files)?;
+        Ok(self.size.min(self.room(files)?))
     }
 
     /// Appends labels with their bytes, and returns once they are durable. After an error, or a crash meanwhile,
@@ -169,11 +185,12 @@ impl Disk {
     fn room(&self, files: &Files) -> Result<u64> {
         let system = rustix::fs::fstatvfs(&self.directory)?;
         let used: u64 = files.usage.values().map(|usage| usage.file_bytes).sum();
-        Ok((used + system.f_bavail * system.f_frsize).saturating_sub(SPARED_BYTES))
+        Ok((used + files.lent.1 + system.f_bavail * system.f_frsize).saturating_sub(SPARED_BYTES))
     }
 
     fn measure(&self, files: &Files) -> Result<()> {
-        let overhead = files.usage.values().map(|usage| usage.file_bytes - usage.entry_bytes).sum();
+        let overhead = files.usage.values().map(|usage| usage.file_bytes - usage.entry_bytes).sum::<u64>()
+            + files.lent.0;
         self.capacity.store(self.size.min(self.room(files)?).saturating_sub(overhead), Relaxed);
         Ok(())
     }

@@ -111,6 +111,8 @@ pub struct Heartbeat {
 pub struct Status {
     /// Its free memory.
     pub room: u64,
+    /// The room for backlogs on its disk.
+    pub disk_room: u64,
     /// Its resident size.
     pub resident: u64,
     /// It wants no more runs, and exits once it has none.

@@ -71,6 +71,8 @@ pub enum Notice {
     Failed(ProcessId, String),
     /// The run overdrew its worker's memory, which has now come to its cap. The shard has stopped.
     OutOfMemory,
+    /// The shard has lost the tokens that it had on its worker's disk, for this reason. It has stopped.
+    DiskLost(String),
     /// A sink's replayed output differs from what it has saved.
     Diverged(ProcessId),
     /// Seconds into the run, this sink still has this many saved bytes to get again.

@@ -91,6 +91,20 @@ pub struct Side {
     pub fill: u64,
     /// Its worker's free memory.
     pub room: u64,
+    /// What it could do with its worker's disk.
+    pub disk: DiskUse,
+}
+
+/// What a queue has to do with its worker's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskUse {
+    /// There is none, or it is full.
+    #[default]
+    None,
+    /// It has room.
+    Possible,
+    /// The queue goes on there. Its share and its weight include that part.
+    Spilling,
 }
 
 /// A proven cycle of waits.
@@ -139,6 +153,8 @@ pub enum Activity {
     Quiet,
     /// It waits for the store.
     Saving,
+    /// It waits for a backlog to go to its worker's disk, or to come back.
+    Spilling,
     /// This process, maybe another, has its thread and doesn't return.
     HeldUpBy(ProcessId),
     /// It will never fire again.
@@ -156,6 +172,8 @@ pub struct Grew {
     pub to: u64,
     /// Why.
     pub reason: GrowthReason,
+    /// Whether it has just gone on to disk.
+    pub has_spilled: bool,
     /// From the last of the processes blocking to the writer's thread being free to run it.
     pub stalled: Time,
     /// The processes, each waiting on the next.

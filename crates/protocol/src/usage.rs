@@ -29,6 +29,10 @@ pub struct Usage {
     pub token_bytes: u64,
     /// The capacity that queues now have for speed, beyond what they started with or have grown to.
     pub slack_bytes: u64,
+    /// The weight that queues now have on disks.
+    pub spilled_bytes: u64,
+    /// How long the first of those disks to fill will last, if one is filling.
+    pub spill_seconds_left: Option<u64>,
 }
 
 /// Counters for the processes of one kind.
@@ -98,6 +102,8 @@ impl Usage {
         self.detector_bytes += other.detector_bytes;
         self.token_bytes += other.token_bytes;
         self.slack_bytes += other.slack_bytes;
+        self.spilled_bytes += other.spilled_bytes;
+        self.spill_seconds_left = self.spill_seconds_left.into_iter().chain(other.spill_seconds_left).min();
     }
 
     /// For how long the counters have been counting, on average.

@@ -18,6 +18,7 @@ mod machine;
 mod memory;
 mod peers;
 mod requests;
+mod spilling;
 mod timings;
 mod upkeep;
 mod wire;

@@ -27,6 +27,7 @@ use crate::gathering::Puts;
 use crate::inputs::{Event, Inputs};
 use crate::lane::Lanes;
 use crate::peers::Peers;
+use crate::spilling::Spiller;
 use crate::upkeep::keep_watch;
 use crate::wire::{self, Greeting};
 use crate::{machine, memory, timings};
@@ -50,7 +51,7 @@ pub struct WorkerConfig {
     pub threads: u32,
     /// The most that its resident size may reach.
     pub memory: u64,
-    /// Where it holds antennas' samples, if it does.
+    /// Where it holds antennas' samples and backlogs, if it does.
     pub disk: Option<DiskSettings>,
     /// If it is to run one job and no other, that job's folder.
     pub only_job: Option<String>,
@@ -111,6 +112,9 @@ async fn serve(
         Peers::new(id, credentials.clone(), inputs.clone(), lanes)
     };
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
+    if let Some(holder) = holder.clone() {
+        _ = lanes.spiller.set(Spiller::start(holder, budget.clone(), Arc::downgrade(&lanes))?);
+    }
     let (runs, has_runs) = watch::channel(HashMap::new());
     let puts = Arc::new(Puts::new(id, store.clone(), budget.clone()));
     if let Some(mut maps) = holder.as_ref().map(Service::maps) {

@@ -16,6 +16,8 @@ pub(crate) enum Alarm {
     Checkpoint(Home),
     /// Report how far the sinks that may write outside the store have read.
     Consumed,
+    /// A process has become ready at the end of a turn.
+    Turn,
     /// Let grown queues decay, and report usage.
     Housekeeping,
 }

@@ -1,12 +1,13 @@
 //! The shard as its deadlock detector sees it.
 
 use kahn_detector::{
-    Blocked, Detector, Judgement, Local, Member, Need, Overfull, Peer, QueueState, Queues, Waits, Work,
+    Blocked, Detector, Judgement, Local, Medium, Member, Need, Overfull, Peer, QueueState, Queues, Waits,
+    Work,
 };
 use kahn_network::ChannelId;
 use kahn_protocol::budget::Claim;
 use kahn_protocol::directive::Notice;
-use kahn_protocol::finding::{Activity, Evidence};
+use kahn_protocol::finding::{Activity, DiskUse, Evidence};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{Clock, MILLISECOND, Time};
 
@@ -15,6 +16,7 @@ use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::{Process, Processes, Wait};
 use crate::snapshots::Homes;
+use crate::spill::Spills;
 use crate::{Message, Outbox, Phase, Shard};
 
 /// A firing that has lasted this long is taken to hold up its thread.
@@ -72,7 +74,8 @@ impl Shard {
     }
 
     fn attend_detector(&mut self) {
-        let Self { now, phase, processes, channels, capacity, snapshots, outbox, detection, .. } = self;
+        let Self { now, phase, processes, channels, capacity, spills, snapshots, outbox, detection, .. } =
+            self;
         let firing_time = processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
         let work = Work { firing_time, token_bytes: channels.token_bytes() };
         let mut view = View {
@@ -84,6 +87,7 @@ impl Shard {
             snapshots,
             channels,
             capacity,
+            spills,
             outbox,
             grown: vec![],
             to_flush: vec![],
@@ -154,6 +158,7 @@ struct View<'a> {
     snapshots: &'a Homes,
     channels: &'a mut Channels,
     capacity: &'a mut Capacity,
+    spills: &'a mut Spills,
     outbox: &'a mut Outbox,
     /// Queues whose writers may go on once the detector has returned.
     grown: Vec<QueueIndex>,
@@ -190,6 +195,10 @@ impl Waits for View<'_> {
     fn wait(&self, process: Local) -> kahn_detector::Wait {
         let process = &self.processes[ProcessIndex::from_raw(process)];
         let (activity, since) = match (blocked(process, self.channels), process.wait) {
+            (_, Wait::Read(queue)) if Spills::is_awaited(self.channels.queue(queue)) => {
+                (Activity::Spilling, process.since)
+            }
+            (_, Wait::Write(queue)) if self.spills.is_busy(queue) => (Activity::Spilling, process.since),
             // Its queue has grown within this call.
             (Some(_), Wait::Write(queue)) if !self.channels.is_overfull(queue) => {
                 (Activity::Running, self.now)
@@ -207,7 +216,7 @@ impl Waits for View<'_> {
             Evidence::Read { .. } => end.writer.expect("a read is judged at the writer's end"),
             Evidence::Write { .. } => end.reader.expect("a write is judged at the reader's end"),
         };
-        if self.channels.holds(index, evidence) {
+        if self.channels.holds(index, evidence) && !self.spills.is_busy(index) {
             Judgement::Holds(process.raw())
         } else if end.reader.is_none() && self.snapshots.holds_tokens(index, self.channels.queue(index)) {
             Judgement::Saving(process.raw())
@@ -219,9 +228,15 @@ impl Waits for View<'_> {
     fn queue(&self, channel: ChannelId) -> QueueState {
         let index = self.end(channel);
         let (end, queue) = (&self.channels[index], self.channels.queue(index));
+        let stored = self.spills.stored(index);
         QueueState {
-            share: end.share,
-            fill: queue.weight(),
+            share: end.share + self.spills.loan(index).map_or(0, |loan| loan.bytes().max(stored)),
+            fill: queue.weight() + stored,
+            disk: match self.spills.loan(index) {
+                Some(_) => DiskUse::Spilling,
+                None if self.capacity.budget().disk.room_for(Claim::Needed) > 0 => DiskUse::Possible,
+                None => DiskUse::None,
+            },
             room: self.capacity.budget().room(),
             position: queue.pushed(),
             written: queue.written_weight(),
@@ -258,12 +273,28 @@ impl Queues for View<'_> {
         self.to_flush.push(self.end(channel));
     }
 
-    fn grow(&mut self, channel: ChannelId, Need { least, backlog, claim, spared }: Need) -> Option<u64> {
-        let (index, raise) =
-            (self.end(channel), Raise { least, step: backlog.saturating_mul(GAIN), claim, spared });
-        let share = self.capacity.raise(self.now, self.channels, index, raise, self.outbox)?;
+    fn grow(
+        &mut self,
+        channel: ChannelId,
+        Need { least, backlog, claim, medium, spared }: Need,
+    ) -> Option<u64> {
+        let (index, leaves_room) = (self.end(channel), medium == Medium::SpareMemory);
+        if medium == Medium::Disk {
+            let raise = Raise { least, step: backlog / 2, claim, leaves_room, spared };
+            self.spills.raise(self.now, self.channels, self.capacity, index, raise).then_some(())?;
+        } else {
+            let on_disk = self.spills.stored(index);
+            let raise = Raise {
+                least: least - on_disk,
+                step: backlog.saturating_mul(GAIN),
+                claim,
+                leaves_room,
+                spared,
+            };
+            self.capacity.raise(self.now, self.channels, index, raise, self.outbox)?;
+        }
         self.note_growth(index);
-        Some(share)
+        Some(self.queue(channel).share)
     }
 
     fn grow_as_predicted(&mut self, channel: ChannelId, least: u64, wish: u64) -> Option<u64> {
@@ -274,6 +305,7 @@ impl Queues for View<'_> {
         let share = end.footprint.affordable(wish, end.footprint.grant(self.capacity.granted(index)) + fair);
         if share < least
             || end.closed
+            || self.spills.loan(index).is_some()
             || !self.capacity.raise_to(self.now, self.channels, index, share, Claim::Predicted)
         {
             return None;

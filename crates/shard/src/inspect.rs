@@ -6,6 +6,7 @@ use kahn_protocol::plan::Footprint;
 
 use crate::Shard;
 use crate::processes::Wait;
+use crate::spill::Spills;
 
 /// What a process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,7 +17,7 @@ pub enum WaitView {
     Read(ChannelId),
     /// It waits for room.
     Write(ChannelId),
-    /// It waits for the store to take its part of a checkpoint.
+    /// It waits for the store to take its part of a checkpoint, or for the disk.
     Saving,
     /// It will never fire again.
     Over(Ending),
@@ -44,6 +45,12 @@ pub struct QueueView<'a> {
     pub queue: &'a Queue,
     /// This end's share of the capacity.
     pub share: u64,
+    /// Its loan of the worker's disk.
+    pub loan: u64,
+    /// While it spills: the weight for which it has memory besides its share.
+    pub pinned: u64,
+    /// Whether the disk is about to give it room or tokens.
+    pub awaits_disk: bool,
     /// What its tokens cost.
     pub footprint: Footprint,
     /// The memory that is reserved for it.
@@ -58,6 +65,8 @@ impl Shard {
         let channel = |queue| self.channels[queue].is_channel().then(|| self.channels[queue].channel);
         self.processes.iter().map(move |process| {
             let wait = match process.wait {
+                Wait::Read(queue) if Spills::is_awaited(self.channels.queue(queue)) => WaitView::Saving,
+                Wait::Write(queue) if self.spills.is_busy(queue) => WaitView::Saving,
                 Wait::Read(queue) => channel(queue).map_or(WaitView::Free, WaitView::Read),
                 Wait::Write(queue) => channel(queue).map_or(WaitView::Free, WaitView::Write),
                 Wait::Over(ending) => WaitView::Over(ending),
@@ -76,6 +85,9 @@ impl Shard {
             reader: end.reader.map(|process| self.processes[process].id),
             queue,
             share: end.share,
+            loan: self.spills.loan(index).map_or(0, |loan| loan.bytes()),
+            pinned: self.capacity.pinned(index),
+            awaits_disk: self.spills.is_busy(index),
             footprint: end.footprint,
             is_being_saved: self.snapshots.holds_tokens(index, queue),
             reserved: self.capacity.reserved(&self.channels, index),

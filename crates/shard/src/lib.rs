@@ -11,6 +11,7 @@
 //! | `channels` | queues and credit |
 //! | `flush` | messages that wait for a larger write |
 //! | `capacity` | each queue's share, and the memory behind it |
+//! | `spill` | the tokens that are on the worker's disk |
 //! | `snapshots` | the checkpoints under way, and older snapshots |
 //! | `staging` | who waits for room on the way to the store |
 //! | `detection` | the deadlock detector, and its view of the rest |
@@ -36,6 +37,7 @@ mod restore;
 mod route;
 mod run;
 mod snapshots;
+mod spill;
 mod staging;
 mod usage;
 
@@ -68,6 +70,8 @@ use self::processes::{Limit, Processes, Wait};
 use self::restore::Restore;
 pub use self::run::Turn;
 use self::snapshots::{Homes, Older, Snapshots};
+use self::spill::Spills;
+pub use self::spill::{ChunkId, DiskReply, DiskRequest};
 use self::staging::Staging;
 
 /// A sink that is still replaying this long into a run says so.
@@ -110,6 +114,7 @@ pub struct Shard {
     agenda: Agenda,
     channels: Channels,
     capacity: Capacity,
+    spills: Spills,
     snapshots: Homes,
     older: Older,
     staging: Staging,
@@ -145,6 +150,7 @@ impl Shard {
                 plan.slot,
                 channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
             )),
+            spills: Spills::default(),
             channels,
             processes,
             alarms: Alarms::default(),
@@ -184,6 +190,7 @@ impl Shard {
             (Order::Restore(..) | Order::Arm, phase) => {
                 assert!(matches!(phase, Phase::Failed), "a shard is restored once")
             }
+            (Order::Disk(reply), _) => self.take_disk_reply(reply),
             (Order::StagingRoom, _) => self.resume_staging(),
             (Order::Reclaim { squeeze }, _) => {
                 if squeeze && self.capacity.budget().is_short() {
@@ -242,6 +249,7 @@ impl Shard {
 
     /// Issues credit, and lets go of the messages that cannot wait until this time.
     fn flush(&mut self, until: Time, is_idle: bool) {
+        self.attend_spills();
         self.channels.issue_credit(self.now, &mut self.outbox);
         self.outbox.release(self.now, until, is_idle);
     }
@@ -251,7 +259,7 @@ impl Shard {
         while let Some(alarm) = self.alarms.pop_due(self.now) {
             match alarm {
                 Alarm::Due(process) if self.processes[process].wait == Wait::Timer => self.wake(process),
-                Alarm::Due(_) => {}
+                Alarm::Due(_) | Alarm::Turn => {}
                 Alarm::Checkpoint(home) => self.with_snapshots(home, Snapshots::review),
                 Alarm::Consumed => {
                     self.is_consumed_due = false;
@@ -266,6 +274,7 @@ impl Shard {
                 }
             }
         }
+        self.attend_spills();
         self.detect(clock);
     }
 
@@ -291,6 +300,8 @@ impl Shard {
             detector_nanoseconds: self.detection.nanoseconds,
             detector_bytes: self.detection.bytes,
             slack_bytes: self.capacity.slack(),
+            spilled_bytes: self.spills.all_stored(),
+            spill_seconds_left: self.spills.seconds_left,
             ..usage::count(&self.processes, &self.channels, self.job_age())
         }
     }
@@ -344,6 +355,7 @@ impl Shard {
         if let Some((sink, bytes)) = self.replaying_sink().filter(|_| self.running_time() >= SLOW_REPLAY) {
             self.outbox.notify(Notice::Replaying(sink, bytes));
         }
+        self.review_spills();
         self.detection.detector.review();
         self.outbox.reports.push(Report::Usage(self.usage()));
         self.alarms.set(self.now + SECOND, Alarm::Housekeeping);

@@ -115,6 +115,8 @@ pub enum Order {
     Arm,
     /// Something that the leader tells every shard.
     Directive(Directive),
+    /// An answer from the worker's disk.
+    Disk(crate::DiskReply),
     /// There is room again for bytes going to the store.
     StagingRoom,
     /// Give back unused grants; with `squeeze`, also let full queues drain to their starting size.

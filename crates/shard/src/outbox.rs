@@ -14,13 +14,15 @@ pub struct Outbox {
     pub messages: Vec<(Slot, Message)>,
     /// To its worker.
     pub reports: Vec<Report>,
+    /// To its worker's disk.
+    pub disk: Vec<crate::DiskRequest>,
     /// Every message passes through here first.
     pub(crate) held: Flush,
 }
 
 impl Outbox {
     pub(crate) fn new(held: Flush) -> Self {
-        Self { messages: vec![], reports: vec![], held }
+        Self { messages: vec![], reports: vec![], disk: vec![], held }
     }
 
     pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool) {

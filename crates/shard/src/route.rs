@@ -238,6 +238,7 @@ impl Shard {
         for home in HOMES {
             self.with_snapshots(home, |snapshots, cx| snapshots.close(cx, queue));
         }
+        self.end_spill(queue);
         self.channels.close(queue, &mut self.outbox);
         self.capacity.shrink(&mut self.channels, queue, 0);
         let writer = self.channels[queue].writer?;

@@ -71,7 +71,7 @@ fn drill(seed: u64, machines: u32, memory: u64, jobs: &[Pipelines], traps: &[Tra
     let scenario = Scenario {
         workloads: jobs.iter().enumerate().map(|(job, pipelines)| pipelines.workload(job)).collect(),
         machines: vec![
-            Hardware { threads: 1, memory, staging: 2 << 20, is_as_timed: true };
+            Hardware { threads: 1, memory, staging: 2 << 20, disk: 0, is_as_timed: true };
             machines as usize
         ],
         message_time: MILLISECOND,

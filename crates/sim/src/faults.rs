@@ -26,6 +26,8 @@ pub enum Occasion {
     Restore,
     /// A shard is ready to go.
     Ready,
+    /// Tokens go to a disk, or come back.
+    Spill,
     /// A process ends or gets stuck.
     Over,
 }
@@ -66,6 +68,8 @@ pub enum Fault {
     KeyRevoked,
     /// A worker dies, and the store has lost the checkpoint.
     LostCheckpoint,
+    /// A disk refuses writes, and may lose what it has.
+    BadDisk,
     ClockJump,
     /// A process panics, and the user submits its job again.
     Panic,
@@ -125,6 +129,13 @@ impl Trap {
             length: spread(random, 100 * MILLISECOND, 12 * SECOND),
         }
     }
+
+    /// One that springs while a queue spills.
+    pub fn draw_for_spill(random: &mut Rng) -> Self {
+        let drawn = Self::draw(random);
+        let fault = pick(random, &[Fault::BadDisk, drawn.fault]);
+        Self { occasion: Occasion::Spill, skips: spread(random, 1, 200) - 1, fault, ..drawn }
+    }
 }
 
 impl Fault {
@@ -149,6 +160,7 @@ impl Fault {
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
                 "faults: log or store"
             }
+            Self::BadDisk => "faults: a disk fails",
             Self::ClockJump => "faults: clock jump",
             Self::Panic => "faults: a process panics",
             Self::Stop => "faults: asked to stop",

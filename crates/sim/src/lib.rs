@@ -15,6 +15,7 @@ macro_rules! trace {
     };
 }
 
+mod backlogs;
 mod check;
 #[cfg(test)]
 mod drills;

@@ -23,6 +23,8 @@ pub struct Hardware {
     pub threads: u32,
     pub memory: u64,
     pub staging: u64,
+    /// What its disk lends to backlogs.
+    pub disk: u64,
     /// Otherwise its timings at the start are nonsense.
     pub is_as_timed: bool,
 }
@@ -77,6 +79,9 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(random: &mut Rng) -> Self {
+        if random.clone().u64(..).is_multiple_of(25) {
+            return crate::backlogs::draw(random);
+        }
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
         let machines = match random.u32(..1000) {
             0 => 400,
@@ -98,19 +103,24 @@ impl Scenario {
 
         let tight_memory = scale * spread(random, 100 << 10, 1 << 20) + u64::from(machines - 1) * (100 << 10);
         let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);
+        let disk = if is_tight { pick(random, &[0, tight_memory / 2, 4 * tight_memory, 1 << 30]) } else { 0 };
         let machine = |_| Hardware {
             threads: pick(random, &[1, 1, 2, 3]),
             memory: if is_tight { random.u64(tight_memory..tight_memory * 3 / 2) } else { AMPLE_MEMORY },
             staging,
+            disk,
             is_as_timed: false,
         };
-        Self {
+        let mut scenario = Self {
             workloads,
             machines: (0..machines).map(machine).collect(),
             message_time: spread(random, 50 * MICROSECOND, 10 * MILLISECOND),
             store_time: spread(random, 200 * MICROSECOND, 20 * MILLISECOND),
             traps: (0..pick(random, &[0, 1, 1, 2, 3, 4, 8])).map(|_| Trap::draw(random)).collect(),
-        }
+        };
+        let spill_traps = if disk > 0 { random.usize(..4) } else { 0 };
+        scenario.traps.extend((0..spill_traps).map(|_| Trap::draw_for_spill(random)));
+        scenario
     }
 }
 
@@ -141,7 +151,6 @@ impl Workload {
     }
 
     /// A job in which every firing takes the same time.
-    #[cfg(test)]
     pub fn with_even_pace(network: Network, firing_time: Time, options: JobOptions) -> Self {
         let (graph, feeds) = (network.resolve(&REGISTRY).expect("the network is right"), BTreeMap::new());
         let job: usize = network.name.parse().expect("a job is named by its index");

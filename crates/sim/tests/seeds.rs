@@ -41,6 +41,10 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "long deadlocks",
         "looks at a job that the store holds up",
         "log compactions",
+        "spills",
+        "spilled chunks lost",
+        "writes that a disk refused",
+        "moves to spread a backlog",
     ] {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }

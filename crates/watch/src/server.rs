@@ -177,6 +177,7 @@ async fn episode(
     let event = &episode.example;
     let names = match &event.kind {
         EventKind::Grow { cycle, .. }
+        | EventKind::Spill { cycle, .. }
         | EventKind::Deadlock { cycle, .. }
         | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
         EventKind::Stall { chain, .. } | EventKind::Gap { sources: chain, .. } => chain,

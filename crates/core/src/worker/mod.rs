@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use kahn_network::ProcessId;
 use kahn_protocol::assignment::Assignment;
-use kahn_protocol::budget::{Account, Budget};
+use kahn_protocol::budget::{Account, Budget, Claim};
 use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
@@ -149,6 +149,7 @@ impl Worker {
     pub fn status(&self, now: Time) -> Status {
         Status {
             room: self.budget.room(),
+            disk_room: self.budget.disk.room_for(Claim::Needed),
             resident: self.budget.resident(),
             store: self.access.status(now),
             usages: self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect(),

@@ -13,7 +13,7 @@ use crate::view::Local;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Growth {
     /// The best is last.
-    pub candidates: Vec<Candidate>,
+    pub candidates: Vec<(Candidate, crate::Medium)>,
     pub spared: Vec<ChannelId>,
     pub claim: Claim,
     pub processes: Vec<ProcessId>,

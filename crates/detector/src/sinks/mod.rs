@@ -251,7 +251,10 @@ impl Sinks {
     pub fn review(&mut self, cx: &mut Context<impl Queues>) {
         for (&process, sink) in &mut self.sinks {
             let Wait::Outside(activity, since) = cx.shard.wait(process) else { continue };
-            let is_held_up = matches!(activity, Activity::HeldUpBy(_) | Activity::Saving | Activity::Running);
+            let is_held_up = matches!(
+                activity,
+                Activity::HeldUpBy(_) | Activity::Saving | Activity::Spilling | Activity::Running
+            );
             if is_held_up && cx.age(since) >= STILL_AFTER {
                 let chain = Chain { hops: vec![], omitted: 0, end: outside(cx, process, activity, since) };
                 sink.stall.report(cx, process, since, chain, false);

@@ -72,7 +72,7 @@ impl StallWatch {
             || match summary.end {
                 ChainEnd::Process(_, Activity::Quiet | Activity::Running, idle) => idle >= STILL_AFTER,
                 // A process that saves piece after piece is never idle for long, and yet gives nothing.
-                ChainEnd::Process(_, Activity::Saving | Activity::HeldUpBy(_), idle) => {
+                ChainEnd::Process(_, Activity::Saving | Activity::Spilling | Activity::HeldUpBy(_), idle) => {
                     idle >= STILL_AFTER || has_lasted
                 }
                 _ => has_lasted,

@@ -220,7 +220,8 @@ impl<W: World> Holder<W> {
         content.map_or(Reply::Missing, |content| Reply::Block { content: Some(content), released })
     }
 
-    fn status(&self, within: Range<u64>) -> HolderStatus {
+    /// What it holds, with the gaps in a range.
+    pub fn status(&self, within: Range<u64>) -> HolderStatus {
         let (capacity, state) = (self.world.capacity(), self.lock());
         let status = |shelf: &Shelf| {
             let released = shelf.released.values().copied().max().unwrap_or(0);

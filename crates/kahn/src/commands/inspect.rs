@@ -42,6 +42,24 @@ struct FullStatus<'a> {
     lag: Lag,
     verdict: Verdict,
     slack_bytes: Option<u64>,
+    spill: Option<Spill>,
+}
+
+/// What a job's queues have on disks.
+#[derive(Clone, Copy, Serialize)]
+struct Spill {
+    bytes: u64,
+    seconds_left: Option<u64>,
+}
+
+impl std::fmt::Display for Spill {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} of backlog on disk, ", ByteSize(self.bytes))?;
+        match self.seconds_left {
+            Some(seconds) => write!(f, "which will be full in {seconds} s at this rate"),
+            None => write!(f, "which is not filling"),
+        }
+    }
 }
 
 impl Status {
@@ -67,8 +85,11 @@ impl Status {
         let (status, lag) = (client.status(name)?, now.lag);
         let verdict = Verdict::of(client.job(name)?, &status, &now, trend);
         let slack_bytes = now.usage.as_ref().map(|usage| usage.slack_bytes);
+        let spilling = now.usage.as_ref().filter(|usage| usage.spilled_bytes > 0);
+        let spill = spilling
+            .map(|usage| Spill { bytes: usage.spilled_bytes, seconds_left: usage.spill_seconds_left });
         if self.json {
-            return print_json(&FullStatus { status, journal, lag, verdict, slack_bytes });
+            return print_json(&FullStatus { status, journal, lag, verdict, slack_bytes, spill });
         }
         let facts = [
             ("state", Some(state_name(status.state))),
@@ -90,6 +111,7 @@ impl Status {
             ("stopped", status.stopped_at.map(local_time)),
             ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
+            ("spill", spill.map(|spill| spill.to_string())),
             (
                 "slack",
                 slack_bytes

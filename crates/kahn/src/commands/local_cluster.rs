@@ -1,6 +1,6 @@
 //! The cluster that `run` and `observe` start for one job, and their account of how it went.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -36,6 +36,9 @@ pub struct LocalCluster {
     workers: Option<u32>,
     #[command(flatten)]
     size: WorkerSize,
+    /// Give each worker a folder in this directory, for backlogs that don't fit in memory
+    #[arg(long, value_name = "DIR")]
+    disk: Option<PathBuf>,
     #[command(flatten)]
     pub store: StoreArgument,
     #[command(flatten)]
@@ -71,6 +74,15 @@ impl LocalCluster {
         (workers, self.size.threads.unwrap_or((cores() / workers).max(1)))
     }
 
+    /// A disk belongs to one cluster, and to one worker at a time.
+    fn worker_flags(&self, cluster: &str, count: u32) -> Vec<Vec<String>> {
+        let folder = |disk: &PathBuf, number| disk.join(format!("{cluster}-{number}"));
+        let flag = |number| {
+            self.disk.iter().map(|disk| format!("--disk={}", folder(disk, number).display())).collect()
+        };
+        (1..=count).map(flag).collect()
+    }
+
     /// How many cores the workers can keep busy.
     pub fn cores(&self) -> u32 {
         let (workers, threads) = self.shape();
@@ -88,7 +100,8 @@ impl LocalCluster {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
         let _server = self.http.start(&self.store.location)?;
-        let journal = Journal::new(client.store().clone());
+        let (journal, cluster) =
+            (Journal::new(client.store().clone()), client.store().cluster_id().to_owned());
         let (rehearsal, job) = match played {
             Some((observation, disks)) => (
                 Some(Rehearsal::prepare(observation, disks, journal, count as usize).await?),
@@ -107,8 +120,9 @@ impl LocalCluster {
                 counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
-            let flags =
-                rehearsal.as_ref().map_or_else(|| vec![vec![]; count as usize], Rehearsal::worker_flags);
+            let flags = rehearsal
+                .as_ref()
+                .map_or_else(|| self.worker_flags(&cluster, count), Rehearsal::worker_flags);
             let folder = job.submission.folder.clone();
             let mut workers = LocalWorkers::start(flags, threads, memory.0, &self.store.location, &folder)?;
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {

@@ -50,7 +50,7 @@ pub enum Command {
     /// Run a network to its end on this machine, or resume it
     Run(run::Run),
     /// Run a radio array's observation on this machine, or resume it
-    Observe(observe::Observe),
+    Observe(Box<observe::Observe>),
     /// Run a network on one thread with unbounded queues, which defines its right output
     Reference(reference::Reference),
 

@@ -100,7 +100,8 @@ pub struct Worker {
     size: WorkerSize,
     #[command(flatten)]
     http: Http,
-    /// A directory on this machine's own disk, to hold the samples of antennas that send to the --listen address
+    /// A directory on this machine's own disk, for backlogs that don't fit in memory, and for the samples of antennas
+    /// that send to the --listen address
     #[arg(long, value_name = "DIR")]
     disk: Option<PathBuf>,
     /// The most that the directory may take [default: four fifths of what is free]

@@ -1,5 +1,6 @@
 //! The `kahn` binary from outside, with real worker processes.
 
+mod backlogs;
 mod endings;
 mod gate;
 mod holders;

@@ -5,6 +5,7 @@
 //! also *overdraw* the budget, by as much as the worker is measured to have unused.
 
 mod account;
+mod disk;
 mod excess;
 mod staging;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use serde::{Deserialize, Serialize};
 
 pub use self::account::Account;
+pub use self::disk::{DiskRoom, Loan};
 pub use self::excess::Excess;
 pub use self::staging::Staged;
 use self::staging::Staging;
@@ -73,6 +75,8 @@ pub struct Budget {
     resident: AtomicU64,
     gauge: OnceLock<fn()>,
     staging: Staging,
+    /// What backlogs may have besides.
+    pub disk: DiskRoom,
 }
 
 impl Budget {

@@ -35,6 +35,8 @@ pub enum GrowthReason {
 pub enum EventKind {
     /// A full queue was grown.
     Grow { channel: String, from: u64, to: u64, reason: GrowthReason, stalled_ms: f64, cycle: Vec<String> },
+    /// A queue that had to grow past the memory cap went on to disk.
+    Spill { channel: String, cycle: Vec<String> },
     /// A true deadlock.
     Deadlock { cycle: Vec<String>, waits: Vec<WaitReport> },
     /// No full queue on a cycle has the memory to grow.
@@ -144,6 +146,7 @@ impl fmt::Display for EventKind {
                     GrowthReason::Predicted => write!(f, "as like queues needed to"),
                 }
             }
+            Self::Spill { channel, .. } => write!(f, "{channel} has no more memory, and goes on to disk"),
             Self::Deadlock { waits, .. } => {
                 write!(f, "deadlock: each of these waits on the next{}", WaitList(waits))
             }

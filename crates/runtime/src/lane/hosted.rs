@@ -12,6 +12,7 @@ use kahn_shard::{Firing, Message, Order, Shard, ShardSeed, Turn};
 
 use super::Lanes;
 use crate::peers::Connection;
+use crate::spilling::Spilled;
 
 pub(crate) enum Mail {
     Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
@@ -33,6 +34,7 @@ pub(super) struct Hosted {
     workers: Arc<[Contact]>,
     /// By index in `workers`.
     connections: BTreeMap<u32, Arc<Connection>>,
+    spilled: Option<Arc<Spilled>>,
 }
 
 impl Hosted {
@@ -45,6 +47,7 @@ impl Hosted {
             is_firing: false,
             workers,
             connections: BTreeMap::new(),
+            spilled: None,
         }
     }
 
@@ -104,7 +107,7 @@ impl Hosted {
 
     /// Empties the outbox, with one write for each worker. Returns the shard's next alarm.
     fn deliver(&mut self, lanes: &Lanes) -> Time {
-        let Self { run, shard: Some(shard), workers, connections, .. } = self else { return NEVER };
+        let Self { run, shard: Some(shard), workers, connections, spilled, .. } = self else { return NEVER };
         let (run, own, outbox) = (*run, shard.slot(), shard.outbox());
         let mut messages = outbox.messages.drain(..).peekable();
         while let Some(&(to, _)) = messages.peek() {
@@ -119,6 +122,10 @@ impl Hosted {
             }
         }
         drop(messages);
+        for request in outbox.disk.drain(..) {
+            let spiller = lanes.spiller.get().expect("only a disk lends room");
+            spiller.ask(spilled.get_or_insert_with(|| spiller.open(run, own.thread)), request);
+        }
         outbox.reports.drain(..).for_each(|report| lanes.inputs.give(Input::Report(run, own.thread, report)));
         shard.next_alarm()
     }

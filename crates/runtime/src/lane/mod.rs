@@ -11,7 +11,7 @@ mod watch;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::thread::Thread;
 
 use kahn_process::Registry;
@@ -28,6 +28,7 @@ use crate::crash;
 use crate::inputs::Inputs;
 use crate::memory;
 use crate::peers::Peers;
+use crate::spilling::Spiller;
 
 /// Lanes yield to the threads that carry heartbeats and uploads.
 const NICENESS: i32 = 5;
@@ -97,6 +98,8 @@ pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     registry: Arc<Registry>,
     pub peers: Arc<Peers>,
+    /// Set if the worker has a disk.
+    pub spiller: OnceLock<Arc<Spiller>>,
     inputs: Inputs,
     clock: RealClock,
 }
@@ -132,6 +135,7 @@ impl Lanes {
             lanes: (0..threads).map(|_| Lane::default()).collect(),
             registry,
             peers: peers(lanes.clone()),
+            spiller: OnceLock::new(),
             inputs,
             clock,
         });

@@ -4,6 +4,7 @@
 
 mod growth;
 mod slack;
+mod spilling;
 
 use std::collections::BTreeMap;
 
@@ -33,6 +34,8 @@ struct Grant {
     /// The share for which memory is reserved. After a shrink it follows the queue down to its share.
     granted: u64,
     base: u64,
+    /// While the queue spills: the weight for which it has memory besides its share.
+    pinned: u64,
     /// The channel's stated capacity, or 0. It is more than `base` if that would take too much memory.
     stated: u64,
     /// The share before the last shrink, to go straight back to if the need returns.
@@ -58,6 +61,8 @@ pub(crate) struct Raise<'a> {
     /// How much more to give if memory is plentiful.
     pub step: u64,
     pub claim: Claim,
+    /// Whether to leave the memory that queues need in order to spill.
+    pub leaves_room: bool,
     /// When room is short, queues other than these give some back.
     pub spared: &'a [ChannelId],
 }
@@ -160,7 +165,7 @@ impl Capacity {
         now: Time,
         channels: &mut Channels,
         index: QueueIndex,
-        Raise { least, step, claim, spared }: Raise,
+        Raise { least, step, claim, leaves_room, spared }: Raise,
         outbox: &mut Outbox,
     ) -> Option<u64> {
         let room = self.budget().room_for(claim);
@@ -177,16 +182,18 @@ impl Capacity {
         let position = channels.queue(index).pushed();
         grant.refused.take_if(|&mut (at, _)| at != position);
         let (_, refused_at) = *grant.refused.get_or_insert((position, now));
-        let Grant { granted, remembered, stated, .. } = *grant;
+        let Grant { granted, pinned, remembered, stated, .. } = *grant;
+        let (least, left) =
+            (least + pinned, budget.room().saturating_sub(budget.limit() / spilling::SPILLING_PART));
         let (footprint, alike, refused_for) = (end.footprint, end.alike.into(), now - refused_at);
         let share = growth::grown_share(
             Need { footprint, least, step, granted, remembered, stated, alike, refused_for },
             Room {
-                claimable: budget.room_for(claim),
+                claimable: budget.room_for(claim).min(if leaves_room { left } else { u64::MAX }),
                 discretionary: budget.room_for(Claim::Unclaimed),
                 budget: budget.limit(),
             },
-        )?;
+        )? - pinned;
         self.raise_to(now, channels, index, share, claim).then_some(share)
     }
 
@@ -212,7 +219,7 @@ impl Capacity {
     /// Lowers a share. The writer is held back until the queue has drained to it; no credit is revoked.
     pub fn shrink(&mut self, channels: &mut Channels, index: QueueIndex, share: u64) {
         let (grant, before) = (&mut self.grants[index], channels[index].share);
-        if !channels[index].is_channel() {
+        if !channels[index].is_channel() || grant.pinned > 0 {
             return;
         }
         // Slack goes first, and is not worth remembering.
@@ -233,7 +240,7 @@ impl Capacity {
         claim: Option<Claim>,
     ) -> bool {
         let (grant, footprint) = (&mut self.grants[index], channels[index].footprint);
-        let granted = share.max(grant.granted.min(channels.occupancy(index)));
+        let granted = (share + grant.pinned).max(grant.granted.min(channels.occupancy(index)));
         let (before, after) = (footprint.grant(grant.granted), footprint.grant(granted));
         let is_paid = match claim {
             _ if after <= before => {

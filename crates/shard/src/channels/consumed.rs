@@ -71,7 +71,7 @@ impl Channels {
         for (port, (index, summed)) in input.inputs.iter_mut().enumerate() {
             let (queue, footprint) = (&self.queues[*index], self.ends[*index].footprint);
             let most = u64::from(firings) * u64::from(footprint.read_tokens);
-            let (from, to) = (*summed, queue.head() + queue.len().min(most));
+            let (from, to) = (*summed, queue.head() + queue.readable().min(most));
             if from < to {
                 input.sum = input.sum.wrapping_add(checksum(port, queue, from, to));
                 if let Some(logged) = &mut input.logged {
@@ -90,6 +90,22 @@ impl Channels {
         input.has_fired = true;
         *self.input_sum(output) = Some(input);
         Ok(true)
+    }
+
+    /// Takes the tokens that a sink has not read out of its sum again, since they may be about to leave memory.
+    pub fn unsum_input(&mut self, output: QueueIndex) {
+        let Some(mut input) = self.input_sum(output).take() else { return };
+        for (port, (index, summed)) in input.inputs.iter_mut().enumerate() {
+            let queue = &self.queues[*index];
+            let (from, to) =
+                (queue.head().min(*summed), std::mem::replace(summed, queue.head().min(*summed)));
+            input.sum = input.sum.wrapping_sub(checksum(port, queue, from, to));
+            if let Some(logged) = &mut input.logged {
+                let again = checksum(port, queue, from, to.min(logged.positions[port]));
+                logged.checksum = logged.checksum.wrapping_add(again);
+            }
+        }
+        *self.input_sum(output) = Some(input);
     }
 
     /// How far each checked sink has read, if it has fired since the last call and is past its replay.

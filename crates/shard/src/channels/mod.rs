@@ -304,7 +304,7 @@ impl Channels {
     pub fn close(&mut self, index: QueueIndex, outbox: &mut Outbox) {
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
-        self.queues[index].drop_below(u64::MAX);
+        self.queues[index].close();
         if matches!(end.far, Far::Writer(_)) {
             self.tell(index, ChannelMessage::Close, outbox);
         }

@@ -127,6 +127,7 @@ impl Snapshots {
                     || unread.saturating_mul(end.footprint.sizes.heaviest()) <= TRIFLING_WEIGHT
                     || unread.saturating_mul(each.max(1)) <= allowed
             });
+            let is_reached = is_reached && !self.queues[input].is_spilled(queue);
             if !is_reached && !end.feedback && end.is_channel() {
                 return false;
             }
@@ -170,8 +171,15 @@ impl Snapshots {
 
     /// Whether there is room for a snapshot that is due. If not, the process waits for [`Snapshots::resume`].
     pub fn admit(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
-        // A sink's position is only known once its queue to the store is empty.
         let process = &cx.processes[index];
+        if self.processes[index].older.is_none()
+            && process.inputs().any(|input| self.queues[input].is_spilled(cx.channels.queue(input)))
+        {
+            self.report_spoiled(cx);
+            self.abandon(cx.now, self.checkpoint.number);
+            return false;
+        }
+        // A sink's position is only known once its queue to the store is empty.
         let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
         if self.home == Home::Light {
             return !has_output;

@@ -52,6 +52,12 @@ impl QueueState {
         *self = Self { saved: self.saved, ..Self::default() };
     }
 
+    /// Whether some of the tokens that its reader would have to save are on the disk. No checkpoint saves those, so that
+    /// any can be restored into memory.
+    pub fn is_spilled(&self, queue: &Queue) -> bool {
+        queue.hole().start < self.until.unwrap_or(u64::MAX)
+    }
+
     /// The first token in the queue that must be saved before it leaves.
     fn first_unsaved(&self, queue: &Queue) -> Option<u64> {
         let Pending::Saving { next, .. } = self.pending else { return None };
@@ -148,7 +154,7 @@ impl Snapshots {
         }
     }
 
-    /// A reader that goes away between its snapshot and the saving of its input takes needed tokens with it.
+    /// Tokens that are dropped or spilled between their reader's snapshot and their saving are lost to the checkpoint.
     pub fn close(&mut self, cx: &mut Context, index: QueueIndex) {
         match self.queues[index].pending {
             Pending::None => {}

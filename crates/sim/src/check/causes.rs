@@ -23,6 +23,7 @@ impl Checker<'_> {
         match finding {
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
+                    self.tally.add("spills", u64::from(grew.has_spilled));
                     self.tally.add(judge_growth(picture, grew, index > 0), 1);
                 }
             }

@@ -97,6 +97,9 @@ impl Checker<'_> {
                     self.tally.add("stalls reported", 1);
                     self.stalls.extend(chain.first().map(|sink| (sink.clone(), now)));
                 }
+                EventKind::Move { cause, .. } if cause.contains("backlog") => {
+                    self.tally.add("moves to spread a backlog", 1)
+                }
                 EventKind::Move { cause, .. } if cause.contains("busiest") => {
                     self.tally.add("moves to even the load", 1)
                 }

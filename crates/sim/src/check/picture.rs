@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph, ProcessId};
-use kahn_protocol::budget::Budget;
+use kahn_protocol::budget::{Budget, Claim};
 use kahn_protocol::plan::{Footprint, ShardPlan};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::{QueueView, Shard, WaitView};
@@ -37,6 +37,9 @@ pub struct End {
     weight: u64,
     next_weight: u64,
     share: u64,
+    loan: u64,
+    pinned: u64,
+    awaits_disk: bool,
     pub reserved: u64,
     pub is_being_saved: bool,
 }
@@ -162,9 +165,23 @@ impl<'a> Picture<'a> {
     }
 
     fn observe_queue(&mut self, now: Time, view: QueueView) -> bool {
-        let QueueView { queue, share, reserved, footprint, is_being_saved, .. } = view;
+        let QueueView {
+            queue, share, loan, pinned, awaits_disk, reserved, footprint, is_being_saved, ..
+        } = view;
         let (head, pushed, wanted, weight) = (queue.head(), queue.pushed(), queue.wanted(), queue.weight());
-        let end = End { head, pushed, wanted, weight, share, reserved, is_being_saved, next_weight: 0 };
+        let end = End {
+            head,
+            pushed,
+            wanted,
+            weight,
+            share,
+            loan,
+            pinned,
+            awaits_disk,
+            reserved,
+            is_being_saved,
+            next_weight: 0,
+        };
         let channel = view.channel.map(|id| &mut self.channels[id as usize]);
         let side = usize::from(view.writer.is_none());
         let is_same = |known: &Channel| {
@@ -178,10 +195,10 @@ impl<'a> Picture<'a> {
         let Some(channel) = channel else { return false };
 
         let before = channel.ends[side];
-        if share > before.share && channel.footprints[side].is_some() {
+        if share + loan > before.share + before.loan && channel.footprints[side].is_some() {
             // A share that was cut down for lack of memory may come back to what was stated, unannounced.
             let stated = view.channel.and_then(|id| self.graph.channel(id).capacity);
-            if stated.is_some_and(|stated| share > stated || view.reader.is_none()) {
+            if stated.is_some_and(|stated| share + loan > stated || view.reader.is_none()) {
                 channel.unreported_since.get_or_insert(now);
             }
             channel.still_rises += u32::from(channel.is_still(now));
@@ -310,11 +327,15 @@ impl<'a> Picture<'a> {
             let unsent =
                 (writer.weight.saturating_sub(writer.share) + footprint.sizes.heaviest()).min(writer.weight);
             let is_far = side == 1 && !channel.is_local;
-            let share = if is_far { reader.weight + unsent } else { writer.weight };
+            let pinned = channel.ends[side].pinned;
+            let share = pinned + if is_far { reader.weight + unsent } else { writer.weight };
             let weight = |tokens: u32| u64::from(tokens) * footprint.sizes.heaviest();
             let memory =
                 footprint.memory(share.max(weight(footprint.read_tokens)) + weight(footprint.write_tokens));
             let (_, budget) = self.processes[[spec.writer, spec.reader][side] as usize].host.as_ref()?;
+            // A queue that spills needs no memory to go on.
+            let memory =
+                if pinned > 0 && budget.disk.room_for(Claim::Spare) >= budget.limit() { 0 } else { memory };
             Some((memory.saturating_sub(channel.ends[side].reserved), &**budget))
         };
         full.flat_map(|id| [remedy(id, 0), remedy(id, 1)]).flatten().collect()
@@ -336,7 +357,7 @@ impl Channel {
             true => reader.weight > reader.share,
             false => reader.pushed == writer.head && reader.weight + writer.next_weight > reader.share,
         };
-        has_all_it_asked_for && lacks_room
+        has_all_it_asked_for && lacks_room && !reader.awaits_disk
     }
 
     /// It has stopped moving, or had when its writer last wrote.

@@ -235,6 +235,9 @@ impl World<'_> {
                 self.send_message(connection, run, slot, message);
             }
         }
+        for request in shard.outbox().disk.drain(..) {
+            self.ask_disk(index, run, own, request);
+        }
         for report in shard.outbox().reports.drain(..) {
             match &report {
                 Report::Ready => self.occasion(Occasion::Ready, Some(index)),

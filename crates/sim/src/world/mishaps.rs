@@ -100,6 +100,7 @@ impl World<'_> {
         let machine = match fault {
             Fault::LeaderCrash => self.machine_where(|worker| worker.node.is_leader(), machine),
             Fault::SlowMachine | Fault::KeyRevoked => self.machine_where(Worker::has_shards, machine),
+            Fault::BadDisk => self.machine_where(|worker| worker.budget.disk.used() > 0, machine),
             _ => machine,
         };
         self.foresee(fault, machine, until);
@@ -132,6 +133,7 @@ impl World<'_> {
                     .for_each(|(checker, _)| checker.checkpoint_lost_until = until);
                 self.restart(machine, until);
             }
+            Fault::BadDisk => worker.into_iter().for_each(|worker| worker.disk.fail(until, coin)),
             Fault::SlowMachine => mishaps.slow_machine = (Some(machine), until),
             Fault::SlowPaths => {
                 mishaps.slow_paths_until = until.max(mishaps.slow_paths_until);

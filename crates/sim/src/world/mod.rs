@@ -1,6 +1,7 @@
 //! The simulated cluster, and the loop that steps it from one event to the next.
 
 mod client;
+mod disk;
 mod lane;
 mod mishaps;
 mod storage;
@@ -62,6 +63,11 @@ enum Event {
     Give {
         worker: usize,
         input: Box<Input>,
+    },
+    Post {
+        worker: usize,
+        thread: u32,
+        mail: Box<lane::Mail>,
     },
     Strike {
         trap: Trap,
@@ -172,6 +178,7 @@ impl<'a> World<'a> {
             Event::Tick => {
                 self.schedule(self.now + TICK, Event::Tick);
                 self.occasion(Occasion::Tick, None);
+                self.offer_disks();
                 let calm_since = self.mishaps.calm_since;
                 let is_placed = |run| self.workers.iter().flatten().any(|worker| worker.has_run(run));
                 let jobs = self.checkers.iter().map(|checker| (checker.job(), is_placed(checker.job().run)));
@@ -194,6 +201,10 @@ impl<'a> World<'a> {
             Event::Broken { connection, side, refused } => self.notice_break(connection, side, refused),
             Event::Perform { worker, ticket, request } => self.perform(worker, ticket, request),
             Event::Give { worker, input } => self.give(worker, *input),
+            Event::Post { worker, thread, mail } if self.workers[worker].is_some() => {
+                self.post(worker, thread, *mail)
+            }
+            Event::Post { .. } => {}
             Event::Strike { trap, machine } => self.strike(trap, machine),
         }
     }

@@ -26,6 +26,7 @@ pub(super) struct Worker {
     pub budget: Arc<Budget>,
     pub node: Node,
     pub lanes: Vec<Lane>,
+    pub disk: super::disk::Disk,
     /// Its monotonic clock starts then.
     pub born: Time,
     pub paused_until: Time,
@@ -66,6 +67,7 @@ impl World<'_> {
         };
         trace!(self.trace, self.now, "w{index} starts as {contact:?}");
         let budget = Arc::new(Budget::new(hardware.memory, hardware.staging));
+        budget.disk.offer(hardware.disk, false);
         let config = NodeConfig {
             only_job: None,
             contact,
@@ -86,6 +88,7 @@ impl World<'_> {
             budget,
             node: Node::new(config, self.moment(machine, self.now)),
             lanes: (0..hardware.threads).map(|_| Lane::new()).collect(),
+            disk: Default::default(),
             born: self.now,
             paused_until: 0,
             absence: None,

@@ -20,6 +20,7 @@ mod reads;
 mod roster;
 mod run;
 mod speeds;
+mod spreading;
 mod store_waits;
 mod trial;
 mod warm_up;
@@ -99,6 +100,8 @@ pub(super) struct Job {
     deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     last_usage: Usage,
     deaths: Deaths,
+    /// How often a backlog has been spread since it last lost a worker.
+    spreads: u32,
 }
 
 impl Job {
@@ -118,6 +121,7 @@ impl Job {
             deadlocks: BTreeSet::new(),
             last_usage: Usage::default(),
             deaths: Deaths::default(),
+            spreads: 0,
         };
         if scope.job.state == JobState::Waiting {
             job.begin(scope);
@@ -254,6 +258,7 @@ impl Job {
             _ => false,
         };
         if is_hit {
+            self.spreads = 0;
             self.restart(scope, Interruption::Lost(vec![(worker, loss)]));
         }
     }
@@ -464,6 +469,16 @@ impl Job {
                 return self.make_move(scope, Some(planned));
             }
             run.checkpoints.urge(scope.io.now);
+        }
+        let parked = run.findings.exhaustion.take_lasting(scope.io.now);
+        if !parked.is_empty() && !is_audit && self.spreads < spreading::MOST_SPREADS {
+            let pieces = self.manifests.pieces().unwrap_or_default();
+            if let Some(planned) =
+                spreading::for_backlogs(scope, &run.roster.layout, placement, pieces, &parked)
+            {
+                self.spreads += 1;
+                return self.make_move(scope, Some(planned));
+            }
         }
         if !is_audit {
             let pause_cause = run.store_waits.pause_cause(scope);

@@ -227,6 +227,12 @@ impl Run {
                 let crowded = crowded.map(|member| member.contact()).into_iter().collect();
                 return Some(self.out_of_memory(scope, placement, crowded));
             }
+            Notice::DiskLost(why) => {
+                let worker = self.roster.worker(link)?.address;
+                return Some(Outcome::Broken(format!(
+                    "worker {worker} has lost the backlog on its disk: {why}"
+                )));
+            }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
             Notice::Spoiled(checkpoint) => {

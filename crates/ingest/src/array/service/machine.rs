@@ -17,7 +17,7 @@ use crate::replica::encode;
 
 pub struct Machine {
     array: Array,
-    disk: Arc<Disk>,
+    pub(super) disk: Arc<Disk>,
     pub(super) jobs: Arc<Jobs>,
     pub(super) news: Arc<News>,
 }

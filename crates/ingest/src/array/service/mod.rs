@@ -1,6 +1,7 @@
 //! A worker's holder, on threads of its own. It needs no leader and no job.
 
 mod gaps;
+mod lending;
 mod listening;
 mod machine;
 mod news;

@@ -80,6 +80,7 @@ impl Describer<'_> {
                     Activity::Running => format!("`{name}` is running"),
                     Activity::Quiet => format!("the source `{name}` has been quiet for {seconds:.1} s"),
                     Activity::Saving => format!("`{name}` has waited {seconds:.1} s for the store"),
+                    Activity::Spilling => format!("`{name}` waits for a backlog on its worker's disk"),
                     Activity::HeldUpBy(other) => {
                         format!("process `{}` has not returned for {seconds:.1} s", self.name(other))
                     }

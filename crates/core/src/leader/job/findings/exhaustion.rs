@@ -21,6 +21,9 @@ const SHARED_CONFIRMATION: Time = 2500 * MILLISECOND;
 /// A cycle that stays parked this long is reported, even while other sinks go on.
 const PARKED_REPORT: Time = 3 * SECOND;
 
+/// By then memory that was asked back has come, and the job is not yet given up.
+const SPREAD_AFTER: Time = 400 * MILLISECOND;
+
 /// A sink that waits on a cycle which cannot grow.
 struct Held {
     /// The number of its wait, and the cycle's signature.
@@ -31,7 +34,7 @@ struct Held {
 }
 
 #[derive(Default)]
-pub(super) struct Exhaustion {
+pub(in crate::leader::job) struct Exhaustion {
     held: BTreeMap<ProcessId, Held>,
     /// Cycles that cannot grow, by signature, with when each was last reported.
     parked: BTreeMap<u64, (Arc<Cycle>, Time)>,
@@ -39,6 +42,8 @@ pub(super) struct Exhaustion {
     over_at: Time,
     /// Cycles by their least process.
     reported: BTreeSet<ProcessId>,
+    /// When cycles were last offered for spreading.
+    offered_at: Time,
 }
 
 impl Exhaustion {
@@ -60,6 +65,18 @@ impl Exhaustion {
     pub fn note_over(&mut self, now: Time, processes: &[ProcessId]) {
         processes.iter().for_each(|process| drop(self.held.remove(process)));
         self.over_at = now;
+    }
+
+    /// Now and then, the cycles that have held sinks for some time.
+    pub fn take_lasting(&mut self, now: Time) -> Vec<Arc<Cycle>> {
+        let is_due = |held: &&Held| held.seen_at >= held.since.max(self.offered_at) + SPREAD_AFTER;
+        let lasting = BTreeMap::from_iter(
+            self.held.values().filter(is_due).map(|held| (held.waits.1, held.cycle.clone())),
+        );
+        if !lasting.is_empty() {
+            self.offered_at = now;
+        }
+        lasting.into_values().collect()
     }
 
     /// Once the job is out of memory, returns the workers on which other jobs are the reason.

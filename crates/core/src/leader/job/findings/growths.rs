@@ -16,7 +16,7 @@ pub(super) fn events(
     growths: Vec<Grew>,
 ) -> impl Iterator<Item = Event> + use<> {
     let mut last: (Vec<ProcessId>, Arc<Vec<String>>) = Default::default();
-    let name = |Grew { channel, from, to, reason, stalled, cycle }| {
+    let name = |Grew { channel, from, to, reason, has_spilled, stalled, cycle }| {
         // A large stated capacity gets its memory only as it is needed, which is no growth.
         let stated = describe.graph.channel(channel).capacity.unwrap_or(0);
         if cycle != last.0 {
@@ -24,12 +24,15 @@ pub(super) fn events(
             last = (cycle, names);
         }
         let channel = describe.graph.channel_name(channel).into_boxed_str();
-        (to > stated).then(|| (channel, from.max(stated), to, reason, stalled, last.1.clone()))
+        (to > stated || has_spilled)
+            .then(|| (channel, from.max(stated), to, reason, has_spilled, stalled, last.1.clone()))
     };
     let named: Vec<_> = growths.into_iter().filter_map(name).collect();
-    named.into_iter().map(move |(channel, from, to, reason, stalled, cycle)| {
+    named.into_iter().flat_map(move |(channel, from, to, reason, has_spilled, stalled, cycle)| {
         let (channel, stalled_ms, cycle) =
-            (channel.into(), milliseconds(stalled), Arc::unwrap_or_clone(cycle));
-        Event { time, kind: EventKind::Grow { channel, from, to, reason, stalled_ms, cycle } }
+            (String::from(channel), milliseconds(stalled), Arc::unwrap_or_clone(cycle));
+        let spill = has_spilled.then(|| EventKind::Spill { channel: channel.clone(), cycle: cycle.clone() });
+        let growth = (to > from).then_some(EventKind::Grow { channel, from, to, reason, stalled_ms, cycle });
+        growth.into_iter().chain(spill).map(move |kind| Event { time, kind })
     })
 }

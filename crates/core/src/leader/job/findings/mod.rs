@@ -37,7 +37,7 @@ pub(super) struct Findings {
     questions: BTreeMap<u64, Link>,
     stalls: Stalls,
     open_stalls: OpenStalls,
-    exhaustion: Exhaustion,
+    pub exhaustion: Exhaustion,
     pruning: Pruning,
 }
 

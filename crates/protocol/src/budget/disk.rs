@@ -1,0 +1,115 @@
+//! The room on a worker's disk that backlogs may borrow.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use super::{Budget, Claim};
+
+/// What a worker's disk can lend to queues, and what it has. Without a disk that is nothing.
+#[derive(Debug, Default)]
+pub struct DiskRoom {
+    limit: AtomicU64,
+    lent: AtomicU64,
+    used: AtomicU64,
+    is_recalled: AtomicBool,
+}
+
+impl DiskRoom {
+    /// Sets how much may be lent in all, and whether live input needs back what has been.
+    pub fn offer(&self, limit: u64, is_recalled: bool) {
+        self.limit.store(limit, SeqCst);
+        self.is_recalled.store(is_recalled, SeqCst);
+    }
+
+    /// How much may be lent in all.
+    pub fn limit(&self) -> u64 {
+        self.limit.load(SeqCst)
+    }
+
+    /// How much is lent.
+    pub fn lent(&self) -> u64 {
+        self.lent.load(SeqCst)
+    }
+
+    /// How much of that holds tokens.
+    pub fn used(&self) -> u64 {
+        self.used.load(SeqCst)
+    }
+
+    /// Whether whoever has borrowed must stop.
+    pub fn is_recalled(&self) -> bool {
+        self.is_recalled.load(SeqCst)
+    }
+
+    /// How much more a claim may borrow. As in memory, a starved queue leaves a quarter for deadlocks.
+    pub fn room_for(&self, claim: Claim) -> u64 {
+        let room = self.limit().saturating_sub(self.lent());
+        match claim {
+            Claim::Needed => room,
+            Claim::Spare => room.saturating_sub(self.limit() / 4),
+            Claim::Predicted | Claim::Unclaimed => 0,
+        }
+    }
+}
+
+/// One queue's part of a disk, which goes back when it is dropped.
+#[derive(Debug)]
+pub struct Loan {
+    budget: Arc<Budget>,
+    bytes: u64,
+    used: u64,
+}
+
+impl Loan {
+    /// An empty loan.
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        Self { budget: budget.clone(), bytes: 0, used: 0 }
+    }
+
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// How much the queue has put on the disk, or is writing.
+    pub fn used(&self) -> u64 {
+        self.used
+    }
+
+    /// Raises it to `least`, and by up to `more` beyond that. Returns whether there was room.
+    #[must_use]
+    pub fn raise(&mut self, least: u64, more: u64, claim: Claim) -> bool {
+        let disk = &self.budget.disk;
+        let Some(spare) = disk.room_for(claim).checked_sub(least.saturating_sub(self.bytes.max(self.used)))
+        else {
+            return false;
+        };
+        // Half is left for the next queue, until so little remains that halving would only add detections.
+        let more = more.min(if spare < disk.limit() / 64 { spare } else { spare / 2 });
+        self.set(least.max(self.bytes) + more, self.used);
+        true
+    }
+
+    /// Lowers it. What is used beyond that stays lent until it is freed.
+    pub fn lower(&mut self, bytes: u64) {
+        self.set(bytes.min(self.bytes), self.used);
+    }
+
+    fn set(&mut self, bytes: u64, used: u64) {
+        self.budget.disk.lent.fetch_add(bytes.max(used).wrapping_sub(self.bytes.max(self.used)), SeqCst);
+        self.budget.disk.used.fetch_add(used.wrapping_sub(self.used), SeqCst);
+        (self.bytes, self.used) = (bytes, used);
+    }
+
+    /// Records how much is used now.
+    pub fn set_used(&mut self, used: u64) {
+        self.set(self.bytes, used);
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.set(0, 0);
+    }
+}

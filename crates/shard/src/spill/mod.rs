@@ -1,0 +1,134 @@
+//! Queues that go on to disk.
+//!
+//! A queue spills only when the detector asks for that. It keeps its share of memory, and also gets a loan of the
+//! worker's disk. Whenever the share is nearly full, tokens leave for the queue's [hole](Queue::hole), and they come
+//! back shortly before the reader wants them. So only what doesn't fit in memory passes through the disk.
+//!
+//! The disk is a cache: nothing there is synced or checkpointed, and a failure to read it ends the run.
+//!
+//! `queue` is one queue's part, `sizes` the memory that it works with, and `route` what the shard does about it.
+
+mod queue;
+mod route;
+mod sizes;
+
+use std::collections::BTreeMap;
+
+use kahn_process::engine::{Batch, Queue};
+use kahn_protocol::budget::Loan;
+use kahn_protocol::time::{SECOND, Time};
+
+use self::queue::Spill;
+use self::sizes::Sizes;
+use crate::capacity::{Capacity, Raise};
+use crate::channels::Channels;
+use crate::index::QueueIndex;
+
+/// Names some consecutive tokens of one of a shard's queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChunkId {
+    queue: u32,
+    first: u64,
+}
+
+/// What a shard asks of its worker's disk.
+#[derive(Debug)]
+pub enum DiskRequest {
+    /// Keep these tokens.
+    Write(ChunkId, Batch),
+    /// Give these back, and forget them.
+    Read(ChunkId),
+    /// Forget these. There is no answer.
+    Free(ChunkId),
+}
+
+/// The answer to a [`DiskRequest`]. Answers may come in any order.
+#[derive(Debug)]
+pub enum DiskReply {
+    /// They are kept.
+    Written(ChunkId),
+    /// They could not be written, so here they are again.
+    Refused(ChunkId, Batch),
+    /// Here they are.
+    Read(ChunkId, Batch),
+    /// Tokens that were written cannot be read, for this reason.
+    Lost(String),
+}
+
+#[derive(Default)]
+pub(crate) struct Spills {
+    queues: BTreeMap<QueueIndex, Spill>,
+    /// What the worker's queues had on its disk at the last review, and how many seconds it will last.
+    used_before: u64,
+    pub seconds_left: Option<u64>,
+}
+
+impl Spills {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// A queue's loan of the disk, if it spills.
+    pub fn loan(&self, index: QueueIndex) -> Option<&Loan> {
+        self.queues.get(&index).map(|spill| &spill.loan)
+    }
+
+    /// The weight of a queue's tokens that are on the disk and no longer in memory.
+    pub fn stored(&self, index: QueueIndex) -> u64 {
+        self.queues.get(&index).map_or(0, Spill::stored)
+    }
+
+    /// The same for all queues.
+    pub fn all_stored(&self) -> u64 {
+        self.queues.values().map(Spill::stored).sum()
+    }
+
+    /// Whether the disk may yet give a queue room or tokens, with no process moving. A wait on it then doesn't hold.
+    pub fn is_busy(&self, index: QueueIndex) -> bool {
+        self.queues.get(&index).is_some_and(Spill::is_busy)
+    }
+
+    /// Lets a queue hold `raise.least` in all, by a loan of the disk. Returns whether there was room.
+    pub fn raise(
+        &mut self,
+        now: Time,
+        channels: &mut Channels,
+        capacity: &mut Capacity,
+        index: QueueIndex,
+        Raise { least, step, claim, .. }: Raise,
+    ) -> bool {
+        let end = &channels[index];
+        if end.reader.is_none() {
+            return false;
+        }
+        if let Some(spill) = self.queues.get_mut(&index) {
+            return spill.raise(now, least.saturating_sub(end.share), step, claim);
+        }
+        let Some(sizes) = Sizes::within(capacity.reach_for_spilling(channels, index), end.footprint) else {
+            return false;
+        };
+        let mut spill = Spill::new(Loan::new(capacity.shared_budget()), sizes);
+        let has_room = spill.raise(now, least.max(end.share).saturating_sub(sizes.share), step, claim)
+            && capacity.pin(channels, index, sizes.share, sizes.returning());
+        self.queues.extend(has_room.then_some((index, spill)));
+        has_room
+    }
+
+    /// Once a second: takes back the loans that are no longer needed.
+    pub fn review(&mut self, now: Time, channels: &mut Channels, capacity: &mut Capacity) {
+        self.queues.retain(|&index, spill| {
+            let is_over = spill.decay(now, channels[index].moved_at + SECOND > now);
+            !(is_over && capacity.pin(channels, index, channels[index].share, 0))
+        });
+        let disk = &capacity.budget().disk;
+        let gained = disk.used().saturating_sub(std::mem::replace(&mut self.used_before, disk.used()));
+        self.seconds_left =
+            disk.limit().saturating_sub(disk.used()).checked_div(gained).filter(|_| !self.is_empty());
+    }
+
+    /// Whether a reader waits for a token that has been written, and is not in memory.
+    pub fn is_awaited(queue: &Queue) -> bool {
+        queue.wanted() > queue.hole().start
+    }
+}

@@ -1,0 +1,91 @@
+//! What the shard does when tokens go to the disk or come back.
+
+use kahn_protocol::directive::Notice;
+
+use super::{DiskReply, DiskRequest};
+use crate::alarms::Alarm;
+use crate::index::QueueIndex;
+use crate::processes::Wait;
+use crate::snapshots::HOMES;
+use crate::{Phase, Shard};
+
+impl Shard {
+    /// Moves every spilling queue's tokens on. It is done between turns, so that firings pay nothing for it.
+    #[inline]
+    pub(crate) fn attend_spills(&mut self) {
+        if !self.spills.is_empty() && matches!(self.phase, Phase::Running { .. }) {
+            let indexes = Vec::from_iter(self.spills.queues.keys().copied());
+            indexes.into_iter().for_each(|index| self.attend_spill(index));
+        }
+    }
+
+    fn attend_spill(&mut self, index: QueueIndex) {
+        let (share, reader) = (self.channels[index].share, self.channels[index].owner());
+        if self.spills.queues[&index].would_send(self.channels.queue(index), share) {
+            for home in HOMES {
+                self.with_snapshots(home, |snapshots, cx| snapshots.close(cx, index));
+            }
+            if self.processes[reader].is_sink {
+                self.channels.unsum_input(self.processes[reader].output(0));
+            }
+        }
+        let (spill, queue) =
+            (self.spills.queues.get_mut(&index).expect("it spills"), self.channels.queue_mut(index));
+        let has_returned = spill.fetch(queue, &mut self.outbox.disk);
+        if has_returned && self.processes[reader].wait == Wait::Read(index) {
+            self.wake(reader);
+            // The shard may already have said that it is idle.
+            self.alarms.set(self.now, Alarm::Turn);
+        }
+        let (spill, queue) =
+            (self.spills.queues.get_mut(&index).expect("it spills"), self.channels.queue_mut(index));
+        if has_returned && spill.would_send(queue, share) {
+            return self.attend_spill(index);
+        }
+        spill.send(index.raw(), queue, share, &mut self.outbox.disk);
+    }
+
+    pub(crate) fn take_disk_reply(&mut self, reply: DiskReply) {
+        let (DiskReply::Written(id) | DiskReply::Refused(id, _) | DiskReply::Read(id, _)) = reply else {
+            let DiskReply::Lost(why) = reply else { unreachable!() };
+            return self.halt(Notice::DiskLost(why));
+        };
+        let index = QueueIndex::from_raw(id.queue);
+        match (reply, self.spills.queues.get_mut(&index)) {
+            (DiskReply::Written(_), Some(spill)) => spill.note_written(self.channels.queue_mut(index), id),
+            (DiskReply::Refused(_, batch), Some(spill)) => spill.note_refused(id, batch),
+            (DiskReply::Read(_, batch), Some(spill)) => spill.note_read(id, batch),
+            (DiskReply::Written(_), None) => return self.outbox.disk.push(DiskRequest::Free(id)),
+            _ => return,
+        }
+        if matches!(self.phase, Phase::Running { .. }) {
+            self.attend_spill(index);
+            self.note_room(index);
+            // A probe may have stopped at this wait because the disk was busy.
+            if let Some(writer) = self.channels[index].writer
+                && self.processes[writer].wait == Wait::Write(index)
+            {
+                self.processes.renew_wait(writer, self.now);
+                self.watch(writer);
+            }
+        }
+    }
+
+    /// A queue's reader has gone.
+    pub(crate) fn end_spill(&mut self, index: QueueIndex) {
+        if let Some(spill) = self.spills.queues.remove(&index) {
+            self.outbox.disk.extend(spill.into_stored().map(DiskRequest::Free));
+            self.capacity.unpin(index);
+        }
+    }
+
+    pub(crate) fn review_spills(&mut self) {
+        self.spills.review(self.now, &mut self.channels, &mut self.capacity);
+        if self.spills.all_stored() > 0
+            && self.capacity.budget().disk.is_recalled()
+            && !matches!(self.phase, Phase::Failed)
+        {
+            self.halt(Notice::DiskLost("live input needs the room".into()));
+        }
+    }
+}
