@@ -16,7 +16,7 @@ use super::memory::{
     END_BYTES, PEER_BYTES, certain_memory, footprint, lasting_memory, outside_footprint, passing_bytes,
     process_bytes, reservations, transient_memory,
 };
-use super::sizing::agree_on_windows;
+use super::sizing::{LARGEST_CAPACITY, agree_on_windows};
 
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;
@@ -88,6 +88,10 @@ impl Planner<'_> {
         for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
+        for channel in &self.graph.channels {
+            let (memory, promised) = (&mut memory[channel.reader as usize], self.promised(channel));
+            *memory = memory.saturating_add(footprint(channel, true, true).grant(promised));
+        }
         placement::place(self.graph, &memory, self.hosts).map_err(|error| {
             let advice = match &error {
                 DoesNotFit::NoWorkers => String::new(),
@@ -98,6 +102,11 @@ impl Planner<'_> {
             };
             Unfit(format!("{error}{advice}"))
         })
+    }
+
+    /// Without detection nothing would restore a stated capacity that started smaller, and the job could hang.
+    pub(super) fn promised(&self, channel: &GraphChannel) -> u64 {
+        channel.capacity.filter(|_| !self.job.options.detect).map_or(0, |stated| stated.min(LARGEST_CAPACITY))
     }
 
     /// Names a `--memory` that has this budget, besides whatever else a worker holds now.
@@ -119,11 +128,14 @@ impl Planner<'_> {
         let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
         for (plan, host) in plans.iter_mut().zip(self.hosts) {
             let own: Vec<_> = on_worker(&mut shards, plan.index).collect();
+            let promised = own.iter().flat_map(|shard| &shard.ends).map(|end| self.promised_grant(end));
+            let promised = promised.fold(0, u64::saturating_add);
             let needed = plan.overhead + own.iter().map(|shard| shard.reserved).sum::<u64>();
+            let needed = needed.saturating_add(promised);
             plan.transient = transient_memory(self.graph, &own);
             plan.overdraft = needed.saturating_sub(host.memory);
             let certain = || plan.overhead + 2 * plan.transient + certain_memory(self.graph, &own);
-            let can_overdraw = may_overdraw && host.memory >= OVERDRAWING_BUDGET && certain() <= host.memory;
+            let can_overdraw = may_overdraw && promised == 0 && host.memory >= OVERDRAWING_BUDGET && certain() <= host.memory;
             if plan.overdraft > 0 && !can_overdraw {
                 return Err(Unfit(format!(
                     "worker {} would need {} for processes and queues, but has {}{}",

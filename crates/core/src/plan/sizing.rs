@@ -22,6 +22,9 @@ const PORT_TOKENS: u64 = 2048;
 /// The most bytes in them.
 const WRITER_BYTES: u64 = 32 << 20;
 
+/// No worker has so much, and sums of many still fit.
+pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
+
 /// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
 pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
     let mut windows = vec![];
@@ -59,6 +62,12 @@ impl Planner<'_> {
             ((part * WRITER_BYTES as f64) as u64).max(2 * heaviest).min(tokens * heaviest)
         };
         self.graph.channels.iter().map(limit).collect()
+    }
+
+    /// The memory for what is promised to a queue, which its reader's end holds.
+    pub(super) fn promised_grant(&self, end: &EndPlan) -> u64 {
+        let is_readers = matches!(end.beyond, Beyond::Nothing | Beyond::Writer { .. });
+        if is_readers { end.footprint.grant(self.promised(self.channel(end.channel))) } else { 0 }
     }
 
     /// The share that an end would like, and whether it was stated. A busy one asks for `percent` of its time.
@@ -99,8 +108,8 @@ impl Planner<'_> {
             let allowed = match (stated, self.job.options.detect) {
                 (false, _) => (left / 2).min(room / 8),
                 (true, true) => left / 4 * 3,
-                // Nothing would restore a capacity that was cut down.
-                (true, false) => room / 4 * 3,
+                // They are promised, and `room` is what they leave.
+                (true, false) => u64::MAX,
             };
             let percent = if stated { 0 } else { self.busy_percent(&shards, ports, allowed) };
             let wish = |end: &EndPlan| self.wish(end, ports, percent).filter(|wish| wish.0 == stated);
@@ -111,7 +120,7 @@ impl Planner<'_> {
                     .map(|(wish, end)| end.footprint.grant(level.min(*wish)))
                     .fold(0, u64::saturating_add)
             };
-            let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(1 << 50);
+            let highest = ends.iter().map(|(wish, _)| *wish).max().unwrap_or(0).min(LARGEST_CAPACITY);
             let level = largest_where(highest, |level| cost(level) <= allowed);
             left = left.saturating_sub(cost(level));
             ends.iter_mut().for_each(|(wish, end)| end.share = level.min(*wish));
