@@ -412,6 +412,7 @@ pub struct LightCheckpoint {
     /// The run that took it.
     pub run: RunId,
     /// Its number in that run.
+    #[serde(rename = "wave")]
     pub number: u64,
     /// The number of the run's last durable checkpoint that had begun before it.
     pub after: u64,
@@ -438,6 +439,7 @@ pub struct Checkpoint {
     /// The run that took it.
     pub run: RunId,
     /// Its number in that run.
+    #[serde(rename = "wave")]
     pub number: u64,
     /// Each worker's manifest, or one that has them all.
     pub manifests: Vec<Extent>,

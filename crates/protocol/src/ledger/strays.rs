@@ -13,6 +13,7 @@ use super::RunId;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Strays {
     /// The checkpoints whose folders may hold some.
+    #[serde(rename = "waves")]
     pub checkpoints: Vec<u64>,
     /// By worker, the number of its last saved object. A worker's objects are committed in order. One that
     /// is shared counts as saved once anybody's output in it is.
