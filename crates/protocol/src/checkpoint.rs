@@ -112,7 +112,7 @@ impl Piece {
             Piece::Tokens { batch, .. } => {
                 let long =
                     batch.long_token_lengths().map(|len| rest.split_off(..len).map(Buffer::from_bytes));
-                let long = long.collect::<Option<_>>().context("saved tokens are snapshot short")?;
+                let long = long.collect::<Option<_>>().context("saved tokens are cut short")?;
                 ensure!(batch.attach(long), "saved tokens do not match their lengths");
             }
         }

@@ -135,7 +135,10 @@ impl Planner<'_> {
             plan.transient = transient_memory(self.graph, &own);
             plan.overdraft = needed.saturating_sub(host.memory);
             let certain = || plan.overhead + 2 * plan.transient + certain_memory(self.graph, &own);
-            let can_overdraw = may_overdraw && promised == 0 && host.memory >= OVERDRAWING_BUDGET && certain() <= host.memory;
+            let can_overdraw = may_overdraw
+                && promised == 0
+                && host.memory >= OVERDRAWING_BUDGET
+                && certain() <= host.memory;
             if plan.overdraft > 0 && !can_overdraw {
                 return Err(Unfit(format!(
                     "worker {} would need {} for processes and queues, but has {}{}",

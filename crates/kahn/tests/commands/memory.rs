@@ -167,7 +167,9 @@ fn without_detection_a_large_stated_capacity_is_given_at_the_start() {
 fn without_detection_a_stated_capacity_that_does_not_fit_is_refused() {
     let scene =
         scene(&(standing(65_536, 48 * MIB, 0.0).replace("to = 'p9.2'", "to = 'p9.2'\ncapacity = '50MiB'")));
-    scene.expect(3, "run network.toml --workers 1 --memory 64MiB --no-detection").complains_of(&["does not fit", "try --memory"]);
+    scene
+        .expect(4, "run network.toml --workers 1 --memory 64MiB --no-detection")
+        .complains_of(&["does not fit", "try --memory"]);
 }
 
 #[test]
