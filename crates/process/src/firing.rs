@@ -46,11 +46,12 @@ impl Reads<'_> {
         // Looking first spares taking and dropping the earlier tokens each time that a later one is late.
         let row = first.number..first.number + count;
         let is_empty = |queue: &Queue| queue.taken() == queue.readable();
-        if let Some(port) =
-            row.into_iter().find(|&port| is_empty(&self.queues[self.ports.inputs[port].queue]))
-        {
+        if let Some(port) = row.clone().find(|&port| is_empty(&self.queues[self.ports.inputs[port].queue])) {
             self.read(In::<T>::new(port, first.name))?;
         }
+        let queue = |port: usize| &self.queues[self.ports.inputs[port].queue];
+        row.clone().for_each(|port| queue(port).prefetch_first_segment());
+        row.for_each(|port| queue(port).prefetch_first_token());
         let mut tokens = Vec::with_capacity(count);
         for index in 0..count {
             tokens.push(self.read(first.nth(index))?);

@@ -1,5 +1,4 @@
-//! Large tokens that have been read, kept for the thread's next writer. A spare needs no clearing, and is
-//! often still in the cache.
+//! Large tokens that have been read, kept for the thread's next writer. A spare is often still in the cache.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,7 +17,7 @@ thread_local! {
 /// A token of `len` elements with any contents, all of which the caller must overwrite.
 pub fn take<T: Element>(len: usize) -> Token<T> {
     let spare = SPARES.with_borrow_mut(|spares| spares.get_mut(&(len * size_of::<T>()))?.pop());
-    spare.map_or_else(|| Token::zeroed(len), Token::cast)
+    spare.map_or_else(|| Token::for_overwrite(len), Token::cast)
 }
 
 /// Keeps a token for [`take`], if there is room. One that is still shared is copied when it is next written.

@@ -1,18 +1,31 @@
 //! Passing the news of one part to the others: a queue has tokens or room, a process waits or has ended.
 
-use kahn_process::engine::Ending;
+use kahn_process::engine::{Ending, prefetch};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::light::Home;
 
 use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::ChannelMessage;
+use crate::message::{ChannelMessage, Message};
 use crate::processes::Wait;
 use crate::snapshots::{Context, Effect, HOMES, Snapshots};
 use crate::staging::Waiter;
 use crate::{Phase, Shard};
 
 impl Shard {
+    /// Prepares for a message that it is about to [receive](Shard::receive), with others.
+    pub fn expect(&self, message: &Message) {
+        if let &Message::Channel(queue, _) = message {
+            self.prefetch((queue as usize).into());
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, queue: QueueIndex) {
+        prefetch(&self.channels[queue]);
+        prefetch(self.channels.queue(queue));
+    }
+
     pub(crate) fn receive_on_channel(&mut self, queue: QueueIndex, message: ChannelMessage) {
         match message {
             ChannelMessage::Tokens(batch) => {

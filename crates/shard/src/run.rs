@@ -103,6 +103,7 @@ impl Shard {
     pub fn complete(&mut self, now: Time, firing: Firing, took: Time) {
         self.now = now;
         let process = self.processes.firing().expect("a firing is out");
+        firing.written_ports().for_each(|port| self.prefetch(self.processes[process].output(port)));
         match self.processes.end_firing(firing, self.channels.queues_mut(), took) {
             Ok(()) => self.settle(process, None),
             Err(error) => self.fail(process, &error),
@@ -268,6 +269,7 @@ impl Shard {
         let elapsed = self.age_for_pacing(index);
         match self.processes.begin_firing(index, self.channels.queues_mut(), elapsed, self.now) {
             Ok(Ok(firing)) => {
+                self.processes[index].ports.consumed_queues().for_each(|queue| self.prefetch(queue.into()));
                 self.settle_inputs(index);
                 return Some(firing);
             }

@@ -1,8 +1,12 @@
 //! Consecutive tokens on their way to another thread, a socket or the store.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Buffer;
+
+/// A batch's long tokens. Most batches have just one, which then takes no allocation.
+pub(super) type LongTokens = SmallVec<[Buffer; 2]>;
 
 /// Shorter tokens are stored back to back; longer ones keep a buffer each, and are never copied.
 pub(crate) const PACK_BELOW: usize = 1024;
@@ -70,11 +74,11 @@ impl<'a> Run<'a> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
     /// Token length and count.
-    shapes: Vec<(u32, u32)>,
+    shapes: SmallVec<[(u32, u32); 2]>,
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
     #[serde(skip)]
-    whole: Vec<Buffer>,
+    whole: LongTokens,
 }
 
 impl Batch {
@@ -149,8 +153,13 @@ impl Batch {
         &self.whole
     }
 
+    /// Takes out the tokens that serializing leaves out.
+    pub fn detach(&mut self) -> impl Iterator<Item = Buffer> + use<> {
+        std::mem::take(&mut self.whole).into_iter()
+    }
+
     /// Its tokens, if all are long.
-    pub(crate) fn into_long_tokens(self) -> Result<Vec<Buffer>, Self> {
+    pub(super) fn into_long_tokens(self) -> Result<LongTokens, Self> {
         if self.len() == self.whole.len() as u64 { Ok(self.whole) } else { Err(self) }
     }
 
@@ -163,7 +172,17 @@ impl Batch {
     /// Completes a deserialized batch. Returns whether it is now well-formed.
     #[must_use]
     pub fn attach(&mut self, long_tokens: Vec<Buffer>) -> bool {
-        self.whole = long_tokens;
+        self.whole = long_tokens.into();
+        self.is_well_formed()
+    }
+
+    /// Gives a deserialized batch its next long token. Check [`Batch::is_well_formed`] after the last.
+    pub fn attach_next(&mut self, token: Buffer) {
+        self.whole.push(token);
+    }
+
+    /// Whether a deserialized batch has the bytes that its lengths add up to.
+    pub fn is_well_formed(&self) -> bool {
         let long_bytes: usize = self.whole.iter().map(|buffer| buffer.len()).sum();
         self.long_token_lengths().eq(self.whole.iter().map(|buffer| buffer.len()))
             && self.payload_bytes() == (long_bytes + self.packed.len()) as u64

@@ -3,6 +3,7 @@
 mod batch;
 pub mod heap;
 mod ports;
+mod prefetch;
 mod process;
 mod queue;
 mod scope;
@@ -11,7 +12,10 @@ mod tests;
 
 pub use batch::{Batch, Run};
 pub use ports::{InputPort, OutputPort, Ports};
+pub use prefetch::prefetch;
 pub(crate) use process::Instance;
 pub use process::{Blocked, Burst, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes, checksum};
 pub use scope::{Scope, ScopeOwner};
+
+pub use crate::buffer::renew_spares;

@@ -192,6 +192,16 @@ impl Ports {
         self.written.pop().inspect(|&port| self.outputs[port].listed = false)
     }
 
+    /// The queues of the ports that [`Ports::pop_consumed`] is about to return.
+    pub fn consumed_queues(&self) -> impl Iterator<Item = usize> {
+        self.consumed.iter().map(|&port| self.inputs[port].queue)
+    }
+
+    /// The outputs that [`Ports::pop_written`] is about to return.
+    pub fn written(&self) -> &[usize] {
+        &self.written
+    }
+
     /// Like outputs with queues of their own, for a fire phase that runs apart from the executor.
     pub fn detached_outputs(&self) -> (Ports, Vec<Queue>) {
         let port =

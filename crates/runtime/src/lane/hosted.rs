@@ -92,6 +92,11 @@ impl Hosted {
 
     fn open(&mut self, lanes: &Lanes, mail: Vec<Mail>) {
         let (shard, now) = (self.shard.as_mut().expect("mail waits for its shard"), lanes.clock.now());
+        for mail in &mail {
+            if let Mail::Message(_, message) = mail {
+                shard.expect(message);
+            }
+        }
         for mail in mail {
             match mail {
                 Mail::Order(_, order) => shard.obey(now, order),

@@ -193,7 +193,7 @@ impl Lanes {
                 poll_at = self.clock.now() + POLL_GAP;
             }
             if now >= tidy_at {
-                memory::tidy();
+                memory::tidy_lane(self.lanes.len());
                 tidy_at = now + SECOND;
             }
             if memory::is_cramped() {

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, Once, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
-use kahn_process::engine::heap;
+use kahn_process::engine::{heap, renew_spares};
 use kahn_protocol::budget::{Budget, Claim};
 use rustix::mm::{Advice, madvise};
 use rustix::thread::disable_transparent_huge_pages;
@@ -31,6 +31,11 @@ const LARGE_WORKER: u64 = 1 << 30;
 const HOT_CODE_BYTES: u64 = 9 * MIB;
 /// What they come to within seconds, without any allocation, if the kernel maps the file in large pieces.
 const WARM_CODE_BYTES: u64 = 16 * MIB;
+/// Spare tokens take up to this part of the memory, and up to this much in one lane.
+const SPARES_PART: u64 = 128;
+const MOST_SPARE_BYTES: u64 = 16 * MIB;
+/// What a lane keeps from the end of a run until it next tidies.
+const SPARE_BYTES_MEANWHILE: usize = 64 << 10;
 /// How long threads wait for one that is in a long firing, or has many tokens to move.
 const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
 /// Giving memory back costs page faults, so a worker that is short of it does that no more often.
@@ -218,6 +223,13 @@ pub(crate) fn configure(memory: u64, budget: Arc<Budget>) {
     }
 }
 
+/// The worker's `--memory`, or 0 if it cannot be kept to.
+pub(crate) fn cap() -> u64 {
+    let mut memory = 0;
+    with_gauge(|gauge| memory = gauge.memory);
+    memory
+}
+
 /// Lets go of the pages that this thread has emptied. It is cheap enough to call often.
 pub(crate) fn tidy() {
     thread_local!(static TIDIED: Cell<(Instant, u64)> = Cell::new((Instant::now(), 0)));
@@ -228,8 +240,15 @@ pub(crate) fn tidy() {
     }
 }
 
+/// As [`tidy`] for a lane, which keeps more spare tokens than other threads do, though none for long.
+pub(crate) fn tidy_lane(lanes: usize) {
+    renew_spares((cap() / SPARES_PART / lanes as u64).min(MOST_SPARE_BYTES) as usize);
+    tidy();
+}
+
 /// Lets other threads have the pages that a run has just left, since the next may need them elsewhere.
 pub(crate) fn hand_over() {
+    renew_spares(SPARE_BYTES_MEANWHILE);
     collect(false);
 }
 
@@ -285,6 +304,7 @@ pub(crate) fn is_cramped() -> bool {
 pub(crate) fn relieve(threads: usize, relocate_tokens: impl FnOnce()) {
     static FINISHED: Mutex<usize> = Mutex::new(0);
     let finished = || FINISHED.lock().unwrap_or_else(PoisonError::into_inner);
+    renew_spares(0);
     relocate_tokens();
     let began = Instant::now();
     {

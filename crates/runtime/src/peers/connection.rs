@@ -10,11 +10,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 
-use bytes::Buf;
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_shard::Message;
-use kahn_transport::Stream;
-use tokio::io::{AsyncWrite, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::frames::{self, Backlog, Decoder, SLICE_BYTES};
 use crate::lane::{Lanes, Mail, lock};
@@ -52,7 +50,7 @@ struct Outgoing {
     users: Option<BTreeMap<RunId, u32>>,
     backlog: Backlog,
     /// `None` until the connection is open.
-    socket: Option<WriteHalf<Stream>>,
+    socket: Option<Pin<Box<dyn AsyncWrite + Send>>>,
     /// The last write left something, which goes when the socket is next served.
     is_behind: bool,
 }
@@ -68,13 +66,18 @@ impl Connection {
         lock(&self.outgoing).users.as_mut().map(|users| users.insert(run, index)).is_some()
     }
 
-    pub(super) fn open(&self, stream: Stream, lanes: Arc<Lanes>) {
-        let (reader, writer) = tokio::io::split(stream);
+    pub(super) fn open(
+        &self,
+        reader: impl AsyncRead + Send + Unpin + 'static,
+        writer: impl AsyncWrite + Send + 'static,
+        lanes: Arc<Lanes>,
+    ) {
         let has_paused = Arc::<AtomicBool>::default();
         let future = Box::pin(receive(reader, lanes, has_paused.clone()));
         *lock(&self.receiving) = Some(Receiving { future, has_paused });
         let mut outgoing = lock(&self.outgoing);
-        (outgoing.socket, outgoing.is_behind) = (Some(writer), true);
+        outgoing.socket = Some(Box::pin(writer));
+        outgoing.is_behind = true;
     }
 
     /// Closes the socket. Returns the runs that used it, with the worker's index in each.
@@ -143,28 +146,22 @@ impl Outgoing {
             if total >= BYTES_AT_A_TIME {
                 return Poll::Ready(Ok(Progress::Paused));
             }
-            let chunks = &mut self.backlog.chunks;
-            let slices: Vec<_> =
-                chunks.iter().take(CHUNKS_IN_A_WRITE).map(|chunk| IoSlice::new(chunk)).collect();
-            let mut written = ready!(Pin::new(&mut *socket).poll_write_vectored(&mut context(), &slices))?;
+            let mut slices = Vec::with_capacity(CHUNKS_IN_A_WRITE / 4);
+            slices.extend(self.backlog.chunks().take(CHUNKS_IN_A_WRITE).map(IoSlice::new));
+            let written = ready!(socket.as_mut().poll_write_vectored(&mut context(), &slices))?;
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
             total += written;
-            while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.len() <= written) {
-                written -= chunk.len();
-            }
-            if let Some(chunk) = chunks.front_mut() {
-                chunk.advance(written);
-            }
+            self.backlog.advance(written);
         }
-        Pin::new(socket).poll_flush(&mut context()).map_ok(|()| Progress::Blocked)
+        socket.as_mut().poll_flush(&mut context()).map_ok(|()| Progress::Blocked)
     }
 }
 
 /// Hands what another worker sends to the lanes, until the connection fails.
 async fn receive(
-    mut socket: ReadHalf<Stream>,
+    mut socket: impl AsyncRead + Unpin,
     lanes: Arc<Lanes>,
     has_paused: Arc<AtomicBool>,
 ) -> io::Result<Infallible> {

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
+use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use kahn_process::{Buffer, Filling};
 use kahn_protocol::ledger::RunId;
 use kahn_shard::Message;
@@ -27,34 +28,54 @@ enum Frame<M> {
 }
 
 /// Bytes that must be written without another run's between them.
-type Turn = Vec<Bytes>;
+#[derive(Default)]
+pub(super) struct Turn {
+    frames: Vec<u8>,
+    /// Parts of long tokens, each with its place in `frames`.
+    slices: Vec<(usize, Buffer, Range<usize>)>,
+    slice_bytes: usize,
+}
+
+impl Turn {
+    fn len(&self) -> usize {
+        self.frames.len() + self.slice_bytes
+    }
+
+    fn add_slice(&mut self, token: Buffer, range: Range<usize>) {
+        self.slice_bytes += range.len();
+        self.slices.push((self.frames.len(), token, range));
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = &[u8]> {
+        let mut from = 0;
+        let chunks = self.slices.iter().flat_map(move |(at, token, range)| {
+            [&self.frames[std::mem::replace(&mut from, *at)..*at], &token[range.clone()]]
+        });
+        chunks.chain([&self.frames[self.slices.last().map_or(0, |&(at, ..)| at)..]])
+    }
+}
 
 pub(super) fn encode(run: RunId, messages: impl Iterator<Item = (u32, Message)>) -> Vec<Turn> {
-    let (mut turns, mut turn, mut turn_bytes, mut frames) = (vec![], vec![], 0, vec![]);
-    let seal = |frames: &mut Vec<u8>| Bytes::from(std::mem::take(frames).into_boxed_slice());
+    let (mut turns, mut turn) =
+        (vec![], Turn { frames: Vec::with_capacity(512), slices: Vec::with_capacity(16), slice_bytes: 0 });
     for (thread, mut message) in messages {
-        if turn_bytes + frames.len() >= SLICE_BYTES {
-            turn.push(seal(&mut frames));
+        if turn.len() >= SLICE_BYTES {
             turns.push(std::mem::take(&mut turn));
-            turn_bytes = 0;
         }
-        wire::encode(&mut frames, &Frame::Message(run, thread, &message));
+        wire::encode(&mut turn.frames, &Frame::Message(run, thread, &message));
         let mut room = SLICE_BYTES;
-        for token in message.batch_mut().map_or(&[][..], |batch| batch.long_tokens()) {
-            let mut rest = Bytes::from_owner(token.clone());
-            while !rest.is_empty() {
-                if room == 0 {
-                    turns.push(std::mem::take(&mut turn));
-                    wire::encode(&mut frames, &Frame::<&Message>::More(run));
-                    (room, turn_bytes) = (SLICE_BYTES, 0);
-                }
-                let slice = rest.split_to(room.min(rest.len()));
-                (room, turn_bytes) = (room - slice.len(), turn_bytes + frames.len() + slice.len());
-                turn.extend([seal(&mut frames), slice]);
+        for token in message.batch_mut().into_iter().flat_map(|batch| batch.detach()) {
+            let (mut from, len) = (0, token.len());
+            while len - from > room {
+                turn.add_slice(token.clone(), from..from + room);
+                turns.push(std::mem::take(&mut turn));
+                wire::encode(&mut turn.frames, &Frame::<&Message>::More(run));
+                (from, room) = (from + room, SLICE_BYTES);
             }
+            room -= len - from;
+            turn.add_slice(token, from..len);
         }
     }
-    turn.push(seal(&mut frames));
     turns.push(turn);
     turns
 }
@@ -62,25 +83,51 @@ pub(super) fn encode(run: RunId, messages: impl Iterator<Item = (u32, Message)>)
 /// What waits for room in a socket.
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// The next bytes, in order.
-    pub chunks: VecDeque<Bytes>,
-    turns: BTreeMap<RunId, VecDeque<Turn>>,
+    /// The next turns, in order.
+    round: VecDeque<Turn>,
+    /// How much of the first has been written.
+    written: usize,
+    later: BTreeMap<RunId, VecDeque<Turn>>,
 }
 
 impl Backlog {
     pub fn add(&mut self, run: RunId, turns: Vec<Turn>) {
-        self.turns.entry(run).or_default().extend(turns);
+        let mut turns = VecDeque::from(turns);
+        turns.retain(|turn| turn.len() > 0);
+        if self.round.is_empty() && self.later.is_empty() {
+            self.round.extend(turns.pop_front());
+        }
+        if !turns.is_empty() {
+            self.later.entry(run).or_default().append(&mut turns);
+        }
     }
 
     /// Gives each run a turn, if the last round has been written. Returns whether there are bytes to write.
     pub fn refill(&mut self) -> bool {
-        while self.chunks.is_empty() && !self.turns.is_empty() {
-            self.turns.retain(|_, turns| {
-                self.chunks.extend(turns.pop_front().into_iter().flatten().filter(|chunk| !chunk.is_empty()));
+        if self.round.is_empty() {
+            self.later.retain(|_, turns| {
+                self.round.extend(turns.pop_front());
                 !turns.is_empty()
             });
         }
-        !self.chunks.is_empty()
+        !self.round.is_empty()
+    }
+
+    /// The next bytes, in order.
+    pub fn chunks(&self) -> impl Iterator<Item = &[u8]> {
+        let mut skipped = self.written;
+        self.round.iter().flat_map(Turn::chunks).filter_map(move |chunk| {
+            let written = skipped.min(chunk.len());
+            skipped -= written;
+            Some(&chunk[written..]).filter(|rest| !rest.is_empty())
+        })
+    }
+
+    pub fn advance(&mut self, written: usize) {
+        self.written += written;
+        while let Some(turn) = self.round.pop_front_if(|turn| turn.len() <= self.written) {
+            self.written -= turn.len();
+        }
     }
 }
 
@@ -88,14 +135,14 @@ impl Backlog {
 struct Partial {
     thread: u32,
     message: Message,
-    tokens: Vec<Buffer>,
     /// One at a time, so that memory is taken for what comes and not for what is claimed.
     filling: Option<Filling>,
 }
 
 impl Partial {
     fn next_length(&mut self) -> Option<usize> {
-        self.message.batch_mut()?.long_token_lengths().nth(self.tokens.len())
+        let batch = self.message.batch_mut()?;
+        batch.long_token_lengths().nth(batch.long_tokens().len())
     }
 
     /// Returns whether that was the last.
@@ -108,7 +155,7 @@ impl Partial {
                 read => read,
             };
             if let Some(filled) = self.filling.take_if(|filling| !filling.has_remaining_mut()) {
-                self.tokens.push(filled.finish());
+                self.message.batch_mut().expect("it has tokens").attach_next(filled.finish());
             }
         }
         Ok(self.next_length().is_none())
@@ -126,13 +173,11 @@ impl Decoder {
     ) -> io::Result<Option<(RunId, u32, Message)>> {
         let malformed = || io::Error::other("a batch of tokens is malformed");
         let (run, mut partial) = match wire::read::<Frame<Message>>(socket).await? {
-            Frame::Message(run, thread, message) => {
-                (run, Partial { thread, message, tokens: vec![], filling: None })
-            }
+            Frame::Message(run, thread, message) => (run, Partial { thread, message, filling: None }),
             Frame::More(run) => (run, self.0.remove(&run).ok_or_else(malformed)?),
         };
         if partial.read_slice(socket).await? {
-            let is_whole = partial.message.batch_mut().is_none_or(|batch| batch.attach(partial.tokens));
+            let is_whole = partial.message.batch_mut().is_none_or(|batch| batch.is_well_formed());
             return if is_whole {
                 Ok(Some((run, partial.thread, partial.message)))
             } else {
@@ -172,7 +217,9 @@ mod tests {
         backlog.add(2, encode(2, [message(&[4096, 0])].into_iter()));
         let mut bytes = vec![];
         while backlog.refill() {
-            backlog.chunks.drain(..).for_each(|chunk| bytes.extend(chunk));
+            let some: Vec<u8> = backlog.chunks().flatten().copied().take(100_003).collect();
+            backlog.advance(some.len());
+            bytes.extend(some);
         }
         let (mut decoder, mut rest) = (Decoder::default(), &bytes[..]);
         for (run, lengths) in [(2, &[4096, 0][..]), (1, &huge), (1, &[SLICE_BYTES]), (1, &[9])] {

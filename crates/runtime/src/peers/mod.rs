@@ -6,6 +6,7 @@
 
 mod connection;
 mod frames;
+mod shared;
 mod sockets;
 
 use std::collections::{BTreeSet, HashMap};
@@ -24,6 +25,7 @@ use tokio::runtime::Handle;
 
 pub(crate) use self::connection::Connection;
 use self::connection::Progress;
+use self::shared::{Memory, Rings, Sharing};
 use self::sockets::{Ready, Sockets};
 use crate::inputs::Inputs;
 use crate::lane::{Lanes, lock};
@@ -63,6 +65,7 @@ pub(crate) struct Peers {
     id: WorkerId,
     connections: Mutex<Connections>,
     pub sockets: Sockets,
+    sharing: Sharing,
     credentials: Credentials,
     runtime: Handle,
     inputs: Inputs,
@@ -73,7 +76,8 @@ impl Peers {
     pub fn new(id: WorkerId, credentials: Credentials, inputs: Inputs, lanes: Weak<Lanes>) -> Arc<Self> {
         let (connections, runtime) = (Mutex::default(), Handle::current());
         let sockets = Sockets::new().expect("a worker that starts can open two more files");
-        Arc::new(Self { id, connections, sockets, credentials, runtime, inputs, lanes })
+        let sharing = Sharing::new(crate::memory::cap());
+        Arc::new(Self { id, connections, sockets, sharing, credentials, runtime, inputs, lanes })
     }
 
     /// The way to the worker with this index in a run. A run keeps the one that it first got: after a break
@@ -86,26 +90,39 @@ impl Peers {
         let (peers, connection) = (self.clone(), connections.add(to.id));
         connection.enrol(run, index);
         let opening = connection.clone();
+        let is_near = workers.iter().any(|own| own.id == self.id && own.address.ip() == to.address.ip());
         self.runtime.spawn(async move {
-            let stream = dial(peers.id, to, &peers.credentials, DIAL_TIMEOUT).await;
-            peers.open(&opening, stream);
+            let sharing = is_near.then_some(&peers.sharing);
+            peers.open(&opening, dial(peers.id, to, &peers.credentials, sharing, DIAL_TIMEOUT).await);
         });
         connection
     }
 
     /// Takes a connection that another worker has opened.
     pub async fn accept(&self, mut stream: Stream, from: WorkerId, to: WorkerId, patience: Duration) {
-        if wire::write(&mut stream, &self.id).await.is_ok() && to == self.id {
+        if wire::write(&mut stream, &self.id).await.is_ok()
+            && to == self.id
+            && let Ok(memory) = self.sharing.answer(&mut stream).await
+        {
             // The other may have opened it because the last one broke, which this side has yet to notice.
             let connection = lock(&self.connections).add(from);
-            self.open(&connection, stream.set_patience(patience).map(|()| stream));
+            self.open(&connection, stream.set_patience(patience).map(|()| (stream, memory)));
         }
     }
 
-    fn open(&self, connection: &Connection, stream: io::Result<Stream>) {
-        let opened = stream.and_then(Stream::into_polled).and_then(|stream| {
-            self.sockets.add(&stream, connection.key)?;
-            connection.open(stream, self.lanes.upgrade().expect("lanes last as long as their worker"));
+    fn open(&self, connection: &Connection, stream: io::Result<(Stream, Option<Memory>)>) {
+        let opened = stream.and_then(|(stream, memory)| {
+            let (stream, lanes) =
+                (stream.into_polled()?, self.lanes.upgrade().expect("lanes last as long as their worker"));
+            if let Some(memory) = memory {
+                let (rings, reader, writer) = Rings::open(memory, stream)?;
+                connection.open(reader, writer, lanes);
+                self.sockets.add_rings(&rings, connection.key)?;
+            } else {
+                self.sockets.add(&stream, connection.key)?;
+                let (reader, writer) = tokio::io::split(stream);
+                connection.open(reader, writer, lanes);
+            }
             // A lane may have been told of it too early, and the end of a stream takes a second read.
             connection.serve().and_then(|_| connection.serve())
         });
@@ -160,16 +177,19 @@ async fn dial(
     from: WorkerId,
     to: Contact,
     credentials: &Credentials,
+    sharing: Option<&Sharing>,
     timeout: Duration,
-) -> io::Result<Stream> {
+) -> io::Result<(Stream, Option<Memory>)> {
     let (give_up_at, mut backoff) = (Instant::now() + timeout, Backoff::default());
     loop {
         let attempt = async {
             let greeting = Greeting::Shards { from, to: to.id, patience: PATH_TIMEOUT };
             let mut stream = wire::connect(to, credentials, greeting).await?;
             stream.set_patience(PATH_TIMEOUT)?;
-            let is_meant = wire::read::<WorkerId>(&mut stream).await? == to.id;
-            if is_meant { Ok(stream) } else { Err(io::Error::from(io::ErrorKind::ConnectionRefused)) }
+            if wire::read::<WorkerId>(&mut stream).await? != to.id {
+                return Err(io::Error::from(io::ErrorKind::ConnectionRefused));
+            }
+            shared::offer(sharing, &mut stream).await.map(|memory| (stream, memory))
         };
         match attempt.await {
             Err(error) if error.kind() != io::ErrorKind::ConnectionRefused && Instant::now() < give_up_at => {
@@ -200,7 +220,7 @@ mod tests {
             wire::read_greeting(&mut stream).await?;
             wire::write(&mut stream, &id).await.map(|()| stream)
         };
-        tokio::try_join!(dial(1, to, &credentials, timeout), answering).map(drop)
+        tokio::try_join!(dial(1, to, &credentials, None, timeout), answering).map(drop)
     }
 
     #[tokio::test]

@@ -36,6 +36,10 @@ impl Firing {
         self.expected_time
     }
 
+    pub(crate) fn written_ports(&self) -> impl Iterator<Item = usize> {
+        self.ports.written().iter().copied()
+    }
+
     /// Runs the kind's code.
     pub fn fire(&mut self) {
         self.result = guarded(|| self.instance.fire(&mut self.queues, &mut self.ports));

@@ -1,7 +1,7 @@
 //! A read phase: taking tokens that stay in the queue, and then consuming them or going back.
 
 use super::{Cursor, Queue, Segment};
-use crate::engine::Run;
+use crate::engine::{Run, prefetch};
 use crate::{Buffer, Token};
 
 impl Queue {
@@ -47,6 +47,18 @@ impl Queue {
         let (len, _) = self.run_at(&mut cursor).expect("the tokens are there").shape();
         self.reading = Cursor { passed: cursor.passed + count as usize, ..cursor };
         (self.taken, self.taken_weight) = (count.into(), u64::from(count) * self.weigh(len));
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_first_segment(&self) {
+        self.segments.front().into_iter().for_each(prefetch);
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_first_token(&self) {
+        if let Some(Segment::Whole(buffer)) = self.segments.front() {
+            buffer.prefetch_header();
+        }
     }
 
     /// Says that the reader is blocked for one more token.

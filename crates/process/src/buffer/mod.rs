@@ -5,8 +5,9 @@
 
 #![allow(unsafe_code)]
 
+mod spares;
+
 use std::alloc::{Layout, alloc, alloc_zeroed, dealloc, handle_alloc_error};
-use std::cell::Cell;
 use std::fmt;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
@@ -18,6 +19,7 @@ use bytemuck::Pod;
 use bytes::BufMut;
 use bytes::buf::UninitSlice;
 
+pub use self::spares::renew_spares;
 use crate::engine::heap::uncounted;
 
 const LINE_BYTES: usize = 64;
@@ -53,93 +55,6 @@ fn layout(len: usize) -> (Layout, usize) {
     )
 }
 
-/// Buffers of one size that a thread has dropped. A light stage drops one and makes one in each firing. A call of
-/// the allocator costs as much as the rest of that, and gives memory that has left the cache.
-struct Spares {
-    top: Cell<Option<NonNull<Header>>>,
-    /// How many more it may keep. That is 0 unless [`CLEANUP`] is sure to run.
-    room: Cell<usize>,
-    /// Their length, unless they are of up to a line, which all have like blocks.
-    len: Cell<usize>,
-}
-
-const MOST_SPARES: usize = 16;
-const MOST_SPARE_BYTES: usize = 256 << 10;
-
-/// Frees the spares when their thread ends.
-struct Cleanup;
-
-thread_local! {
-    // These have no destructor, so that reaching them takes no check.
-    static SHORT: Spares = const { Spares::new() };
-    static LONG: Spares = const { Spares::new() };
-    static CLEANUP: Cleanup = const { Cleanup };
-}
-
-impl Spares {
-    const fn new() -> Self {
-        Self { top: Cell::new(None), room: Cell::new(0), len: Cell::new(0) }
-    }
-
-    /// Calls on those for this length, if any are.
-    #[inline(always)]
-    fn with<T>(len: usize, call: impl Fn(&Self) -> Option<T>) -> Option<T> {
-        if len <= LINE_BYTES {
-            SHORT.with(call)
-        } else {
-            LONG.with(|spares| if spares.len.get() == len { call(spares) } else { None })
-        }
-    }
-
-    #[inline(always)]
-    fn take(&self) -> Option<NonNull<Header>> {
-        let header = self.top.get()?;
-        // SAFETY: a spare is live, and belongs to this thread alone.
-        self.top.set(unsafe { header.as_ref().below });
-        self.room.set(self.room.get() + 1);
-        Some(header)
-    }
-
-    /// # Safety
-    /// As for [`Buffer::free`], if there was room.
-    #[inline(always)]
-    unsafe fn keep(&self, mut header: NonNull<Header>) -> Option<()> {
-        self.room.set(self.room.get().checked_sub(1)?);
-        // SAFETY: it has no other owner.
-        unsafe { header.as_mut().below = self.top.replace(Some(header)) };
-        Some(())
-    }
-
-    /// Returns whether there was one.
-    fn free_one(&self) -> bool {
-        // SAFETY: a spare has no owner.
-        self.take().map(|header| unsafe { Buffer::free(header) }).is_some()
-    }
-
-    /// Makes way, a little at a time, for a length that was wanted and not there.
-    fn turn_to(&self, len: usize) {
-        if len <= MOST_SPARE_BYTES
-            && self.len.get() != len
-            && !self.free_one()
-            && CLEANUP.try_with(|_| ()).is_ok()
-        {
-            self.len.set(len);
-            self.room.set(MOST_SPARES.min(MOST_SPARE_BYTES / len));
-        }
-    }
-}
-
-impl Drop for Cleanup {
-    fn drop(&mut self) {
-        for spares in [&SHORT, &LONG] {
-            spares.with(|spares| {
-                while spares.free_one() {}
-                spares.room.set(0);
-            });
-        }
-    }
-}
-
 /// Copies a token. A call of `memcpy` would cost more than a short one's bytes do.
 #[inline(always)]
 pub(crate) fn copy_bytes(from: &[u8], to: &mut [MaybeUninit<u8>]) {
@@ -166,7 +81,7 @@ impl Buffer {
 
     #[inline(always)]
     fn spare(len: usize) -> Option<Self> {
-        let mut header = Spares::with(len, Spares::take)?;
+        let mut header = spares::take(len)?;
         // SAFETY: nothing else refers to a spare, and its block has room for this length.
         let fields = unsafe { header.as_mut() };
         (fields.owners, fields.len) = (AtomicUsize::new(1), len);
@@ -177,8 +92,7 @@ impl Buffer {
     #[inline(never)]
     fn allocate(len: usize, is_zeroed: bool) -> Self {
         let _uncounted = uncounted();
-        let spares = if len <= LINE_BYTES { &SHORT } else { &LONG };
-        spares.with(|spares| spares.turn_to(len.max(LINE_BYTES)));
+        spares::begin();
         let (layout, offset) = layout(len);
         // SAFETY: the layout is never empty.
         let block = unsafe { if is_zeroed { alloc_zeroed(layout) } else { alloc(layout) } };
@@ -221,6 +135,11 @@ impl Buffer {
     fn header(&self) -> &Header {
         // SAFETY: it lives as long as any owner.
         unsafe { self.0.as_ref() }
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_header(&self) {
+        crate::engine::prefetch(self.header());
     }
 
     #[inline(always)]
@@ -296,7 +215,7 @@ impl Drop for Buffer {
             fence(Acquire);
             // SAFETY: this was the last owner, and the fence follows every other's use of the bytes.
             unsafe {
-                if Spares::with(self.header().len, |spares| spares.keep(self.0)).is_none() {
+                if !spares::keep(self.0) {
                     Self::free(self.0);
                 }
             }
