@@ -36,6 +36,7 @@ mod wire;
 pub use antennas::{Antenna, Antennas, Signal};
 pub use array::{
     AntennaMap, Array, Binding, DiskSettings, DiskStatus, HOLDER_GREETING, Proposal, Route, Service,
+    is_missing_frames,
 };
 pub use capture::Capture;
 pub use feed::Feed;

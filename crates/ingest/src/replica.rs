@@ -74,10 +74,11 @@ impl<S: State> Replica<S> {
         self.take_in(index, self.log.read(index + 1).await?)
     }
 
-    /// Like [`Replica::refresh`], but first waits for a new record, for as long as `patience`.
-    pub async fn await_news(&self, patience: Duration) -> Result<()> {
+    /// Like [`Replica::refresh`], but first waits for a new record, for as long as `patience`. A log that cannot be
+    /// watched is read at least every `poll`.
+    pub async fn await_news(&self, patience: Duration, poll: Duration) -> Result<()> {
         let index = self.view().index;
-        self.take_in(index, self.log.wait(index + 1, patience).await?)
+        self.take_in(index, self.log.wait_polling(index + 1, patience, poll).await?)
     }
 
     fn take_in(&self, mut index: u64, tail: Tail) -> Result<()> {

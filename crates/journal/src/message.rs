@@ -90,6 +90,8 @@ pub enum Request {
 pub struct Drafts {
     /// It will never hear more of the blocks before this one. Absent if it doesn't listen, or hears nothing.
     pub over: Option<Block>,
+    /// It has drafted all that it is likely to hear before this block.
+    pub heard: Block,
     /// The first few from the block that was asked for.
     pub digests: BTreeMap<Block, Digest>,
     /// The share of recent samples that it got only from the owner.

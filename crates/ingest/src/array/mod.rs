@@ -24,7 +24,7 @@ use self::links::Links;
 pub use self::map::{AntennaMap, Binding, Route};
 use self::map::{Bound, Change};
 pub use self::proposal::Proposal;
-pub use self::service::{DiskSettings, Service};
+pub use self::service::{DiskSettings, Service, is_missing_frames};
 pub use self::survey::DiskStatus;
 use crate::Refused;
 use crate::replica::Replica;

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::BytesMut;
 use kahn_journal::assembler::{Assembler, Dropped, Moment, Rate};
 
 use super::Capture;
@@ -90,6 +91,7 @@ impl Receiver {
         let frame = packets::parse(
             packet,
             Expected { rate: Rate(sample_rate), sideband, near: start.unwrap_or(date.as_secs()) },
+            &mut BytesMut::new(),
         );
         match frame.map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}

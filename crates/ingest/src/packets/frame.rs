@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytes::BytesMut;
 use kahn_journal::assembler::{Frame, Rate};
 use kahn_recordings::vdif::{FrameHeader, strip_vtp, unix_second_near};
 use kahn_recordings::{REAL_MARGIN, Sample, Sideband, real_to_complex};
@@ -24,7 +25,12 @@ pub struct Expected {
     pub near: u64,
 }
 
-pub fn parse(packet: &[u8], Expected { rate: Rate(sample_rate), sideband, near }: Expected) -> Result<Frame> {
+/// The samples go in `room`, whose memory is used again, while it is still cached, if the last frame is gone.
+pub fn parse(
+    packet: &[u8],
+    Expected { rate: Rate(sample_rate), sideband, near }: Expected,
+    room: &mut BytesMut,
+) -> Result<Frame> {
     let packet = strip_vtp(packet);
     let header = FrameHeader::parse(packet)?;
     let format = header.format;
@@ -45,10 +51,14 @@ pub fn parse(packet: &[u8], Expected { rate: Rate(sample_rate), sideband, near }
     let first = u64::from(header.number) * count as u64;
     ensure!(first + count as u64 <= stated, "frame {} doesn't fit in a second", header.number);
 
-    let mut samples = vec![0; count * size_of::<Sample>()];
+    let length = count * size_of::<Sample>();
+    if !room.try_reclaim(length) || room.capacity() > length {
+        *room = BytesMut::with_capacity(length);
+    }
+    room.resize(length, 0);
     let second = unix_second_near(header.epoch, header.second, near);
     let position = Rate(sample_rate).bytes(Duration::from_secs(second)) + first * size_of::<Sample>() as u64;
-    let out = bytemuck::cast_slice_mut(&mut samples);
+    let out = bytemuck::cast_slice_mut(room);
     if format.complex {
         format.unpack(packet, 0, 0, out);
     } else {
@@ -56,7 +66,7 @@ pub fn parse(packet: &[u8], Expected { rate: Rate(sample_rate), sideband, near }
         format.unpack(packet, 0, 0, &mut real[REAL_MARGIN..][..stored]);
         real_to_complex(&real, format.bits, position / size_of::<Sample>() as u64, out);
     }
-    Ok(Frame { station: header.station, position, samples: samples.into() })
+    Ok(Frame { station: header.station, position, samples: room.split().freeze() })
 }
 
 #[cfg(test)]
@@ -64,6 +74,10 @@ mod tests {
     use kahn_recordings::vdif::Framer;
 
     use super::*;
+
+    fn parse(packet: &[u8], expected: Expected) -> Result<Frame> {
+        super::parse(packet, expected, &mut BytesMut::new())
+    }
 
     fn at(rate: u32) -> Expected {
         Expected { rate: Rate(rate), sideband: None, near: 0 }

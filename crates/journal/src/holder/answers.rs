@@ -109,7 +109,12 @@ impl<W: World> Holder<W> {
             return Reply::Fenced;
         }
         let (over, shelf) = (over(state), state.shelf(station));
-        Reply::Drafts(Drafts { over, digests: shelf.digests(from), lacking: shelf.lacking })
+        Reply::Drafts(Drafts {
+            over,
+            heard: shelf.heard(),
+            digests: shelf.digests(from),
+            lacking: shelf.lacking,
+        })
     }
 
     /// A version of a block. One that is damaged is forgotten, so that it can be copied again.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::owner::{DEAF, Ending, Owner, SLOW};
-use super::{Holder, State};
+use super::{Holder, State, WINDOW};
 use crate::epoch::{epoch_of, keepers};
 use crate::message::{Purpose, Term};
 use crate::planted::{Bug, planted};
@@ -20,6 +20,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A listener that was left out waits this long to come back, and twice as long each further time.
 const FIRST_EXILE: Duration = Duration::from_secs(2);
 const LONGEST_EXILE: Duration = Duration::from_secs(300);
+/// An owner is too slow if, in this time, it releases some blocks but under [`SLOWEST_PACE`] of those that are heard.
+const OWNERS_TRIAL: Duration = Duration::from_secs(10);
+const SLOWEST_PACE: f64 = 0.8;
 const IDLE: Duration = Duration::from_secs(3600);
 const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
 
@@ -58,14 +61,11 @@ impl<W: World> Holder<W> {
                         if was_left_out {
                             exile = if returned_at.elapsed() > LONGEST_EXILE { FIRST_EXILE } else { exile };
                             sleep(exile).await;
-                            // It would only hold the others up again. If they fail, their change asks it anyway.
-                            self.wait(station, LONGEST_EXILE, |state| {
-                                let shelf = state.shelf(station);
-                                shelf.wanted = 0;
-                                (shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2)
-                                    .then_some(())
-                            })
-                            .await;
+                            let is_listener = |holder| listeners.iter().flatten().any(|&it| it == holder);
+                            // Without another listener, nothing is released until it is back.
+                            if last.into_iter().flat_map(Epoch::addresses).any(is_listener) {
+                                self.await_health(station).await;
+                            }
                             (exile, returned_at) = (LONGEST_EXILE.min(2 * exile), Instant::now());
                         }
                         self.await_turn(station, last).await;
@@ -92,6 +92,16 @@ impl<W: World> Holder<W> {
     /// An owner that has stopped must never start again in the same epoch, since it has forgotten its decisions.
     fn resign(&self, station: Station) {
         self.change_shelf(station, |shelf| shelf.fenced.extend(shelf.owned.take()));
+    }
+
+    /// While it is slow or deaf, it would only hold the others up again. If they fail, their change asks it anyway.
+    async fn await_health(&self, station: Station) {
+        let is_well = |state: &mut State| {
+            let shelf = state.shelf(station);
+            shelf.wanted = 0;
+            (shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2).then_some(())
+        };
+        self.wait(station, LONGEST_EXILE, is_well).await;
     }
 
     /// Returns when this machine, which is not in the last epoch, should make a change.
@@ -136,7 +146,26 @@ impl<W: World> Holder<W> {
     async fn watch(&self, station: Station, epoch: &Epoch) -> Ending {
         let (owner, mut seen_at) = (epoch.holders[0], Instant::now());
         let term = Term { epoch: epoch.id, process: owner.process };
+        let progress = || {
+            let mut state = self.lock();
+            (
+                Instant::now(),
+                state.shelf(station).over,
+                state.shelf(station).released_in(epoch.id).max(epoch.first_sealed),
+            )
+        };
+        let mut trial = progress();
         loop {
+            if trial.0.elapsed() >= OWNERS_TRIAL {
+                let (_, was_over, was_released) = std::mem::replace(&mut trial, progress());
+                let (heard, released) =
+                    (trial.1.zip(was_over).map_or(0, |(now, was)| now - was), trial.2 - was_released);
+                // One that releases nothing is silent, or waits for room on a disk.
+                let was_behind = was_over > Some(was_released + 2 * WINDOW);
+                if was_behind && released > 0 && (released as f64) < SLOWEST_PACE * heard as f64 {
+                    return Ending::Change(Some(owner.address));
+                }
+            }
             let reply = ask(&self.world, owner.address, Request::Watch { station, term }).await;
             let is_silent = seen_at.elapsed() >= SILENCE;
             match reply {

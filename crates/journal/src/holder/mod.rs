@@ -118,6 +118,12 @@ impl<W: World> Holder<W> {
     /// Takes what its listener has heard. It never blocks.
     pub fn hear(&self, Draft { station, over, content }: Draft) {
         let (capacity, mut state) = (self.world.capacity(), self.lock());
+        let shelf = state.shelf(station);
+        if let Some((_, Content { digest, .. })) = &content
+            && !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me))
+        {
+            shelf.note_lacking(digest.gap_bytes(), digest);
+        }
         match content {
             None => {}
             Some(_) if !state.space.has_room(capacity) => self.world.notice(station, Notice::DiskFull),
@@ -125,11 +131,7 @@ impl<W: World> Holder<W> {
                 self.world.notice(station, Notice::DiskFailing("it is too slow".into()))
             }
             Some((block, content)) => {
-                let shelf = state.shelf(station);
-                shelf.note_draft(block, content.digest.checksum);
-                if !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me)) {
-                    shelf.note_lacking(content.digest.gap_bytes(), &content.digest);
-                }
+                state.shelf(station).note_draft(block, content.digest.checksum);
                 state.add_version(station, block, content);
             }
         }

@@ -90,10 +90,14 @@ impl<W: World> Owner<'_, W> {
         }
     }
 
+    /// Owners take turns, or all antennas' samples would enter the network in one burst.
+    fn round_end(&self, from: Block) -> Block {
+        from + ROUND - from.wrapping_add(self.holder.me.process) % ROUND
+    }
+
     async fn drafts(&self, holder: Member, from: Block) -> Result<Drafts, Ending> {
         let (process, epoch) = (holder.process, Some(self.epoch.id));
-        // Owners take turns, or all antennas' samples would enter the network in one burst.
-        let until = from + ROUND - from.wrapping_add(self.holder.me.process) % ROUND;
+        let until = self.round_end(from);
         match self.ask(holder, Request::Drafts { station: self.station, process, epoch, from, until }).await?
         {
             Reply::Drafts(drafts) if planted(Bug::AskAll) && holder != self.holder.me => {
@@ -115,7 +119,10 @@ impl<W: World> Owner<'_, W> {
         let is_open = |&block: &Block| {
             block >= over(heard) && !heard.iter().any(|drafts| drafts.whole(block).is_some())
         };
-        let end = (from..from + WINDOW).find(is_open).unwrap_or(from + WINDOW);
+        // A listener that answered sooner than another would be sent blocks that it has heard since.
+        let in_step = heard.iter().map(|drafts| drafts.heard).filter(|&it| it >= self.round_end(from));
+        let limit = in_step.fold(from + WINDOW, Block::min);
+        let end = (from..limit).find(is_open).unwrap_or(limit);
         let furthest = heard.iter().filter_map(|drafts| drafts.over).max().unwrap_or(0);
         let lags = |drafts: &Drafts| drafts.over.is_some_and(|over| over > 0 && over + MOST_LAG < furthest);
         match heard.iter().position(lags).filter(|_| end == from) {

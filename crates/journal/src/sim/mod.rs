@@ -47,8 +47,9 @@ async fn shine(sim: Sim, dusk: Instant) {
         let is_silent = (silent_from..silent_from + 800).contains(&number);
         for (&station, machines) in listeners.iter().filter(|_| !is_silent) {
             for &machine in machines {
-                let samples = frame(position, 1 + u8::from(random.u8(..100) == 0)).to_vec().into();
-                let delay = FRAME_TIME * if random.u8(..50) == 0 { random.u32(..12) } else { 0 };
+                let is_odd = sim.lock().has_odd_frames;
+                let samples = frame(position, 1 + u8::from(random.u8(..100) == 0 && is_odd)).to_vec().into();
+                let delay = FRAME_TIME * if random.u8(..50) == 0 && is_odd { random.u32(..12) } else { 0 };
                 if random.f64() >= sim.lock().machines[machine].loss {
                     on_the_way
                         .entry(now + delay)
@@ -121,11 +122,13 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         logs,
         cuts,
         straggling: 0.0,
+        has_odd_frames: true,
         trigger: None,
         allowance: 0,
         marks: [FIRST_BLOCK; STATIONS],
         keep: FIRST_BLOCK,
         drafted,
+        supplied_bytes: 0,
     })));
     (0..count).for_each(|machine| sim.start(machine));
     let dusk = Instant::now();
@@ -217,6 +220,50 @@ fn a_tail_that_vanishes_is_decided_again() {
     run(511).unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_deaf_listener_or_slow_owner_is_replaced_and_taken_back_once_it_is_well() {
+    for (rank, loss, delay) in [(0, 0.7, 0), (1, 1.0, 0), (0, 0.0, 280)] {
+        let (sim, dusk) = set_up(&mut Rng::with_seed(1), 5, false);
+        let bad = sim.lock().listeners[&0][rank];
+        sim.lock().machines.iter_mut().for_each(|machine| machine.loss = 0.0);
+        let (job, holds) =
+            (Job::start(&sim, dusk, true), |it: &crate::Epoch| it.addresses().contains(&address(bad)));
+        sleep(Duration::from_secs(2)).await;
+        sim.lock().machines[bad].loss = loss;
+        sim.lock().machines[bad].delay = milliseconds(delay);
+        sleep(Duration::from_secs(60)).await;
+        let history = sim.lock().logs[&0].clone();
+        assert!(holds(&history[0]) && !history.iter().all(holds), "{rank} {loss} {delay}");
+        assert!(delay > 0 || !holds(history.last().unwrap()), "{rank} {loss}: {history:?}");
+        sim.lock().machines[bad].loss = 0.0;
+        sim.lock().machines[bad].delay = Duration::ZERO;
+        sleep(Duration::from_secs(60)).await;
+        assert!(holds(sim.lock().logs[&0].last().unwrap()) && job.lag() < Duration::from_secs(1));
+        job.check_gaps().unwrap();
+        (0..5).for_each(|machine| sim.stop(machine));
+    }
+}
+
+/// With a long lateness, a listener that lacks one frame must not be sent the following blocks whole.
+#[tokio::test(start_paused = true)]
+async fn a_lossy_listener_is_sent_only_what_it_lacks() {
+    let (sim, dusk) = set_up(&mut Rng::with_seed(1), 3, false);
+    for machine in 0..3 {
+        sim.stop(machine);
+        let state = &mut *sim.lock();
+        state.listeners.values_mut().for_each(|all| *all = vec![0, 1, 2]);
+        (state.machines[machine].lateness, state.machines[machine].loss) = (milliseconds(2000), 0.0);
+    }
+    sim.lock().machines[1].loss = 0.02;
+    sim.lock().has_odd_frames = false;
+    (0..3).for_each(|machine| sim.start(machine));
+    let job = Job::start(&sim, dusk, true);
+    sleep(Duration::from_secs(100)).await;
+    let (supplied, sky) = (sim.lock().supplied_bytes, STATIONS as u64 * RATE.bytes(Duration::from_secs(100)));
+    assert!(supplied < sky / 30 && job.lag() < Duration::from_secs(1), "{supplied} of {sky}");
+    (0..3).for_each(|machine| sim.stop(machine));
+}
+
 #[test]
 fn a_seed_replays() {
     (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
@@ -243,19 +290,19 @@ is_caught! {
     an_owner_that_asks_only_itself: AskAll 0,
     an_owner_that_trusts_only_its_own_clock: AllClocks 2,
     a_holder_that_compares_no_checksum: Checksum 0,
-    holders_that_do_not_sync: SyncAll 1,
+    holders_that_do_not_sync: SyncAll 8,
     records_that_are_not_synced: SyncRecord 0,
-    one_place_for_all_epochs: KeepEpochsApart 0,
+    one_place_for_all_epochs: KeepEpochsApart 61,
     a_release_before_all_have_synced: AllThree 20,
     a_restarted_process_that_stays_in_its_epoch: Named 20,
     a_listing_without_a_fence: Fence 111,
-    a_tail_beyond_a_hole: FirstHole 22,
-    a_tail_that_is_not_copied: CopyTail 313,
-    an_append_that_ignores_a_race: Compare 36,
+    a_tail_beyond_a_hole: FirstHole 110,
+    a_tail_that_is_not_copied: CopyTail 420,
+    an_append_that_ignores_a_race: Compare 55,
     believing_a_restarted_holder: Witness 12,
     waiting_for_destroyed_holders: GiveUp 7,
-    ignoring_the_mark: Mark 249,
-    reading_any_epoch: EpochFromLog 233,
+    ignoring_the_mark: Mark 314,
+    reading_any_epoch: EpochFromLog 296,
     a_replaced_holder_that_deletes: KeepOnLeaving 1,
     freeing_what_is_kept: NoOverwrite 3,
     a_disk_without_a_reserve: Reserve 3,

@@ -49,6 +49,8 @@ pub struct Machine {
     /// While it is down, calls get no answer, and not even a refusal.
     pub is_silent: bool,
     pub sync_time: Duration,
+    /// What its messages to and from others take beyond the usual.
+    pub delay: Duration,
     pub lateness: Duration,
     pub loss: f64,
     pub dropped_draft: bool,
@@ -76,6 +78,8 @@ pub struct State {
     pub cuts: BTreeMap<(usize, usize), Instant>,
     /// The chance that a message is seconds late.
     pub straggling: f64,
+    /// Whether frames can be late, or differ between listeners.
+    pub has_odd_frames: bool,
     pub trigger: Option<Trigger>,
     /// The machines that may still be destroyed, or get an old disk.
     pub allowance: usize,
@@ -83,6 +87,8 @@ pub struct State {
     pub keep: Block,
     /// The gaps of each draft that a process took.
     pub drafted: BTreeMap<(u64, Station, Block), Gaps>,
+    /// The samples that have been sent along with seals.
+    pub supplied_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -159,7 +165,9 @@ impl Sim {
             let time =
                 milliseconds(if straggles { state.random.u64(..2500) } else { state.random.u64(1..8) });
             let cut = state.cuts.get(&(from.min(to), from.max(to))).copied();
-            cut.unwrap_or(Instant::now()).max(Instant::now()) + time
+            let ends =
+                [from, to].into_iter().filter(|_| from != to).filter_map(|end| state.machines.get(end));
+            cut.unwrap_or(Instant::now()).max(Instant::now()) + time + ends.map(|end| end.delay).sum()
         };
         sleep_until(arrival).await;
     }
@@ -170,6 +178,9 @@ impl Sim {
         if matches!(request, Request::Seal { purpose: Purpose::Tail, .. }) && self.lock().trigger.is_some() {
             let delay = self.lock().random.choice([0, 0, 1500, 6000]).unwrap();
             sleep(milliseconds(delay)).await;
+        }
+        if let Request::Seal { records, .. } = &request {
+            self.lock().supplied_bytes += records.iter().map(|it| u64::from(it.supply.bytes())).sum::<u64>();
         }
         let is_decisive = matches!(request, Request::Seal { .. } | Request::Fence { .. });
         let answer = self.lock().machines[to].life.as_mut().map(|life| {

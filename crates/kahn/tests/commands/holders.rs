@@ -129,6 +129,26 @@ impl Night {
         (sent, saved)
     }
 
+    /// Waits until the events place every gap in what the job saved, once each, and nothing else.
+    fn await_gap_events(&self, job: &str) {
+        let saved = self.scene.expect(0, &format!("cat {job} out_0")).out;
+        eventually("every gap to be reported", || {
+            let mut reports = vec![0; saved.len()];
+            for event in self.scene.events(job, "gap") {
+                let ranges: Option<Vec<[usize; 2]>> =
+                    serde_json::from_value(event["ranges"]["antenna_0"].clone()).unwrap();
+                for [from, to] in ranges.into_iter().flatten() {
+                    reports[from.min(saved.len())..to.min(saved.len())].iter_mut().for_each(|it| *it += 1);
+                }
+            }
+            let is_right = |(bytes, reports): (&[u8], &[u8])| {
+                let is_gap = bytes.iter().all(|&byte| byte == 0);
+                reports.iter().all(|&count| count == u8::from(is_gap))
+            };
+            saved.chunks_exact(400).zip(reports.chunks(400)).all(is_right).then_some(())
+        });
+    }
+
     /// Stops the job once the antennas have ended, and checks that it saved all that they sent.
     fn assert_whole(&self, job: &str, antennas: Running, start: u64) {
         antennas.expect(0);
@@ -155,29 +175,28 @@ fn lossy_listeners_make_up_for_each_other_and_a_later_job_reads_the_same() {
     assert!(
         status["live_sources"]["antenna_0"]["gap_bytes"].as_u64() > Some(0) && status["disks"]["up"] == 3
     );
-    let saved = night.scene.expect(0, "cat night out_0").out;
-    eventually("every gap to be reported", || {
-        let mut is_gap = vec![false; saved.len()];
-        for event in night.scene.events("night", "gap") {
-            let ranges: Option<Vec<[usize; 2]>> =
-                serde_json::from_value(event["ranges"]["antenna_0"].clone()).unwrap();
-            ranges
-                .into_iter()
-                .flatten()
-                .for_each(|[from, to]| is_gap[from.min(saved.len())..to.min(saved.len())].fill(true));
-        }
-        saved
-            .chunks_exact(400)
-            .zip(is_gap.chunks(400))
-            .all(|(bytes, gaps)| gaps.iter().all(|&gap| gap == bytes.iter().all(|&byte| byte == 0)))
-            .then_some(())
-    });
+    night.await_gap_events("night");
 
     night.submit("again", start + 1, Some(3));
     night.scene.expect(0, "wait again");
     let [first, second] =
         ["night", "again"].map(|job| night.scene.expect(0, &format!("cat {job} out_1")).out);
     assert!(second == first[SECOND..4 * SECOND]);
+}
+
+#[test]
+fn events_place_every_gap_though_all_holders_die_and_two_disks_are_lost() {
+    let (mut night, start) = (Night::new(3, 3, ""), unix_second());
+    night.submit("night", start, Some(9));
+    let _antennas = night.send(60, "--loss 0.5");
+    night.await_second("night", 4);
+    night.workers[2] = None;
+    (0..2).for_each(|worker| night.destroy(worker));
+    (0..3).for_each(|worker| night.start(worker));
+    night.scene.expect(0, "wait night");
+    night.await_gap_events("night");
+    let zeros = night.scene.expect(0, "cat night out_0").out.chunks(400).filter(|it| *it == [0; 400]).count();
+    assert_eq!(night.scene.status("night")["live_sources"]["antenna_0"]["gap_bytes"], 400 * zeros);
 }
 
 #[test]

@@ -24,8 +24,7 @@ use crate::files::off_thread;
 use crate::guard::{Guard, went_back};
 use crate::{Error, Result};
 
-/// A log that cannot be watched is read again after a quarter of the wait so far, within these bounds.
-const SHORTEST_POLL: Duration = Duration::from_millis(5);
+/// A log that cannot be watched is read again after a quarter of the wait so far, and from a fifth of this up to this.
 const LONGEST_POLL: Duration = Duration::from_millis(25);
 
 /// Durable records, numbered from 1 without gaps, whose oldest can be folded into a snapshot.
@@ -114,6 +113,11 @@ impl Log {
 
     /// Like [`Log::read`], but if there is no such record yet, waits up to `timeout` for one.
     pub async fn wait(&self, from: u64, timeout: Duration) -> Result<Tail> {
+        self.wait_polling(from, timeout, LONGEST_POLL).await
+    }
+
+    /// Like [`Log::wait`], for one who needs the news of a log that cannot be watched only within `poll`.
+    pub async fn wait_polling(&self, from: u64, timeout: Duration, poll: Duration) -> Result<Tail> {
         let (start, deadline) = (Instant::now(), Instant::now() + timeout);
         loop {
             if let Backend::Etcd(log) = &self.backend {
@@ -123,7 +127,7 @@ impl Log {
             if tail != Tail::default() || Instant::now() >= deadline {
                 return Ok(tail);
             }
-            sleep((start.elapsed() / 4).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+            sleep((start.elapsed() / 4).max(poll / 5).min(poll)).await;
         }
     }
 

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::BytesMut;
 use kahn_journal::assembler::{Dropped, Moment, Rate};
-use kahn_journal::{Holder, Listener, Station};
+use kahn_journal::{Draft, Holder, Listener, Station};
 use tokio::sync::watch;
 
 use super::Machine;
@@ -24,12 +26,24 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// A busy pipeline must not make it lose packets. Only a privileged process may have this.
 const NICENESS: i32 = -10;
 
+/// A listener counts as missing frames for this long after the last.
+const MISSING_FOR: Duration = Duration::from_secs(5);
+
+static IS_MISSING_FRAMES: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process's listener has lately missed frames. A machine with no idle time drops them before they reach
+/// the socket, whatever its buffer and the priorities, so other work should then leave some.
+pub fn is_missing_frames() -> bool {
+    IS_MISSING_FRAMES.load(Relaxed)
+}
+
 /// What follows from the map.
 struct Tuning {
     map: Arc<AntennaMap>,
     listener: Listener,
     senders: BTreeMap<Station, Vec<IpAddr>>,
     nap: Duration,
+    samples: BytesMut,
 }
 
 pub struct Listening {
@@ -40,6 +54,7 @@ pub struct Listening {
     maps: watch::Receiver<Option<Arc<AntennaMap>>>,
     tuning: Option<Tuning>,
     heard_at: Duration,
+    missed_at: Option<Duration>,
 }
 
 impl Listening {
@@ -49,7 +64,15 @@ impl Listening {
         socket: Socket,
         maps: watch::Receiver<Option<Arc<AntennaMap>>>,
     ) -> Self {
-        Self { holder, address, sockets: [(None, socket)].into(), maps, tuning: None, heard_at: moment().now }
+        Self {
+            holder,
+            address,
+            sockets: [(None, socket)].into(),
+            maps,
+            tuning: None,
+            heard_at: moment().now,
+            missed_at: None,
+        }
     }
 
     pub fn run(mut self) {
@@ -96,7 +119,8 @@ impl Listening {
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
         tracing::info!("the map has this worker listen to {} antennas", senders.len());
-        self.tuning = (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap });
+        self.tuning =
+            (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap, samples: BytesMut::new() });
     }
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
@@ -123,8 +147,15 @@ impl Listening {
                 }
             }
         }
+        IS_MISSING_FRAMES.store(self.missed_at.is_some_and(|at| moment.now < at + MISSING_FOR), Relaxed);
         let tuning = self.tuning.as_mut()?;
-        for why in tuning.listener.tick(moment, |draft| self.holder.hear(draft)) {
+        let hear = |draft: Draft| {
+            if draft.content.as_ref().is_some_and(|(_, content)| !content.digest.gaps.is_empty()) {
+                self.missed_at = Some(moment.now);
+            }
+            self.holder.hear(draft);
+        };
+        for why in tuning.listener.tick(moment, hear) {
             news.drop_packet(None, format!("dropped a packet: {why}"), false);
         }
         if moment.now.checked_sub(self.heard_at) >= Some(SILENCE) {
@@ -148,7 +179,7 @@ impl Tuning {
         let AntennaMap { sample_rate, sideband, .. } = *self.map;
         let expected =
             Expected { rate: Rate(sample_rate), sideband: Some(sideband), near: moment.date.as_secs() };
-        let frame = packets::parse(packet, expected).map_err(|why| (None, why))?;
+        let frame = packets::parse(packet, expected, &mut self.samples).map_err(|why| (None, why))?;
         let station = frame.station;
         match self.senders.get(&station) {
             Some(senders) if senders.contains(&sender.ip()) => self

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use self::listening::Listening;
+pub use self::listening::is_missing_frames;
 pub use self::machine::Machine;
 use super::{AntennaMap, Array};
 use crate::packets::Socket;
@@ -28,6 +29,7 @@ use crate::{Complaints, Journal, wire};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const WATCH_FOR: Duration = Duration::from_secs(10);
+const POLL_EVERY: Duration = Duration::from_millis(250);
 const DISK_THREADS: usize = 4;
 
 /// A worker's disk.
@@ -118,7 +120,7 @@ async fn follow(array: Array, holder: Arc<Holder<Machine>>, maps: watch::Sender<
         holder.follow(plan);
         maps.send_if_modified(|known| std::mem::replace(known, map.clone()) != map);
         while log.view().index == index {
-            if let Err(error) = log.await_news(WATCH_FOR).await {
+            if let Err(error) = log.await_news(WATCH_FOR, POLL_EVERY).await {
                 complaints.make(format_args!("cannot read the map of antennas: {error:#}"));
                 sleep(RETRY_AFTER).await;
             }
