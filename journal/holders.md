@@ -17,8 +17,8 @@ The rules come from a model that was checked beforehand. This records where the 
 | **The owner works in rounds**: ask all three, join, wait for three syncs | A sliding window would overlap rounds. But a round takes up to 8 blocks, so a slow disk only makes batches larger, and the window needs no code |
 | **A long silence is one epoch** | Sealing twelve hours of gap after a day's power cut would take 54,000 rounds |
 
-A draft waits up to 0.2 s for its seal, and a seal 15 ms for other owners' seals, so one sync mostly covers a machine's block. Frames that were heard
-in the last half second before all three lose power are therefore lost. They were never released, and the outage is a gap anyway.
+A draft waits up to 0.6 s for its seal, and a seal 15 ms for other owners' seals, so one sync mostly covers both. Frames that were heard
+in the last 0.7 s before all three lose power are therefore lost. They were never released, and the outage is a gap anyway.
 
 ## Departures from the model
 
@@ -54,6 +54,13 @@ It found two real bugs in the first 200 seeds:
 - A torn write kept a seal and lost its samples. The holder listed the block, nobody could supply it, and a block that had never been released was lost for good. A seal now counts only with its samples.
 - A holder restarted between being chosen and being asked what it had heard. Its new life answered for the old one, and the epoch skipped a block that the old one had.
 
+Two more came with later runs of some thousand seeds:
+
+- Seed 511. The only holder with an epoch's last blocks listed them, and came back empty before they were copied. The change took them for damaged and started after them, so blocks
+  that had never been released were lost for good. It now fences again when a block is missing, and starts over if the holder has restarted.
+- Seed 1423. A listener with a full disk had been sent everything, took itself for deaf, and stayed out of an epoch that had no other listener. It now judges its hearing
+  by what it hears, and doesn't wait at all if nobody else listens.
+
 It missed `GiveUp` at first, because destroyed machines always came back empty after 12 s. Now the job must first catch up without them. `KeepEpochsApart` took
 1,107 seeds, and after an unrelated change over 1,700, until the simulation began to finish the copies of changes that had lost their race.
 
@@ -63,8 +70,14 @@ listener that heard under 0.1 s of frames at its start, learnt the time only aft
 ## A slow listener
 
 Replacing a holder that syncs in 1.5 s was not enough. As a listener it came back after 2, 4, 8 s and so on, and each time held its antennas up again, so the simulated
-job fell up to 10 s behind. Now it stays out until its own writes are quick. A listener that loses most frames is not replaced: sending it what it lacks costs no more than
-sending a spare everything.
+job fell up to 10 s behind. Now it stays out until its own writes are quick.
+
+A listener that loses most frames was at first only repaired, since that sends no more than a spare would need. But it mostly loses them because its machine is full, and
+repairs add to that. Now each holder keeps a mean of the share that it had to be sent, and its owner replaces it above a half. That is done only while the other listeners lack under 2%:
+a listener that is left out counts as lost, and three that each lose 60% are better than two.
+
+An owner judges the others, and nobody judged an owner that was slow in everything, since its three syncs then take equally long. Now the other two compare what it
+releases in 10 s with what they hear.
 
 ## A reach that was too short
 
@@ -94,7 +107,24 @@ With 60 workers and 180 slow antennas on one etcd:
 | two of the three listeners of nine antennas killed at once | 9 appends; at worst 0.19 s behind |
 | a listener paused for 7 s | 3.03 s behind; 9 appends to replace it and 9 to take it back |
 
-Nothing has been measured between machines. In particular, nothing yet leaves a listener idle time while its worker catches up.
+These figures are from before [the work on its cost](live-cost.md).
+
+## Gaps in the events
+
+The owner first told of each gap as it released it. Six hundred owners cannot each append every second, so the ranges waited in memory for up to three minutes, and died with their owner. A
+history check found that, and a rule that logged the end of a spell early only narrowed the window.
+
+| option | verdict |
+| --- | --- |
+| the owner tells, and the next one goes on from a mark that rides on the seals | argued. The mark is lost when all three restart, a new owner lacks the blocks, and there are still 600 writers |
+| the source tells what it has read, with the job's output | argued. Exact, but a job that is stopped or behind would hear of no gap |
+| **one holder asks all the others, and keeps its place in the array's log** | built |
+
+Every gap is already on three disks, in its block's label. So the only new state is one offset for each job, and disks keep blocks from there on, as they do for a checkpoint. Any holder
+can go on from it. It makes one event and one small record in a turn, whatever the number of machines. The event is appended before the offset, and a repeat after a crash is cut against the job's recent
+events. `gap_bytes` in the status is summed in the same record, so it no longer restarts from zero with a holder. The simulation now compares every holder's list with what the job read.
+
+If all three copies of a block are lost, the offset would stand for good and fill every disk. After two minutes it is moved past what the job has used, with an event that says so.
 
 ## Found by arithmetic
 

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use kahn_client::{Client, bad_input};
@@ -16,8 +16,6 @@ use crate::terminal::{counted, note};
 
 /// A thread makes the sky's shared signals once for all its antennas.
 const ANTENNAS_FOR_THREAD: usize = 12;
-/// Zeros come for this many seconds before the sky, so that listeners know the time when it starts.
-const LEAD_IN: u64 = 2;
 const LOOK_FOR_JOB_EVERY: Duration = Duration::from_millis(500);
 
 /// Starts playing the antennas that the map expects from any of these addresses.
@@ -27,12 +25,14 @@ pub fn start(
     from: &[IpAddr],
 ) -> Result<Vec<JoinHandle<Result<()>>>> {
     let rate = u64::from(binding.sample_rate);
+    // Zeros come before the sky, so that when it starts the paths are open and each antenna has its holders.
+    let lead_in = binding.start.saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
     let mut antennas = Vec::new();
     for (station, mut sky) in (0..).zip(observation.signals().map_err(bad_input)?) {
         let is_ours = |route: &&kahn_ingest::Route| route.senders.iter().any(|sender| from.contains(sender));
         let Some(route) = map.routes.get(&station).filter(is_ours) else { continue };
         let signal = move |first: u64, samples: &mut [Sample]| {
-            match first.checked_sub(LEAD_IN * rate) {
+            match first.checked_sub(lead_in * rate) {
                 Some(first) => sky(first, samples),
                 None => samples.fill(Sample::default()),
             }
@@ -51,10 +51,10 @@ pub fn start(
     }
     let sky_samples = binding.length.ok_or(anyhow!("the job has no end"))? / size_of::<Sample>() as u64;
     let sending = Antennas {
-        start: Some(binding.start - LEAD_IN),
+        start: Some(binding.start - lead_in),
         sample_rate: binding.sample_rate,
         // The last block is sealed once later frames have come.
-        samples: LEAD_IN * rate + sky_samples + rate / 2,
+        samples: lead_in * rate + sky_samples + rate / 2,
         ..Antennas::default()
     };
     let threads = antennas.len().div_ceil(ANTENNAS_FOR_THREAD).min(cores() as usize);
