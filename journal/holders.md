@@ -54,12 +54,14 @@ It found two real bugs in the first 200 seeds:
 - A torn write kept a seal and lost its samples. The holder listed the block, nobody could supply it, and a block that had never been released was lost for good. A seal now counts only with its samples.
 - A holder restarted between being chosen and being asked what it had heard. Its new life answered for the old one, and the epoch skipped a block that the old one had.
 
-Two more came with later runs of some thousand seeds:
+Four more came with later runs of some thousand seeds:
 
 - Seed 511. The only holder with an epoch's last blocks listed them, and came back empty before they were copied. The change took them for damaged and started after them, so blocks
   that had never been released were lost for good. It now fences again when a block is missing, and starts over if the holder has restarted.
 - Seed 1423. A listener with a full disk had been sent everything, took itself for deaf, and stayed out of an epoch that had no other listener. It now judges its hearing
   by what it hears, and doesn't wait at all if nobody else listens.
+- Seed 2960. A holder had its own draft of a block and a version from an abandoned epoch, and offered only the fuller. A frame that only the other had became a gap. It now offers both.
+- Seed 3027. After a silence, a restarted listener was still proving the time while the others sealed, and had no say. It now holds gaps back while it hears frames, for up to 12 s.
 
 It missed `GiveUp` at first, because destroyed machines always came back empty after 12 s. Now the job must first catch up without them. `KeepEpochsApart` took
 1,107 seeds, and after an unrelated change over 1,700, until the simulation began to finish the copies of changes that had lost their race.

@@ -14,7 +14,7 @@ const REORDERING: Duration = Duration::from_millis(30);
 pub struct Draft {
     /// The station.
     pub station: Station,
-    /// It takes no more frames for blocks before this one.
+    /// It takes no more frames for blocks before this one. It is 0 if frames have come whose time is still in doubt.
     pub over: Block,
     /// A block's newest version. From `over` on, a later one may still take its place.
     pub content: Option<(Block, Content)>,
@@ -25,19 +25,31 @@ pub struct Listener {
     /// Takes the frames.
     pub assembler: Assembler,
     rate: Rate,
+    ticked_at: Duration,
     next: BTreeMap<Station, Block>,
 }
 
 impl Listener {
     /// It has no stations yet. The arguments are those of [`Assembler::new`].
     pub fn new(rate: Rate, lateness: Duration, memory: u64) -> Self {
-        Self { assembler: Assembler::of_blocks(rate, lateness, memory), rate, next: BTreeMap::new() }
+        Self {
+            assembler: Assembler::of_blocks(rate, lateness, memory),
+            rate,
+            ticked_at: Duration::ZERO,
+            next: BTreeMap::new(),
+        }
     }
 
     /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second.
     pub fn tick(&mut self, moment: Moment, mut draft: impl FnMut(Draft)) -> Vec<Dropped> {
         let dropped = self.assembler.tick(moment);
-        let Some(overdue) = self.assembler.overdue(moment.now) else { return dropped };
+        let since = std::mem::replace(&mut self.ticked_at, moment.now);
+        let Some(overdue) = self.assembler.overdue(moment.now) else {
+            self.assembler
+                .doubted_since(since)
+                .for_each(|station| draft(Draft { station, over: 0, content: None }));
+            return dropped;
+        };
         let rate = self.rate;
         for station in Vec::from_iter(self.assembler.stations()) {
             let (held, next) = (self.assembler.stream_mut(station), self.next.entry(station).or_default());

@@ -94,6 +94,8 @@ pub struct Drafts {
     pub heard: Block,
     /// The first few from the block that was asked for.
     pub digests: BTreeMap<Block, Digest>,
+    /// Further versions of those that have frames which they lack. An earlier life or epoch left them.
+    pub others: Vec<(Block, Digest)>,
     /// The share of recent samples that it got only from the owner.
     pub lacking: f32,
 }

@@ -226,6 +226,11 @@ impl Clock {
         Some(believed.running(self.rate, now.saturating_sub(COAST_AFTER).min(believed.heard_at + COAST_FOR)))
     }
 
+    pub fn doubted_since(&self, since: Duration) -> impl Iterator<Item = Station> {
+        let paces = self.rivals.iter().flat_map(|rival| &rival.stations);
+        paces.filter(move |(_, pace)| pace.last.1 >= since).map(|(&station, _)| station)
+    }
+
     /// The earliest frame of the time that was first believed.
     pub fn first(&self) -> Option<u64> {
         self.first

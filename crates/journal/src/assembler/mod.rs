@@ -168,6 +168,11 @@ impl Assembler {
         Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
     }
 
+    /// The stations that have sent frames since then whose time is not believed.
+    pub(crate) fn doubted_since(&self, since: Duration) -> impl Iterator<Item = Station> {
+        self.clock.doubted_since(since)
+    }
+
     /// The position at which the antennas were first heard, once their time is known.
     pub fn first(&self) -> Option<u64> {
         self.clock.first()

@@ -14,8 +14,10 @@ use crate::{BLOCK_TIME, Block, Content, HolderStatus, Reply, Request, Station, S
 const PATIENCE: Duration = Duration::from_secs(1);
 /// An owner that gets no news sooner goes on with the blocks that others have whole.
 const DRAFT_PATIENCE: Duration = Duration::from_millis(900);
-/// A listener that knows no time after this long hears nothing, and no gap waits for it.
-const DEAF_AFTER: Duration = Duration::from_secs(3);
+/// No gap waits for a listener that knows no time, and has heard nothing for this long.
+pub const DEAF_AFTER: Duration = Duration::from_secs(3);
+/// Nor for one that hears too little to learn it in this long.
+const LONGEST_DOUBT: Duration = Duration::from_secs(12);
 /// Even a full disk takes this many blocks from those that jobs keep on, so that they can go on and free it.
 /// A checkpoint can be many seconds behind what its job has read, and is not taken often.
 const REACH: u64 = 1200;
@@ -90,7 +92,9 @@ impl<W: World> Holder<W> {
         let over = |state: &mut State| {
             let listens =
                 state.plan.listeners.get(&station).is_some_and(|all| all.contains(&self.me.address));
-            let starting = (self.started.elapsed() < DEAF_AFTER).then_some(0);
+            let doubt = state.shelf(station).doubt.clone().unwrap_or(self.started..self.started);
+            let starting =
+                (doubt.end.elapsed() < DEAF_AFTER && doubt.start.elapsed() < LONGEST_DOUBT).then_some(0);
             state.shelf(station).over.or(starting).filter(|_| listens)
         };
         if let Some(term) = term {
@@ -109,12 +113,8 @@ impl<W: World> Holder<W> {
             return Reply::Fenced;
         }
         let (over, shelf) = (over(state), state.shelf(station));
-        Reply::Drafts(Drafts {
-            over,
-            heard: shelf.heard(),
-            digests: shelf.digests(from),
-            lacking: shelf.lacking,
-        })
+        let (digests, lacking) = (shelf.digests(from), shelf.lacking);
+        Reply::Drafts(Drafts { over, heard: shelf.heard(), others: shelf.others(&digests), digests, lacking })
     }
 
     /// A version of a block. One that is damaged is forgotten, so that it can be copied again.

@@ -119,6 +119,11 @@ impl<W: World> Holder<W> {
     pub fn hear(&self, Draft { station, over, content }: Draft) {
         let (capacity, mut state) = (self.world.capacity(), self.lock());
         let shelf = state.shelf(station);
+        if over == 0 && content.is_none() {
+            let (now, spell) = (Instant::now(), shelf.doubt.take());
+            let goes_on = spell.filter(|spell| spell.end.elapsed() < answers::DEAF_AFTER);
+            return shelf.doubt = Some(goes_on.map_or(now, |spell| spell.start)..now);
+        }
         if let Some((_, Content { digest, .. })) = &content
             && !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me))
         {

@@ -134,13 +134,17 @@ impl<W: World> Owner<'_, W> {
     /// Joins the drafts. Where they differ, a whole one wins, and then the earlier holder. Returns `None` if one was damaged.
     async fn decide(&self, block: Block, heard: &[Drafts]) -> Result<Option<Decision>, Ending> {
         let digests: Vec<_> = heard.iter().map(|drafts| drafts.digests.get(&block)).collect();
-        if digests.iter().all(|digest| *digest == digests[0]) {
+        let holders = || self.epoch.holders.iter().zip(heard);
+        let others = holders().flat_map(|(it, has)| has.others.iter().map(move |other| (it, other)));
+        let others =
+            Vec::from_iter(others.filter(|(_, other)| other.0 == block).map(|(it, other)| (it, &other.1)));
+        if others.is_empty() && digests.iter().all(|digest| *digest == digests[0]) {
             return Ok(Some(Decision { block, digest: digests[0].cloned(), content: None }));
         }
-        let whole = self.epoch.holders.iter().zip(heard).find_map(|(&it, has)| Some((it, has.whole(block)?)));
+        let whole = holders().find_map(|(&it, has)| Some((it, has.whole(block)?)));
         let mut joined: Option<Content> = None;
         for (&holder, digest) in
-            self.epoch.holders.iter().zip(digests).filter_map(|(it, has)| Some((it, has?)))
+            self.epoch.holders.iter().zip(digests).filter_map(|(it, has)| Some((it, has?))).chain(others)
         {
             let ranges = joined.as_ref().map(|joined| joined.digest.gaps.clone());
             let gaps = ranges.as_ref().map_or(digest.gaps.clone(), |gaps| common(gaps, &digest.gaps));

@@ -1,13 +1,16 @@
 //! What a holder has of one station.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::WINDOW;
+use crate::block::common;
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Epoch, Place, Station};
 
@@ -66,6 +69,8 @@ pub struct Shelf {
     pub fenced: BTreeSet<u64>,
     /// The listener takes no more frames for blocks before this one.
     pub over: Option<Block>,
+    /// The listener's last spell of hearing frames whose time it did not yet believe.
+    pub doubt: Option<Range<Instant>>,
     /// The epoch that this process is at work in as the owner.
     pub owned: Option<u64>,
     /// The last epoch in whose name it was asked something.
@@ -186,5 +191,16 @@ impl Shelf {
             }
         }
         digests
+    }
+
+    /// The versions that have frames which these lack.
+    pub fn others(&self, digests: &BTreeMap<Block, Digest>) -> Vec<(Block, Digest)> {
+        let mut others = Vec::new();
+        for (&block, Digest { gaps, .. }) in digests {
+            let versions = self.versions.range((block, 0)..(block + 1, 0)).map(|(_, it)| &it.digest);
+            others
+                .extend(versions.filter(|it| common(gaps, &it.gaps) != *gaps).map(|it| (block, it.clone())));
+        }
+        others
     }
 }

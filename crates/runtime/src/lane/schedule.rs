@@ -11,11 +11,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use kahn_process::engine::ScopeOwner;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits;
-use kahn_protocol::time::{NEVER, Time};
+use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 
 use super::hosted::{Hosted, Mail};
 
 const NO_PROCESS: u32 = u32::MAX;
+/// While the worker's listener misses frames, a lane that has worked this long without a break takes one.
+const LONGEST_STINT: Time = 30 * MILLISECOND;
+const WORK_PER_BREAK: Time = 15;
 
 pub(super) struct Entry {
     /// `None` while a thread has it.
@@ -50,6 +53,24 @@ pub(super) struct Schedule {
     pub stopped: Vec<Entry>,
     /// What the last shard to be chosen had used. One that has slept is credited with no less.
     least_used: Time,
+    breaks: Breaks,
+}
+
+/// Leaves a machine some idle time while it catches up, since one that has none drops antennas' packets.
+#[derive(Default)]
+struct Breaks {
+    worked: Time,
+    until: Time,
+}
+
+impl Breaks {
+    fn is_on(&mut self, now: Time, is_needed: impl FnOnce() -> bool) -> bool {
+        if self.worked >= LONGEST_STINT {
+            let length = std::mem::take(&mut self.worked).min(10 * LONGEST_STINT) / WORK_PER_BREAK;
+            self.until = if is_needed() { now + length } else { 0 };
+        }
+        now < self.until
+    }
 }
 
 impl Entry {
@@ -110,13 +131,19 @@ impl Schedule {
     /// When the lane next has something to do.
     pub fn due(&self) -> Time {
         let first = if self.stopped.is_empty() { NEVER } else { 0 };
-        self.entries.values().map(Entry::due).fold(first, Time::min)
+        self.entries.values().map(|entry| entry.due().max(self.breaks.until)).fold(first, Time::min)
     }
 
     /// Of the shards that need a turn, the one that has had least of the lane.
     pub fn take_next(&mut self, now: Time) -> Option<Taken> {
+        if self.breaks.is_on(now, kahn_ingest::is_missing_frames) {
+            return None;
+        }
         let due = self.entries.iter_mut().filter(|(_, entry)| entry.due() <= now);
-        let (&run, entry) = due.min_by_key(|(_, entry)| entry.used)?;
+        let Some((&run, entry)) = due.min_by_key(|(_, entry)| entry.used) else {
+            self.breaks.worked = 0;
+            return None;
+        };
         self.least_used = self.least_used.max(entry.used);
         entry.used = self.least_used;
         entry.take(run)
@@ -143,6 +170,7 @@ impl Schedule {
     }
 
     pub fn charge(&mut self, run: RunId, time: Time) {
+        self.breaks.worked += time;
         if let Some(entry) = self.entries.get_mut(&run) {
             entry.used += time;
         }
@@ -170,5 +198,18 @@ impl Schedule {
             }
         }
         hung
+    }
+}
+
+#[test]
+fn a_lane_that_is_always_busy_rests_a_sixteenth_of_the_time_but_only_if_frames_are_missed() {
+    for (is_needed, rested) in [(true, 100), (false, 0)] {
+        let mut breaks = Breaks::default();
+        let rests = |&now: &Time| {
+            let is_on = breaks.is_on(now * MILLISECOND, || is_needed);
+            breaks.worked += if is_on { 0 } else { MILLISECOND };
+            is_on
+        };
+        assert_eq!((0..1600).filter(rests).count(), rested);
     }
 }
