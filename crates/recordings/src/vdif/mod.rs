@@ -2,15 +2,11 @@
 
 mod extent;
 mod file;
-mod framer;
-mod header;
-mod packet;
 mod stream;
 mod thread;
-mod time;
 
-pub use framer::Framer;
-pub use header::{FrameFormat, FrameHeader};
-pub use packet::{parse_station, station_name, strip_vtp};
+pub use kahn_vdif::{
+    FrameFormat, FrameHeader, Framer, parse_station, station_name, strip_vtp, unix_second, unix_second_near,
+};
+use kahn_vdif::{header, packet, time};
 pub(crate) use stream::{Cursor, Stream};
-pub use time::{unix_second, unix_second_near};

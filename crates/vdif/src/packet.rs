@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use super::FrameHeader;
 
 /// The sequence number that the VDIF Transport Protocol puts before each frame.
-pub(super) const VTP_BYTES: usize = 8;
+pub const VTP_BYTES: usize = 8;
 
 /// The frame in a datagram, which may have VTP's prefix.
 pub fn strip_vtp(packet: &[u8]) -> &[u8] {
@@ -47,8 +47,8 @@ fn is_name([first, second]: [u8; 2]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Framer;
     use crate::Sample;
-    use crate::vdif::Framer;
 
     #[test]
     fn a_frame_is_found_with_or_without_a_prefix() {

@@ -3,20 +3,23 @@
 use crate::Sample;
 
 /// The bit that turns an 8-bit offset-binary code into two's complement, and back.
-pub(crate) const OFFSET_BINARY: u8 = 0x80;
+pub const OFFSET_BINARY: u8 = 0x80;
 
 /// How samples lie in a payload: time steps one after another, each with one sample of every stream.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Packing {
+pub struct Packing {
     /// Bits in a real or an imaginary part: 1, 2, 4 or 8.
     pub bits: usize,
+    /// Whether a sample has two parts.
     pub complex: bool,
+    /// How many streams are interleaved.
     pub streams: usize,
     /// Flipped in an 8-bit code to make it two's complement. Narrower codes are always offset binary.
     pub sign_flip: u8,
 }
 
 impl Packing {
+    /// The bits of one sample of every stream.
     pub fn step_bits(&self) -> usize {
         self.sample_bits() * self.streams
     }

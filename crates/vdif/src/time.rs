@@ -19,7 +19,7 @@ pub fn unix_second_near(epoch: u8, second: u32, near: u64) -> u64 {
 }
 
 /// Seconds since 1970 with the leap seconds since 2000 counted, so that differences are right.
-pub(super) fn counted_second_near(epoch: u8, second: u32, near: u64) -> u64 {
+pub fn counted_second_near(epoch: u8, second: u32, near: u64) -> u64 {
     let [first, wrapped] = [0, EPOCHS].map(|wrap| counted_second(u32::from(epoch) + wrap, second));
     if wrapped.abs_diff(near) <= 366 * DAY { wrapped } else { first }
 }
@@ -29,7 +29,8 @@ fn counted_second(epoch: u32, second: u32) -> u64 {
     start_of(epoch) + leaps as u64 + u64::from(second)
 }
 
-pub(super) fn to_unix(counted: u64) -> u64 {
+/// The Unix second of one that is counted with its leap seconds.
+pub fn to_unix(counted: u64) -> u64 {
     let has_passed = |&after: &u32| counted + 1 >= counted_second(after, 0);
     counted - AFTER_LEAP_SECONDS.into_iter().filter(has_passed).count() as u64
 }

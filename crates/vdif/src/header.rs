@@ -6,7 +6,8 @@ use crate::packing::{OFFSET_BINARY, Packing};
 use crate::{Sample, Sideband};
 
 const LEGACY_HEADER_BYTES: usize = 16;
-pub(super) const HEADER_BYTES: usize = 32;
+/// The length of a header that is not a legacy one.
+pub const HEADER_BYTES: usize = 32;
 
 /// Word 5 of the extended headers that state a sample rate.
 const SYNC_WORD: u32 = 0xacab_feed;
@@ -170,7 +171,7 @@ impl FrameHeader {
     }
 
     /// The extended words of an EDV 1 header for complex samples at this many kHz.
-    pub(super) fn stating_rate(kilohertz: u32) -> [u32; 4] {
+    pub(crate) fn stating_rate(kilohertz: u32) -> [u32; 4] {
         [1 << 24 | kilohertz, SYNC_WORD, 0, 0]
     }
 }
