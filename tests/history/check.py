@@ -20,7 +20,7 @@ from historian.trials import TRIALS
 
 
 def recorder_for(options: argparse.Namespace, store: str) -> Recorder:
-    plan = {name: getattr(options, name) for name in ("seed", "seconds", "rate", "workers")}
+    plan = {name: getattr(options, name) for name in ("seed", "seconds", "rate", "workers", "python")}
     recorder = Recorder(options.kahn, store, options.folder, **plan)
 
     def all_are_up() -> bool:
@@ -45,6 +45,9 @@ def print_paths_taken(logs: Path) -> None:
 def local(options: argparse.Namespace) -> int:
     """Run a cluster in network namespaces, inject faults, record and judge. Needs root and nftables."""
     hosts.isolate()
+    if options.python:
+        source = Path(__file__).resolve().parents[2] / "python/src"
+        os.environ.update(KAHN_ALLOW_PROGRAMS="1", KAHN_PYTHON=sys.executable, PYTHONPATH=str(source))
     layout = Layout(options.workers, options.minio, options.disks, options.clocks)
     cluster = Cluster(options.kahn, options.folder, layout)
     recorder = recorder_for(options, cluster.store)
@@ -110,6 +113,7 @@ def main() -> int:
             add("--seconds", type=int, default=120, help="how long the sources and the faults last")
             add("--rate", type=int, default=1000, help="tokens a second from each source")
             add("--workers", type=int, default=6)
+            add("--python", action="store_true", help="add a job with a Python stage")
         if action is local:
             add(
                 "--minio", type=int, default=0, choices=[0, 1, 4], help="servers, beside etcd; 0: a directory"

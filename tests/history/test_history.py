@@ -14,8 +14,8 @@ from historian.trials import TRIALS
 HERE = Path(__file__).parent
 SERVICES = Path(os.environ.get("KAHN_SERVICES_DIR", HERE / "../../target/services"))
 RUNS = {
-    "directory": "--seed 1 --faults kill_all kill_leader pause halves one_way one_pair flap",
-    "etcd_and_s3": "--seed 2 --minio 1 --faults kill_all isolate_leader kill_etcd kill_store cut_store",
+    "directory": "--seed 1 --python --faults kill_all kill_leader pause halves one_way one_pair flap",
+    "etcd_and_s3": "--seed 2 --python --minio 1 --faults kill_all isolate_leader kill_etcd kill_store cut_store",
     "four_minio_on_disks": "--seed 3 --minio 4 --disks "
     "--faults power_cut_all power_cut_minio power_cut_etcd destroy_minio",
     "clocks_and_garbage": "--seed 4 --clocks --faults kill_all clock_ahead leader_clock_back garbage",

@@ -53,7 +53,9 @@ class History:
         (run,) = self.entries["run"]
         self.origin, self.workers = run["time"], run["workers"]
         self.end = max(entry["time"] for entry in self.entries["exit"] + self.entries["status"])
-        self.jobs = workload.jobs(run["seed"], run["seconds"], run["rate"], run["workers"])
+        self.jobs = workload.jobs(
+            run["seed"], run["seconds"], run["rate"], run["workers"], run.get("python", False)
+        )
         self.faults = sorted(self.entries["fault"], key=span_of)
         self.events = {entry["job"]: entry["events"] for entry in self.entries["events"]}
         with ProcessPoolExecutor(4) as pool:

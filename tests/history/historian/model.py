@@ -137,6 +137,17 @@ def merge(settings: Settings) -> Process:
         held = {port: token for port, token in held.items() if port not in wanted}
 
 
+def python(settings: Settings) -> Process:
+    """The stage in stages.py."""
+    digest = 0
+    while left := (yield 0):
+        right = (yield 1) if digest % 3 else Token(0, 0)
+        if right is None:
+            return
+        digest = (digest * 31 + left.word_sum() + right.word_sum()) & MASK
+        yield 0, Token(digest, 8)
+
+
 def sink(settings: Settings) -> Process:
     while token := (yield 0):
         settings["saved"] += token.to_bytes()
@@ -144,7 +155,22 @@ def sink(settings: Settings) -> Process:
 
 KINDS: dict[str, Callable[[Settings], Process]] = {
     kind.__name__.rstrip("_"): kind
-    for kind in (count, random, live, map_, add, filter_, slice_, fork, switch, select, zip_, merge, sink)
+    for kind in (
+        count,
+        random,
+        live,
+        map_,
+        add,
+        filter_,
+        slice_,
+        fork,
+        switch,
+        select,
+        zip_,
+        merge,
+        python,
+        sink,
+    )
 }
 
 

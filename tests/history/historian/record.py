@@ -2,7 +2,7 @@
 
 | type | fields |
 | --- | --- |
-| run | seed, seconds, rate, workers: the workload |
+| run | seed, seconds, rate, workers, python: the workload |
 | fault | kind, start, hosts that it touched, whether it touched the `store`, whether it is `survivable`, and the least `seconds` that it lasted |
 | status | job, start, and the object that kahn printed |
 | read | job, sink, start, offset, length, crc32; `command` is follow or cat; `whole` if it read to the end |

@@ -30,7 +30,7 @@ def output_of(client: Client) -> IO[bytes]:
 
 
 class Recorder:
-    def __init__(self, kahn: str, store: str, folder: Path, **plan: int) -> None:
+    def __init__(self, kahn: str, store: str, folder: Path, **plan: Any) -> None:
         self.kahn, self.store, self.folder, self.plan = kahn, store, folder, plan
         self.jobs = workload.jobs(**plan)
         self.record = Writer(folder / "clients.jsonl")

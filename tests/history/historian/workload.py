@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -148,7 +149,17 @@ def recorded(job: Job, dice: Random) -> None:
     job.connect("late->join.1", "join->out", capacity=4 * KIB)
 
 
-def jobs(seed: int, seconds: int, rate: int, workers: int) -> list[Job]:
+def scripted(job: Job, dice: Random) -> None:
+    """A Python stage with a state, which reads one branch of a fork more slowly, so that its queue must grow."""
+    job.add_paced("source", "random", 0, seed=dice.getrandbits(32), size=KIB)
+    job.add("split", "fork", 0)
+    job.add("digest", "python", 1, file=str(Path(__file__).with_name("stages.py")))
+    job.add("out", "sink", 0)
+    job.connect("source->split", "split.0->digest.0", "split.1->digest.1", "digest->out", capacity=4 * KIB)
+    job.growing = {"split.1->digest.1"}
+
+
+def jobs(seed: int, seconds: int, rate: int, workers: int, python: bool = False) -> list[Job]:
     """Jobs that last the whole run, and short ones that start and stop among the faults."""
     dice = Random(seed)
     made = []
@@ -164,4 +175,6 @@ def jobs(seed: int, seconds: int, rate: int, workers: int) -> list[Job]:
     for start in range(5, seconds - 5, 10):
         shape = dice.choice([skewed, balanced, stuck, feedback])
         make(shape, Job(f"{shape.__name__}{start}", 2, rate, submit_after=start + 3 * dice.random()))
+    if python:
+        make(scripted, Job("scripted", seconds, rate))
     return made
