@@ -1,6 +1,9 @@
 """Clusters, and the observations that several tests read."""
 
 import os
+import subprocess
+import sys
+import time
 import uuid
 from pathlib import Path
 from types import SimpleNamespace
@@ -72,3 +75,30 @@ def cluster(request, tmp_path):
     cluster = kahn.Cluster(request.getfixturevalue("bucket") if request.param == "s3" else tmp_path / "store")
     with cluster.local_workers(2):
         yield cluster
+
+
+def wait_until(is_so):
+    deadline = time.monotonic() + 60
+    while not is_so():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+@pytest.fixture
+def empty(tmp_path):
+    return kahn.Cluster(tmp_path / "store")
+
+
+@pytest.fixture
+def start_worker(empty):
+    workers = []
+
+    def start(*flags, **settings):
+        command = [empty.binary.path, "worker", f"--store={empty.store}", "--threads=1", *flags]
+        workers.append(subprocess.Popen(command, env=os.environ | {"KAHN_PYTHON": sys.executable} | settings))
+        return workers[-1]
+
+    yield start
+    for worker in workers:
+        worker.kill()
+        worker.wait()

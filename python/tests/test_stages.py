@@ -5,11 +5,11 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import numpy as np
 import pytest
+from conftest import wait_until
 
 import kahn
 
@@ -48,38 +48,11 @@ def line(name, stage, tokens=100, **source):
     return network
 
 
-def wait_until(is_so):
-    deadline = time.monotonic() + 60
-    while not is_so():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-
-
 def is_alive(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
     except OSError:
         return False
-
-
-@pytest.fixture
-def empty(tmp_path):
-    return kahn.Cluster(tmp_path / "store")
-
-
-@pytest.fixture
-def start_worker(empty):
-    workers = []
-
-    def start(*flags, **settings):
-        command = [empty.binary.path, "worker", f"--store={empty.store}", "--threads=1", *flags]
-        workers.append(subprocess.Popen(command, env=os.environ | {"KAHN_PYTHON": sys.executable} | settings))
-        return workers[-1]
-
-    yield start
-    for worker in workers:
-        worker.kill()
-        worker.wait()
 
 
 @pytest.fixture(scope="module")

@@ -5,8 +5,10 @@ The git tests see the last commit. Everything is built unoptimized and in one di
 
 import json
 import os
+import re
 import shutil
 import subprocess
+import sys
 import tarfile
 import time
 from pathlib import Path
@@ -60,6 +62,32 @@ def test_installing_from_git(cargo, tmp_path):
     assert_observes(tmp_path / "bin/kahn", tmp_path)
 
 
+def test_the_wheel_needs_no_rust_and_no_checkout(cargo, tmp_path):
+    cargo(f"install --debug --locked --root built --git {URL} kahn", tmp_path)
+    packing = os.environ | {"KAHN_BINARY": str(tmp_path / "built/bin/kahn")}
+    run(sys.executable, f"-m pip wheel --quiet --no-deps {REPOSITORY}/python", tmp_path, env=packing)
+    shutil.rmtree(tmp_path / "built")
+    (wheel,) = tmp_path.glob("kahn-*-manylinux_*.whl")
+    run(sys.executable, "-m venv venv", tmp_path)
+    run(tmp_path / "venv/bin/pip", f"install --quiet --no-compile {wheel}", tmp_path)
+
+    assert_observes(tmp_path / "venv/bin/kahn", tmp_path)
+    page = (REPOSITORY / "docs/python-stages.md").read_text()
+    example = re.findall(r"```python\n(.*?)```", page, re.DOTALL)[0]
+    (tmp_path / "example.py").write_text(example)
+    assert b"[0.0, 4.0, 10.0, 17.0]" in run(tmp_path / "venv/bin/python", "example.py", tmp_path, env={})
+
+    (tmp_path / "smooth.py").write_text(example.partition("network =")[0])
+    (tmp_path / "network.toml").write_text(
+        'name = "file"\nchannels = [{ from = "in", to = "smooth" }, { from = "smooth", to = "out" }]\n'
+        '[processes]\nin = { kind = "count", tokens = 4, step = 8 }\nout = { kind = "sink" }\n'
+        + re.findall(r"```toml\n(.*?)```", page, re.DOTALL)[0]
+    )
+    run(tmp_path / "venv/bin/kahn", f"run network.toml {SMALL} --workers 1", tmp_path, env={})
+    saved = [run(tmp_path / "venv/bin/kahn", f"cat {job} out", tmp_path) for job in ["file", "smooth"]]
+    assert saved[0] == saved[1]
+
+
 def test_installing_from_packages(cargo, target, tmp_path):
     unpublished = "--exclude kahn-sim --exclude smooth --exclude logs"
     cargo(f"package --workspace {unpublished} --no-verify --allow-dirty", REPOSITORY)
@@ -100,7 +128,7 @@ def start_workers(tmp_path):
     workers = []
 
     def start(program, count):
-        command = [program, "worker", *SMALL.split()]
+        command = [program, "worker", "--allow-programs", *SMALL.split()]
         workers.extend(subprocess.Popen(command, cwd=tmp_path) for _ in range(count))
         return workers[-count:]
 
@@ -132,7 +160,7 @@ def test_a_stage_of_ones_own_survives_a_crash(example, start_workers, tmp_path):
     assert b'"recovery"' in run(smooth, "events smooth --json", tmp_path)
 
 
-def test_a_source_and_a_sink_of_ones_own_survive_a_crash_and_stop(example, start_workers, tmp_path):
+def test_files_are_read_and_written_once_through_a_crash_and_stop(example, start_workers, tmp_path):
     logs, errors = example("logs"), tmp_path / "errors.log"
     run(logs, f"run network.toml --workers 2 {SMALL} --store first", tmp_path)
     assert errors.read_text().count(" 500 ") == 2

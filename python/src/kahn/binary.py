@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import sysconfig
 import threading
 import weakref
 from collections import deque
@@ -105,7 +106,8 @@ class Binary:
 
     def __init__(self, path: PathLike | None) -> None:
         name = os.path.expanduser(path or os.environ.get("KAHN", "").strip() or "kahn")
-        found = shutil.which(name)
+        # The wheel's own comes first, and is found even if its environment has not been activated.
+        found = shutil.which(name, path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))
         if found is None:
             raise KahnError(f"there is no program `{name}`: put kahn on the PATH, or set KAHN to its path")
         self.path = os.path.abspath(found)

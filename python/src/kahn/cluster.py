@@ -20,7 +20,7 @@ REFUSAL_SECONDS = 0.2
 class Cluster:
     """The cluster at `store`: a directory or `s3://bucket/prefix`, by default the one that `kahn` would use.
 
-    `binary` is the program to run: by default `$KAHN`, or else the `kahn` on the PATH.
+    `binary` is the program to run: by default `$KAHN`, or else the one that came with this package.
     """
 
     def __init__(self, store: PathLike | None = None, *, binary: PathLike | None = None) -> None:
