@@ -131,7 +131,7 @@ def test_real_delays_are_undone_in_every_channel_while_the_job_runs_and_after(cl
 
     next(job.stream("manifest", follow=True))
     deadline = time.monotonic() + 60
-    while ((running := Observation(job)).blocks, running.integrations) != (5, 2):
+    while ((running := Observation(job)).blocks, running.integrations) != (4, 2):
         assert time.monotonic() < deadline
         time.sleep(0.1)
     assert running.status.state == "running"

@@ -15,7 +15,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from model import filter_bank, rfi, saved, search
 from model.observation import Results, channelize, observe
-from model.units import BLOCK_SAMPLES, BLOCK_SECONDS
+from model.units import BLOCK_SAMPLES, BLOCK_SECONDS, SPECTRA, Band
 
 DADA_HEADER_BYTES = 4096
 
@@ -109,6 +109,50 @@ def turning_sky(kahn, tmp_path_factory):
     yield from play(kahn, folder, antennas, "--array=recorded.toml --integration=6")
 
 
+@pytest.fixture(scope="module", params=[(64, 6, 6), (128, 6, 3), (1024, 16, 1)], ids=str)
+def real_array(kahn, tmp_path_factory, request):
+    """Two polarisations, cables and a phase centre. The generators' samples lack the delays, so gains make up for them."""
+    folder, (channels, blocks, integration) = tmp_path_factory.mktemp("real_array"), request.param
+    site = SITE + f"channels = {channels}\npolarisations = 2\nphase_centre = {{ ra = 172, dec = 58 }}\n"
+    simulated, recorded = site, site
+    for index, position in enumerate(POSITIONS[:4]):
+        antenna = f"[[antennas]]\nposition = {position}\ndelay_ns = [{170.3 * index}, {-95.1 * index}]\n"
+        files = ", ".join(
+            f'{{ kind = "recording", path = "in/antenna_{2 * index + n}.dada" }}' for n in (0, 1)
+        )
+        simulated, recorded = simulated + antenna, f"{recorded}{antenna}input = [{files}]\n"
+    (folder / "simulated.toml").write_text(simulated)
+    (folder / "recorded.toml").write_text(recorded)
+    antennas = record(kahn, folder, blocks, "--array=simulated.toml")
+    antennas[2][1, 5000:5600] = 0
+    yield from play(kahn, folder, antennas, f"--array=recorded.toml --integration={integration}")
+
+
+def test_a_real_array_agrees(real_array):
+    product, exact = real_array.product, real_array.exact
+    for sink in ("weights", "rfi_log", "verdicts", "dumps"):
+        assert_array_equal(getattr(product, sink), getattr(exact, sink))
+    assert 0.7 < product.weights.mean() < 0.99
+    # A phase that differs in its last bit moves one sample in millions by a step.
+    for sink in ("visibilities", "beams"):
+        assert (getattr(product, sink) == getattr(exact, sink)).mean() > 0.999
+    assert np.isclose(product.gains, exact.gains, rtol=1e-3).mean() > 0.99
+    assert (product.gains[-1] != 1).mean() > 0.5
+
+
+@pytest.mark.parametrize("channels", [64, 128, 512, 1024, 2048, 4096])
+def test_every_filter_bank_has_the_documented_bits(kahn, tmp_path, channels):
+    flags = f"--antennas=1 --channels={channels}"
+    (samples,) = record(kahn, tmp_path, max(1, channels // 256), flags)
+    tap = '{"taps":[{"name":"tapped","from":"channelizer.voltages"}]}'
+    run(kahn, tmp_path, f"observe {flags} --input=in --changes={tap} --reference=out")
+    saved = np.fromfile(tmp_path / "out/tapped_0.bin", "<i2").astype(float).view(complex)
+    blocks = samples.reshape(-1, Band(channels=channels).block_samples, 2)
+    expected = channelize(blocks, len(blocks) - 1, filter_bank.fixed_point)
+    assert_array_equal(saved[-expected.size :].reshape(-1, SPECTRA), expected)
+    assert root_mean_square(expected - channelize(blocks, len(blocks) - 1, filter_bank.ideal)) < 2.2 * 2**0.5
+
+
 @pytest.fixture(params=["troubled", "two_stations", "turning_sky"])
 def scene(request):
     return request.getfixturevalue(request.param)
@@ -117,7 +161,7 @@ def scene(request):
 def test_the_troubled_scene_reaches_every_rule(troubled):
     events, candidates = troubled.exact.rfi_log, troubled.exact.candidates
     assert set(events["class"]) == set(rfi.Class)
-    assert events["blocks"].max() == rfi.LONGEST_EVENT
+    assert events["blocks"].max() == 95
     assert set(candidates["confirmed"]) == {0, 1}
     assert candidates["verdict_blocks"].max() == search.LONGEST_VERDICT
     assert troubled.exact.dumps.size > 0
@@ -190,8 +234,8 @@ def test_the_manifest_states_the_documented_constants(scene):
         "block_flux": 2 * 9**2 * 1024,
     }
     assert {key: scene.manifest[key] for key in constants} == constants
-    sweeps = np.array(scene.manifest["trial_measures"]) * search.VALUES_PER_MEASURE[0]
-    assert sweeps[-1] == pytest.approx(300 * search.VALUES_PER_MEASURE[0], abs=1)
+    sweeps = np.array(scene.manifest["trial_measures"]) * search.values_per_measure()[0]
+    assert sweeps[-1] == pytest.approx(300 * search.values_per_measure()[0], abs=1)
     assert_allclose(np.diff(sweeps)[:-1], 1 + sweeps[:-2].round() // 384)
 
 

@@ -28,7 +28,7 @@ fn stage(isa: Isa, stage: usize, key: [u64; 3], sources: &[Source], buffers: &mu
     let Buffers { raw, voltages, calibrated } = black_box(buffers);
     match stage {
         0 => synthesize(isa, Noise { key, deviation: 16.0 }, sources, raw),
-        1 => channelize(isa, &raw[..HISTORY], raw, voltages),
+        1 => channelize(isa, &raw[..history_samples(CHANNELS)], raw, voltages),
         2 => _ = black_box(power_sums(isa, voltages)),
         _ => calibrate(isa, voltages, &[[0.05, 0.04]; CHANNELS], calibrated),
     }

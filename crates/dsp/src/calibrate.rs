@@ -1,7 +1,7 @@
 //! Applying complex gains and requantizing to 8 + 8 bits.
 
 use crate::lanes::{self, Complex, Kernel, Lanes};
-use crate::{BLOCK_SAMPLES, CHANNELS, Ci8, Ci16, Isa, SPECTRA};
+use crate::{Ci8, Ci16, Isa, SPECTRA};
 
 /// Keeps every product within `i32`.
 const MAX_GAIN: f32 = 16384.0;
@@ -16,9 +16,9 @@ const MAX_GAIN: f32 = 16384.0;
 ///
 /// # Panics
 ///
-/// Unless `gains` has [`CHANNELS`] values, and `voltages` and `out` have [`BLOCK_SAMPLES`].
+/// Unless `voltages` and `out` have [`SPECTRA`] values for each gain.
 pub fn calibrate(isa: Isa, voltages: &[Ci16], gains: &[[f32; 2]], out: &mut [Ci8]) {
-    assert_eq!((voltages.len(), gains.len(), out.len()), (BLOCK_SAMPLES, CHANNELS, BLOCK_SAMPLES));
+    assert_eq!([voltages.len(), out.len()], [gains.len() * SPECTRA; 2]);
     lanes::run(isa, Calibration { voltages, gains, out });
 }
 

@@ -1,7 +1,7 @@
 //! Spectral kurtosis: how far a channel's power is from that of Gaussian noise.
 
 use crate::lanes::{self, Kernel, Lanes, WIDEST};
-use crate::{BLOCK_SAMPLES, CHANNELS, Ci16, Isa, SPECTRA};
+use crate::{Ci16, Isa, SPECTRA};
 
 /// One channel's sums over a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -36,17 +36,17 @@ impl PowerSums {
 ///
 /// # Panics
 ///
-/// Unless `voltages` has [`BLOCK_SAMPLES`] values.
-pub fn power_sums(isa: Isa, voltages: &[Ci16]) -> [PowerSums; CHANNELS] {
-    assert_eq!(voltages.len(), BLOCK_SAMPLES);
-    let mut sums = [PowerSums::default(); CHANNELS];
+/// Unless `voltages` has [`SPECTRA`] values for each channel.
+pub fn power_sums(isa: Isa, voltages: &[Ci16]) -> Vec<PowerSums> {
+    assert!(voltages.len().is_multiple_of(SPECTRA), "a channel has {SPECTRA} values");
+    let mut sums = vec![PowerSums::default(); voltages.len() / SPECTRA];
     lanes::run(isa, Summation { voltages, sums: &mut sums });
     sums
 }
 
 struct Summation<'a> {
     voltages: &'a [Ci16],
-    sums: &'a mut [PowerSums; CHANNELS],
+    sums: &'a mut [PowerSums],
 }
 
 impl Kernel for Summation<'_> {

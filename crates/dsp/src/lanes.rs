@@ -160,11 +160,6 @@ impl<V: Lanes> Complex<V> {
         Complex { re: self.re.add_i16(other.re), im: self.im.add_i16(other.im) }
     }
 
-    #[inline(always)]
-    pub fn sub(self, other: Self) -> Self {
-        Complex { re: self.re.sub_i16(other.re), im: self.im.sub_i16(other.im) }
-    }
-
     /// The product with a real Q15 factor.
     #[inline(always)]
     pub fn scale(self, factor: V) -> Self {

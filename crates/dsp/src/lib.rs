@@ -4,6 +4,7 @@ pub mod beamform;
 mod calibrate;
 mod channelize;
 pub mod correlate;
+mod fourier;
 mod gather;
 mod isa;
 mod kurtosis;
@@ -16,7 +17,7 @@ mod synthesize;
 mod tile;
 
 pub use calibrate::calibrate;
-pub use channelize::{HISTORY, NOISE_GAIN, TAPS, channelize, window};
+pub use channelize::{CHANNEL_COUNTS, NOISE_GAIN, TAPS, channelize, history_samples, window};
 pub use gather::gather_channel;
 pub use isa::Isa;
 pub use kurtosis::{PowerSums, power_sums};
@@ -34,13 +35,13 @@ pub struct Ci8 {
     pub im: i8,
 }
 
-/// Frequency channels.
+/// The usual number of frequency channels.
 pub const CHANNELS: usize = 256;
 
 /// Spectra in a block.
 pub const SPECTRA: usize = 1024;
 
-/// Samples in one antenna's block.
+/// Samples in one antenna's block of that many channels.
 pub const BLOCK_SAMPLES: usize = CHANNELS * SPECTRA;
 
 /// A complex sample of 16 + 16 bits, as the filter bank gives it.

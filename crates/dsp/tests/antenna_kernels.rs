@@ -6,6 +6,8 @@ use kahn_dsp::*;
 use rustfft::FftPlanner;
 use rustfft::num_complex::Complex64;
 
+const HISTORY: usize = history_samples(CHANNELS);
+
 /// What `kernel` gives, after checking that every instruction set gives the same.
 fn agreed<T: PartialEq>(kernel: impl Fn(Isa) -> T) -> T {
     let available = Isa::available();
@@ -29,13 +31,18 @@ fn antenna(key: [u64; 3], deviation: f32, sources: &[Source]) -> Vec<Ci8> {
     filled(HISTORY + BLOCK_SAMPLES, |isa, out| synthesize(isa, Noise { key, deviation }, sources, out))
 }
 
-fn channelized(samples: &[Ci8]) -> Vec<Ci16> {
-    filled(BLOCK_SAMPLES, |isa, out| channelize(isa, &samples[..HISTORY], &samples[HISTORY..], out))
+fn channels_of(samples: &[Ci8]) -> usize {
+    samples.len() / (SPECTRA + TAPS - 1)
 }
 
-fn kurtoses(samples: &[Ci8]) -> [f64; CHANNELS] {
+fn channelized(samples: &[Ci8]) -> Vec<Ci16> {
+    let (history, block) = samples.split_at(history_samples(channels_of(samples)));
+    filled(block.len(), |isa, out| channelize(isa, history, block, out))
+}
+
+fn kurtoses(samples: &[Ci8]) -> Vec<f64> {
     let voltages = channelized(samples);
-    agreed(|isa| power_sums(isa, &voltages)).map(PowerSums::kurtosis)
+    agreed(|isa| power_sums(isa, &voltages)).into_iter().map(PowerSums::kurtosis).collect()
 }
 
 fn complex(sample: &Ci8) -> Complex64 {
@@ -61,22 +68,45 @@ fn tone(channel: f64, amplitude: f64) -> Vec<Ci8> {
 
 /// The filter bank in `f64`, saturated like the real one.
 fn plain_filter_bank(samples: &[Ci8]) -> Vec<Complex64> {
-    let fft = FftPlanner::new().plan_fft_forward(CHANNELS);
-    let window: Vec<_> = (0..TAPS * CHANNELS).map(window).collect();
-    let mut out = vec![Complex64::ZERO; BLOCK_SAMPLES];
+    let channels = channels_of(samples);
+    let fft = FftPlanner::new().plan_fft_forward(channels);
+    let window: Vec<_> =
+        (0..TAPS * channels).map(|n| window(channels, n) * 16.0 / (channels as f64).sqrt()).collect();
+    let mut out = vec![Complex64::ZERO; channels * SPECTRA];
     for spectrum in 0..SPECTRA {
-        let mut points = [Complex64::ZERO; CHANNELS];
+        let mut points = vec![Complex64::ZERO; channels];
         for (n, weight) in window.iter().enumerate() {
-            points[n % CHANNELS] += weight * complex(&samples[spectrum * CHANNELS + n]);
+            points[n % channels] += weight * complex(&samples[spectrum * channels + n]);
         }
         fft.process(&mut points);
-        points.rotate_left(CHANNELS / 2);
+        points.rotate_left(channels / 2);
         for (channel, point) in points.iter().enumerate() {
             let [re, im] = [point.re, point.im].map(|part| part.clamp(-32768.0, 32767.0));
             out[channel * SPECTRA + spectrum] = Complex64::new(re, im);
         }
     }
     out
+}
+
+#[test]
+fn any_number_of_channels_agrees_with_a_plain_filter_bank_and_never_wraps() {
+    for channels in CHANNEL_COUNTS {
+        let length = history_samples(channels) + channels * SPECTRA;
+        let noise = Noise { key: [1, 2, 3], deviation: 16.0 };
+        let mut samples = vec![Ci8::default(); length.next_multiple_of(CHANNELS)];
+        synthesize(Isa::available()[0], noise, &[], &mut samples);
+        let (ours, plain) = (channelized(&samples[..length]), plain_filter_bank(&samples[..length]));
+        let error =
+            mean(ours.iter().zip(&plain).map(|(ours, plain)| (voltage(ours) - plain).norm_sqr() / 2.0));
+        let gain = mean(ours.iter().map(|value| voltage(value).norm_sqr() / 2.0)).sqrt() / 16.0;
+        assert!(
+            error.sqrt() < 2.2 && (gain / f64::from(NOISE_GAIN) - 1.0).abs() < 0.01,
+            "{channels}: {error}, {gain}"
+        );
+
+        let loudest = channelized(&vec![Ci8 { re: -128, im: 127 }; length])[channels / 2 * SPECTRA];
+        assert!(loudest.re < -16_000 && loudest.im > 16_000, "{channels}: {loudest:?}");
+    }
 }
 
 #[test]
@@ -207,7 +237,7 @@ fn extreme_voltages() -> Vec<Ci16> {
 fn power_sums_agree_with_plain_ones() {
     let voltages = extreme_voltages();
     let sums = agreed(|isa| power_sums(isa, &voltages));
-    for (channel, sums) in voltages.chunks(SPECTRA).zip(sums) {
+    for (channel, sums) in voltages.chunks(SPECTRA).zip(&sums) {
         for (ours, order) in [(sums.power, 1), (sums.squared_power, 2)] {
             let plain: f64 = channel.iter().map(|value| voltage(value).norm_sqr().powi(order)).sum();
             assert!((f64::from(ours) - plain).abs() <= 1e-6 * plain, "{ours} for {plain}");

@@ -3,9 +3,10 @@
 mod array;
 
 use array::{Noise, block, slices};
-use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER, WEIGHT_SCALE, form_beams, quantize_weight};
+use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER, WEIGHT_SCALE, form_beams, form_stokes, quantize_weight};
 use kahn_dsp::correlate::{accumulate, baseline_count, baseline_index, carries_len, read_out, sums_len};
 use kahn_dsp::{Ci8, Isa, SPECTRA};
+use rustfft::num_complex::Complex;
 
 type Block = Vec<Vec<Ci8>>;
 
@@ -123,6 +124,34 @@ fn any_number_of_antennas_and_beams_is_exact_at_any_level() {
             assert!(!check_correlator(case, block, 2));
             check_beams(case, block, &weights);
         }
+    }
+}
+
+#[test]
+fn stokes_parameters_are_exact() {
+    let (mut noise, antennas, beams) = (Noise(5), 19, 17);
+    let (blocks, weights) =
+        ([(); 2].map(|()| noise.uniform(antennas)), [(); 2].map(|()| noise.weights(antennas * beams)));
+    let voltage = |side: usize, beam: usize, time: usize| {
+        let wide = |value: Ci8| Complex::<i64>::new(value.re.into(), value.im.into());
+        let terms = blocks[side].iter().zip(&weights[side][beam * antennas..]);
+        terms.map(|(row, &weight)| wide(row[time]) * wide(weight)).sum::<Complex<i64>>()
+    };
+    let expected = |index: usize| {
+        let (parameter, beam, value) = (index / (beams * POWERS), index / POWERS % beams, index % POWERS);
+        let term = |time| {
+            let (x, y) = (voltage(0, beam, time), voltage(1, beam, time));
+            let crossed = x * y.conj();
+            [x.norm_sqr() + y.norm_sqr(), x.norm_sqr() - y.norm_sqr(), 2 * crossed.re, 2 * crossed.im]
+                [parameter]
+        };
+        (16 * value..16 * (value + 1)).map(term).sum::<i64>() as f32
+    };
+    let expected: Vec<_> = (0..4 * beams * POWERS).map(expected).collect();
+    for isa in Isa::available() {
+        let mut stokes = vec![f32::NAN; expected.len()];
+        form_stokes(isa, [&slices(&blocks[0]), &slices(&blocks[1])], [&weights[0], &weights[1]], &mut stokes);
+        assert!(stokes == expected, "{}", isa.name());
     }
 }
 

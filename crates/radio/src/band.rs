@@ -1,23 +1,33 @@
 //! What an array's antennas sample.
 
 use kahn_dsp::beamform::POWERS;
-use kahn_dsp::{BLOCK_SAMPLES, CHANNELS};
+use kahn_dsp::{CHANNEL_COUNTS, CHANNELS, SPECTRA};
 use kahn_process::prelude::*;
 pub use kahn_recordings::Sideband;
 
 use crate::units::DISPERSION;
 
-/// The part of the spectrum that every antenna samples. Each stage has it among its parameters. The default is
-/// the seeded sky's: 2.5 MS/s at 150 MHz, upper sideband.
+/// The part of the spectrum that every antenna samples, and how it is divided. Each stage has it among its parameters.
+/// The default is the seeded sky's: 2.5 MS/s at 150 MHz, upper sideband, 256 channels and one polarisation.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "Unchecked")]
 pub struct Band {
     /// Complex samples a second, which is also the bandwidth in hertz.
     pub sample_rate: f64,
-    /// The frequency of channel 128, in hertz.
+    /// The frequency of the middle channel, in hertz.
     pub centre_frequency: f64,
     /// Which way the raw samples' spectrum runs. Channels always ascend in frequency.
     pub sideband: Sideband,
+    /// Frequency channels. A block has 1,024 spectra of them.
+    #[serde(skip_serializing_if = "is::<CHANNELS>")]
+    pub channels: usize,
+    /// The inputs that each antenna has: 1 or 2. Those of antenna `a` are then `2 a` and `2 a + 1`.
+    #[serde(skip_serializing_if = "is::<1>")]
+    pub polarisations: usize,
+}
+
+pub(crate) fn is<const USUAL: usize>(&value: &usize) -> bool {
+    value == USUAL
 }
 
 /// A band. What is left out is the seeded sky's: 2.5 MS/s at 150 MHz, upper sideband.
@@ -26,17 +36,22 @@ pub struct Band {
 struct Unchecked {
     /// Complex samples a second.
     sample_rate: Option<f64>,
-    /// The frequency of channel 128, in hertz.
+    /// The frequency of the middle channel, in hertz.
     centre_frequency: Option<f64>,
     /// Which way the raw samples' spectrum runs.
     sideband: Option<Sideband>,
+    /// Frequency channels: a power of two from 64 to 4,096.
+    channels: Option<usize>,
+    /// 1 or 2.
+    polarisations: Option<usize>,
 }
 
 impl TryFrom<Unchecked> for Band {
     type Error = kahn_process::Error;
 
     fn try_from(given: Unchecked) -> Result<Self> {
-        Self::new(given.sample_rate, given.centre_frequency, given.sideband)
+        Self::new(given.sample_rate, given.centre_frequency, given.sideband)?
+            .divided(given.channels, given.polarisations)
     }
 }
 
@@ -64,6 +79,8 @@ impl Band {
         sample_rate: kahn_recordings::SAMPLE_RATE as f64,
         centre_frequency: 150e6,
         sideband: Sideband::Upper,
+        channels: CHANNELS,
+        polarisations: 1,
     };
 
     /// Checks a band. What is `None` is the seeded sky's.
@@ -83,7 +100,38 @@ impl Band {
             "`centre_frequency` is in hertz, from half the sample rate ({}) to 1e12, not {centre_frequency}",
             sample_rate / 2.0
         );
-        Ok(Self { sample_rate, centre_frequency, sideband: sideband.unwrap_or_default() })
+        Ok(Self { sample_rate, centre_frequency, sideband: sideband.unwrap_or_default(), ..Self::SEEDED })
+    }
+
+    /// The same with these numbers of channels and polarisations. What is `None` is the seeded sky's.
+    pub fn divided(self, channels: Option<usize>, polarisations: Option<usize>) -> Result<Self> {
+        let (channels, polarisations) = (channels.unwrap_or(CHANNELS), polarisations.unwrap_or(1));
+        ensure!(
+            CHANNEL_COUNTS.contains(&channels),
+            "`channels` is a power of two from 64 to 4096, not {channels}"
+        );
+        ensure!(matches!(polarisations, 1 | 2), "`polarisations` is 1 or 2, not {polarisations}");
+        Ok(Self { channels, polarisations, ..self })
+    }
+
+    /// The same as one source sees it, whose blocks have 262,144 samples whatever the number of channels.
+    pub const fn of_sources(self) -> Self {
+        Self { channels: CHANNELS, polarisations: 1, ..self }
+    }
+
+    /// The samples in one input's block.
+    pub const fn block_samples(self) -> usize {
+        self.channels * SPECTRA
+    }
+
+    /// The size of one input's block of `T`.
+    pub const fn block_bytes<T>(self) -> usize {
+        self.block_samples() * size_of::<T>()
+    }
+
+    /// How many of a source's blocks it takes to fill this many of the band's.
+    pub(crate) fn source_blocks(self, blocks: u64) -> u64 {
+        (blocks * self.channels as u64).div_ceil(CHANNELS as u64)
     }
 
     /// Whether it is the default, which parameters leave out.
@@ -93,7 +141,7 @@ impl Band {
 
     /// The length of a block.
     pub const fn block_seconds(self) -> f64 {
-        BLOCK_SAMPLES as f64 / self.sample_rate
+        self.block_samples() as f64 / self.sample_rate
     }
 
     /// The time that one value of a beam covers.
@@ -103,18 +151,24 @@ impl Band {
 
     /// The centre of a channel, in hertz.
     pub fn channel_frequency(self, channel: usize) -> f64 {
-        self.centre_frequency + (channel as f64 - (CHANNELS / 2) as f64) * self.sample_rate / CHANNELS as f64
+        self.centre_frequency
+            + (channel as f64 - (self.channels / 2) as f64) * self.sample_rate / self.channels as f64
     }
 
     /// How many seconds after the top channel a pulse reaches `channel`.
     pub fn dispersion_delay(self, measure: f64, channel: usize) -> f64 {
-        let [frequency, top] = [channel, CHANNELS - 1].map(|channel| self.channel_frequency(channel));
+        let [frequency, top] = [channel, self.channels - 1].map(|channel| self.channel_frequency(channel));
         DISPERSION * measure * (1.0 / (frequency * frequency) - 1.0 / (top * top))
     }
 
     /// Turns an amount for each block into one for each second of sky.
     pub(crate) fn per_second(self, per_block: usize) -> f64 {
         per_block as f64 / self.block_seconds()
+    }
+
+    /// The cost of a process whose work grows with the channels, from its time over a block of 256.
+    pub(crate) fn wide_cost(self, microseconds_per_block: f64) -> Option<f64> {
+        self.of_sources().cost(microseconds_per_block)
     }
 
     /// A process's cost, from the time that it takes over each block.

@@ -1,14 +1,15 @@
 //! What the observation's tokens are arrays of. The records among them are also what its sinks save.
 
-use std::ops::Range;
-
 use bytemuck::{Pod, Zeroable};
 use kahn_dsp::{BLOCK_SAMPLES, Ci16};
 use kahn_process::prelude::*;
 pub use kahn_recordings::Sample;
 use num_complex::Complex32;
 
-/// The size of one antenna's block, raw or requantized.
+pub use crate::channel::solution::Solution;
+pub use crate::search::Boxcar;
+
+/// The size of a source's block.
 pub const BLOCK_BYTES: usize = BLOCK_SAMPLES * size_of::<Sample>();
 
 /// A filter bank's output, of 16 + 16 bits.
@@ -21,29 +22,14 @@ pub struct Voltage(pub Ci16);
 #[repr(transparent)]
 pub struct Cf32(pub Complex32);
 
-/// The blocks of an integration in which an antenna had weight: bit `b % 64` of word `b / 64`.
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
-#[repr(transparent)]
-pub struct Presence(pub [u64; 2]);
-
-impl Presence {
-    /// Marks a block.
-    pub fn insert(&mut self, block: u64) {
-        self.0[block as usize / 64] |= 1 << (block % 64);
-    }
-
-    /// From the first block that any of them had to the last.
-    pub(crate) fn span(antennas: &[Self]) -> Range<u64> {
-        let any = antennas
-            .iter()
-            .fold(0, |any, Self([low, high])| any | u128::from(*high) << 64 | u128::from(*low));
-        u64::from(any.trailing_zeros() % 128)..u64::from(128 - any.leading_zeros())
-    }
-
-    /// How many blocks both antennas had.
-    pub fn shared_with(self, other: Self) -> u32 {
-        (self.0[0] & other.0[0]).count_ones() + (self.0[1] & other.0[1]).count_ones()
-    }
+/// What the calibrator does to one channel of a block.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct Factor {
+    /// What it multiplies the voltages by.
+    pub factor: Cf32,
+    /// 1 if the channel is saturated, and otherwise 0.
+    pub saturated: u32,
 }
 
 /// One entry of the RFI log. Its first eight bytes, as a number, order the log.
@@ -126,7 +112,7 @@ pub struct Candidate {
 macro_rules! elements {
     ($($element:ty = $name:literal),*) => { $(impl Element for $element { const TYPE: &'static str = $name; })* };
 }
-elements!(Voltage = "ci16", Cf32 = "cf32", Presence = "presence", Quality = "quality");
+elements!(Voltage = "ci16", Cf32 = "cf32", Factor = "factor", Quality = "quality");
 elements!(RfiEvent = "rfi_event", Candidate = "candidate");
 
 /// A token of one element.

@@ -31,12 +31,12 @@ mod yardstick;
 
 pub use antenna::rfi_filter::Flagging;
 pub use band::{Band, Sideband};
-use kahn_dsp::{CHANNELS, Ci8, Isa};
+use kahn_dsp::{Ci8, Isa};
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
 pub use observation::{
-    HeardAntenna, Instrument, Manifest, Observation, RecordingFormat, Sending, Site, StormTruth, Truth,
-    Tuning,
+    Changes, HeardAntenna, Instrument, Labels, Manifest, Observation, RecordingFormat, Sending, Site,
+    StormTruth, Truth, Tuning,
 };
 pub use search::Search;
 
@@ -44,6 +44,7 @@ pub use search::Search;
 pub fn register(registry: &mut Registry) {
     registry
         .add::<antenna::generator::Generator>()
+        .add::<antenna::aligner::Aligner>()
         .add::<antenna::channelizer::Channelizer>()
         .add::<antenna::rfi_filter::RfiFilter>()
         .add::<antenna::rfi_reporter::RfiReporter>()
@@ -73,7 +74,7 @@ fn selected_isa() -> Result<Isa> {
 }
 
 fn check_integration(blocks: u64) -> Result<()> {
-    let most = units::FULL_INTEGRATION;
+    let most = units::LONGEST_INTEGRATION;
     ensure!((1..=most).contains(&blocks), "an integration has 1 to {most} blocks, not {blocks}");
     Ok(())
 }
@@ -90,8 +91,22 @@ fn check_size(antennas: usize, beams: usize) -> Result<()> {
     Ok(())
 }
 
-fn check_channel(channel: usize) -> Result<()> {
-    ensure!(channel < CHANNELS, "`channel` must be under {CHANNELS}, not {channel}");
+/// The number of inputs of an array.
+fn count_inputs(band: Band, antennas: usize, beams: usize) -> Result<usize> {
+    check_size(antennas, beams)?;
+    let inputs = antennas * band.polarisations;
+    check_size(inputs, beams).context("each of two polarisations counts as an antenna")?;
+    Ok(inputs)
+}
+
+fn check_channel(band: Band, channel: usize) -> Result<()> {
+    ensure!(channel < band.channels, "`channel` must be under {}, not {channel}", band.channels);
+    Ok(())
+}
+
+/// A stage of a user's may have written it.
+fn check_length<T>(what: &str, token: &[T], length: usize) -> Result<()> {
+    ensure!(token.len() == length, "read {} {what}, but a block has {length}", token.len());
     Ok(())
 }
 

@@ -3,7 +3,10 @@
 pub use kahn_dsp::CHANNELS;
 use kahn_dsp::SPECTRA;
 
-/// The longest integration, in blocks, and the one used at full size.
+/// The longest integration, in blocks.
+pub const LONGEST_INTEGRATION: u64 = 4000;
+
+/// The usual integration, in blocks of 256 channels.
 pub const FULL_INTEGRATION: u64 = 96;
 
 /// The solution of integration `n` is applied to integration `n + SOLUTION_DELAY`.

@@ -26,7 +26,7 @@ pub struct Selection {
     pub thread: Option<u16>,
     /// The frequency channel.
     pub channel: usize,
-    /// The DADA polarization.
+    /// The DADA polarization, or which of a VDIF file's two threads.
     pub polarization: usize,
     /// Samples per second. It places the frames of a file that states no rate, and must match one that does.
     pub sample_rate: Option<f64>,

@@ -29,7 +29,7 @@ pub struct Recording {
     /// The frequency channel, from 0.
     #[serde(default)]
     pub channel: usize,
-    /// The DADA polarization, from 0.
+    /// The DADA polarization, or which of a VDIF file's two threads, from 0.
     #[serde(default, alias = "polarisation")]
     pub polarization: usize,
     /// The file's samples per second, real or complex, if it states none. A file that states another is refused.

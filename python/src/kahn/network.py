@@ -66,14 +66,14 @@ class Network:
 
     def save(self, path: PathLike) -> None:
         """Writes the network as JSON, so the path should end in `.json`."""
-        Path(path).write_text(json.dumps(self.document, default=_plain) + "\n", encoding="utf-8")
+        Path(path).write_text(json.dumps(self.document, default=plain_value) + "\n", encoding="utf-8")
 
 
 def _given(**fields: object) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _plain(value: object) -> object:
+def plain_value(value: object) -> object:
     if isinstance(value, np.generic | np.ndarray):
         return value.tolist()
     if isinstance(value, os.PathLike):

@@ -19,11 +19,13 @@ Complex = NDArray[np.complex128]
 Real = NDArray[np.float64]
 
 
-def apply(voltages: Complex, gains: Complex, is_passed: NDArray[np.bool_]) -> Complex:
+def apply(voltages: Complex, gains: Complex, is_passed: NDArray[np.bool_], phases: Complex) -> Complex:
     """Calibrates and requantizes one antenna's block, in `f32` and with no fused operation."""
     gain_re, gain_im = gains.real.astype(np.float32), gains.imag.astype(np.float32)
     size = is_passed * SCALE / (gain_re * gain_re + gain_im * gain_im)
     factor_re, factor_im = (gain_re * size)[:, None], (-gain_im * size)[:, None]
+    cos, sin = phases.real.astype(np.float32)[:, None], phases.imag.astype(np.float32)[:, None]
+    factor_re, factor_im = factor_re * cos - factor_im * sin, factor_re * sin + factor_im * cos
     re, im = voltages.real.astype(np.float32), voltages.imag.astype(np.float32)
     parts = np.stack([re * factor_re - im * factor_im, re * factor_im + im * factor_re], axis=-1)
     return np.rint(parts).clip(-127, 127).astype(np.float64).view(np.complex128)[..., 0]

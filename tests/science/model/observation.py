@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import calibration, rfi, search
-from .filter_bank import HISTORY
+from .filter_bank import TAPS
 from .sky import Sky
-from .units import BLOCK_SECONDS, BLOCK_VALUES, CHANNELS, SPECTRA, VALUE_SPECTRA
+from .units import BLOCK_VALUES, SPECTRA, VALUE_SPECTRA
 
 FilterBank = Callable[[NDArray[np.int8]], NDArray[np.complex128]]
 
@@ -26,7 +26,7 @@ class Results:
     visibilities: NDArray[np.complex64]  # [integration][channel][baseline]
     gains: NDArray[np.complex64]  # [integration][antenna][channel]
     qualities: NDArray[np.void]  # [integration][antenna][channel]
-    beams: NDArray[np.float32]  # [beam][value][channel]
+    beams: NDArray[np.float32]  # [beam][value][channel], and then those of Q, U and V
     candidates: NDArray[np.void]
     verdicts: NDArray[np.bool_]  # [block]
     dumps: NDArray[np.int8]  # [antenna][dumped block][sample][real, imaginary]
@@ -40,37 +40,53 @@ def observe(
     *,
     own_gains: bool = False,
 ) -> Results:
-    """Each antenna is `[block][sample][real, imaginary]`.
+    """Each of `antennas` is one input's `[block][sample][real, imaginary]`, in blocks of any length.
 
     It dumps the `product`'s candidates, which `search` can check. Unless told to follow its `own_gains`, it applies
     the product's solutions too, though it still finds and returns its own.
     """
-    sky, count, blocks = Sky(manifest), len(antennas), len(antennas[0])
-    weights, flags = np.zeros((2, blocks, count, CHANNELS), bool)
-    classes, filters = np.zeros((blocks, count), int), [rfi.Filter() for _ in antennas]
-    beams = np.zeros((blocks, CHANNELS, len(manifest["beams"]), BLOCK_VALUES), np.float32)
+    sky = Sky(manifest)
+    band, sides = (
+        sky.band,
+        [slice(side, None, sky.band.polarisations) for side in range(sky.band.polarisations)],
+    )
+    antennas = [
+        _aligned(samples, shift, band.block_samples)
+        for samples, shift in zip(antennas, sky.shifts(), strict=True)
+    ]
+    count, blocks = len(antennas), len(antennas[0])
+    weights, flags = np.zeros((2, blocks, count, band.channels), bool)
+    classes, filters = np.zeros((blocks, count), int), [rfi.Filter(band) for _ in antennas]
+    beams = np.zeros(
+        (blocks, band.channels, len(sides) ** 2 * len(manifest["beams"]), BLOCK_VALUES), np.float32
+    )
     length, estimates = (
         manifest["integration_blocks"],
-        [calibration.Estimates(count) for _ in range(CHANNELS)],
+        {
+            (channel, side.start): calibration.Estimates(count // len(sides))
+            for channel in range(band.channels)
+            for side in sides
+        },
     )
     visibilities, gains, qualities = [], np.empty_like(product.gains), np.empty_like(product.qualities)
     for integration, first in enumerate(range(0, blocks, length)):
         applied, quality = (
-            np.ones((count, CHANNELS), complex),
-            np.full((count, CHANNELS), calibration.UNSOLVED),
+            np.ones((count, band.channels), complex),
+            np.full((count, band.channels), calibration.UNSOLVED),
         )
         if integration >= SOLUTION_LAG:
             applied[:] = (gains if own_gains else product.gains)[integration - SOLUTION_LAG]
             quality[:] = (qualities if own_gains else product.qualities)[integration - SOLUTION_LAG]
         quality["weight"][:, 0] = 0
         sums, shared_blocks = (
-            np.zeros((CHANNELS, count, count), complex),
-            np.zeros((CHANNELS, count, count), int),
+            np.zeros((band.channels, count, count), complex),
+            np.zeros((band.channels, count, count), int),
         )
         for block in range(first, min(first + length, blocks)):
             # Whole numbers in f64, where every sum and product below is exact.
-            calibrated = np.zeros((CHANNELS, count, SPECTRA), complex)
-            is_saturated = np.zeros((CHANNELS, count), bool)
+            calibrated = np.zeros((band.channels, count, SPECTRA), complex)
+            is_saturated = np.zeros((band.channels, count), bool)
+            phases = sky.phasing((block + 0.5) * band.block_seconds)
             for antenna, samples in enumerate(antennas):
                 voltages, is_clipped = channelize(samples, block, filter_bank), clips(samples[block])
                 flags[block, antenna], levels, classes[block, antenna] = filters[antenna].flag(
@@ -85,39 +101,48 @@ def observe(
                     is_passed & ~is_saturated[:, antenna] & (quality["weight"][antenna] == 1)
                 )
                 calibrated[:, antenna] = calibration.apply(
-                    voltages, applied[antenna], is_passed | is_saturated[:, antenna]
+                    voltages, applied[antenna], is_passed | is_saturated[:, antenna], phases[antenna]
                 )
             calibrated[is_saturated, 0] = 0
             calibrated[is_saturated & (is_saturated.mean(axis=1, keepdims=True) <= 0.5)] = 0
-            pointing = (block // POINTING_BLOCKS + 0.5) * POINTING_BLOCKS * BLOCK_SECONDS
-            beams[block] = _powers(sky.beam_weights(pointing, quality["beam_weight"].T / 256) @ calibrated)
+            pointing = (block // POINTING_BLOCKS + 0.5) * POINTING_BLOCKS * band.block_seconds
+            shares = quality["beam_weight"].T / 256
+            beams[block] = _stokes(
+                *(sky.beam_weights(pointing, shares[:, side]) @ calibrated[:, side] for side in sides)
+            )
             calibrated[is_saturated] = 0
             sums += calibrated @ calibrated.conj().mT
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
         models = cache(sky.block_visibilities)
-        for channel, estimate in enumerate(estimates):
+        for (channel, polarisation), estimate in estimates.items():
+            side = sides[polarisation]
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
             if len(had) > 0:
-                model = models(had[0] * BLOCK_SECONDS, (had[-1] + 1) * BLOCK_SECONDS)[channel]
-                fit = calibration.fit(sums[channel], shared_blocks[channel], model, applied[:, channel])
-                is_wrong = calibration.were_wrong(applied[:, channel], quality[:, channel], fit)
-                quality["weight"][is_wrong, channel] = 0
-                estimate.update(fit, length * BLOCK_SECONDS)
-            gains[integration, :, channel], qualities[integration, :, channel] = estimate.solutions()
+                model = models(had[0] * band.block_seconds, (had[-1] + 1) * band.block_seconds)[channel]
+                fit = calibration.fit(
+                    sums[channel, side, side],
+                    shared_blocks[channel, side, side],
+                    model,
+                    applied[side, channel],
+                )
+                is_wrong = calibration.were_wrong(applied[side, channel], quality[side, channel], fit)
+                quality["weight"][side, channel] &= ~is_wrong
+                estimate.update(fit, length * band.block_seconds)
+            gains[integration, side, channel], qualities[integration, side, channel] = estimate.solutions()
         weights[first : first + length] &= quality["weight"] == 1
         rows, columns = np.tril_indices(count)
         visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)
     qualities["weight"][..., 0] = 0
 
-    verdicts = search.verdicts(product.candidates, blocks, manifest["search"].get("dump_blocks"))
+    verdicts = search.verdicts(band, product.candidates, blocks, manifest["search"].get("dump_blocks"))
     return Results(
         weights=weights,
-        rfi_log=rfi.log(flags, classes),
+        rfi_log=rfi.log(band, flags, classes),
         visibilities=np.array(visibilities, np.complex64),
         gains=gains,
         qualities=qualities,
-        beams=beams.transpose(2, 0, 3, 1).reshape(-1, blocks * BLOCK_VALUES, CHANNELS),
+        beams=beams.transpose(2, 0, 3, 1).reshape(-1, blocks * BLOCK_VALUES, band.channels),
         candidates=product.candidates,
         verdicts=verdicts,
         dumps=np.array([samples[verdicts] for samples in antennas]),
@@ -125,16 +150,27 @@ def observe(
 
 
 def clips(block: NDArray[np.int8]) -> bool:
-    return bool(np.mean(abs(block.reshape(SPECTRA, -1)[::64].astype(int)) >= 127) > 0.05)
+    return bool(np.mean(abs(block.reshape(-1, 512)[::64].astype(int)) >= 127) > 0.05)
 
 
 def channelize(samples: NDArray[np.int8], block: int, filter_bank: FilterBank) -> NDArray[np.complex128]:
-    if not samples[block].reshape(SPECTRA, -1).any(axis=1).all():
-        return np.zeros((CHANNELS, SPECTRA), complex)
-    history = samples[block - 1, -HISTORY:] if block > 0 else np.zeros((HISTORY, 2), np.int8)
+    channels = samples.shape[1] // SPECTRA
+    kept = (TAPS - 1) * channels
+    if not samples[block].reshape(-1, 512).any(axis=1).all():
+        return np.zeros((channels, SPECTRA), complex)
+    history = samples[block - 1, -kept:] if block > 0 else np.zeros((kept, 2), np.int8)
     return filter_bank(np.concatenate([history, samples[block]]))
 
 
-def _powers(voltages: NDArray[np.complex128]) -> NDArray[np.float64]:
-    power = voltages.real**2 + voltages.imag**2
-    return power.reshape(CHANNELS, -1, BLOCK_VALUES, VALUE_SPECTRA).sum(axis=3)
+def _aligned(samples: NDArray[np.int8], shift: int, length: int) -> NDArray[np.int8]:
+    stream = samples.reshape(-1, 2)
+    return (np.pad(stream, [(shift, 0), (0, 0)])[: len(stream)] if shift else stream).reshape(-1, length, 2)
+
+
+def _stokes(x: NDArray[np.complex128], y: NDArray[np.complex128] | None = None) -> NDArray[np.float64]:
+    """`[channel][beam][value]`: the power, or I, Q, U and V one after another."""
+    parts = [x.real**2 + x.imag**2]
+    if y is not None:
+        xx, yy, xy = parts[0], y.real**2 + y.imag**2, x * y.conj()
+        parts = [xx + yy, xx - yy, 2 * xy.real, 2 * xy.imag]
+    return np.hstack(parts).reshape(len(x), -1, BLOCK_VALUES, VALUE_SPECTRA).sum(axis=3)

@@ -7,7 +7,7 @@ from itertools import groupby
 import numpy as np
 from numpy.typing import NDArray
 
-from .units import BLOCK_SECONDS, BLOCK_VALUES, CHANNELS, SPECTRA
+from .units import BLOCK_VALUES, SPECTRA, Band
 
 EVENT = np.dtype(
     [
@@ -20,8 +20,7 @@ EVENT = np.dtype(
     ]
 )
 ALL_CHANNELS = 65_535
-LONGEST_EVENT = 95
-STORM_CHANNELS = 64
+LONGEST_SECONDS = 10
 
 
 class Class(IntEnum):
@@ -34,7 +33,8 @@ class Class(IntEnum):
 class Filter:
     """One antenna's."""
 
-    def __init__(self) -> None:
+    def __init__(self, band: Band) -> None:
+        self.band = band
         self.remembered: float | None = None
 
     def flag(self, voltages: NDArray[np.complex128]) -> tuple[NDArray[np.bool_], NDArray[np.float64], Class]:
@@ -42,9 +42,9 @@ class Filter:
         power = (voltages.real**2 + voltages.imag**2).astype(np.float32)
         first, second = _sum_in_order(power), _sum_in_order(power * power)
         if not first.any():
-            return np.ones(CHANNELS, bool), first, Class.GAP
+            return np.ones(len(first), bool), first, Class.GAP
         kurtosis = (SPECTRA + 1) / (SPECTRA - 1) * (SPECTRA * second / first**2 - 1)
-        now, pace = float(np.median(first)), 1 + BLOCK_SECONDS / 10
+        now, pace = float(np.median(first)), 1 + self.band.block_seconds / 10
         before = self.remembered or now
         self.remembered = min(max(now, before / pace), before * pace)
         is_bright = (kurtosis > 1.35) | (first > 10 * min(now, self.remembered))
@@ -52,7 +52,7 @@ class Filter:
         suspects = np.flatnonzero(flags & (kurtosis >= 0.75))
         for run in np.split(suspects, np.flatnonzero(np.diff(suspects) > 8) + 1):
             flags[run] = not _is_sweep(run, power[run])
-        return flags, first, Class.STORM if np.count_nonzero(flags) >= STORM_CHANNELS else Class.QUIET
+        return flags, first, Class.STORM if flags.mean() >= 1 / 4 else Class.QUIET
 
 
 def _is_sweep(channels: NDArray[np.intp], power: NDArray[np.float32]) -> bool:
@@ -67,7 +67,7 @@ def _is_sweep(channels: NDArray[np.intp], power: NDArray[np.float32]) -> bool:
 
 
 def _sum_in_order(values: NDArray[np.float32]) -> NDArray[np.float64]:
-    partial = np.zeros((CHANNELS, 32), np.float32)
+    partial = np.zeros((len(values), 32), np.float32)
     for spectra in np.split(values, SPECTRA // 32, axis=1):
         partial += spectra
     while partial.shape[1] > 1:
@@ -75,25 +75,27 @@ def _sum_in_order(values: NDArray[np.float32]) -> NDArray[np.float64]:
     return partial[:, 0].astype(np.float64)
 
 
-def log(flags: NDArray[np.bool_], classes: NDArray[np.int_]) -> NDArray[np.void]:
+def log(band: Band, flags: NDArray[np.bool_], classes: NDArray[np.int_]) -> NDArray[np.void]:
     """`flags` is `[block][antenna][channel]` and `classes` is `[block][antenna]`."""
-    events = []
+    events, longest = [], int(LONGEST_SECONDS / band.block_seconds)
     for antenna in range(flags.shape[1]):
         flagged, spells = flags[:, antenna], classes[:, antenna]
-        for spell, start, end in _runs(spells.tolist()):
+        for spell, start, end in _runs(spells.tolist(), longest):
             events.append((ALL_CHANNELS, antenna, end, end - start, spell, flagged[start:end].sum()))
-        for channel in range(CHANNELS):
-            for is_event, start, end in _runs((flagged[:, channel] & (spells == Class.QUIET)).tolist()):
+        for channel in range(band.channels):
+            for is_event, start, end in _runs(
+                (flagged[:, channel] & (spells == Class.QUIET)).tolist(), longest
+            ):
                 if is_event:
                     events.append((channel, antenna, end, end - start, Class.NARROWBAND, end - start))
     return np.sort(np.array(events, EVENT), order=["end_block", "antenna", "channel"])
 
 
-def _runs(values: list[int]) -> Iterator[tuple[int, int, int]]:
+def _runs(values: list[int], longest: int) -> Iterator[tuple[int, int, int]]:
     """The value, start and end of each run of like values, cut at the longest event."""
     start = 0
     for value, run in groupby(values):
         end = start + len(list(run))
-        for part in range(start, end, LONGEST_EVENT):
-            yield value, part, min(part + LONGEST_EVENT, end)
+        for part in range(start, end, longest):
+            yield value, part, min(part + longest, end)
         start = end

@@ -11,7 +11,7 @@ from .calibration import QUALITY
 from .observation import Results
 from .rfi import EVENT
 from .search import CANDIDATE
-from .units import BLOCK_SAMPLES, CHANNELS, STATION_ANTENNAS
+from .units import STATION_ANTENNAS, Band
 
 
 def load(directory: Path) -> tuple[dict[str, Any], Results]:
@@ -22,23 +22,32 @@ def load(directory: Path) -> tuple[dict[str, Any], Results]:
         return np.frombuffer(unread.pop(name).read_bytes(), dtype).reshape(-1, *shape)
 
     manifest = json.loads(unread.pop("manifest").read_text())
-    count = len(manifest["positions"])
+    band = Band.of(manifest)
+    count, kinds = (
+        len(manifest["positions"]) * band.polarisations,
+        ["beam", "stokes_q", "stokes_u", "stokes_v"],
+    )
+    beams = [
+        f"{kind}_{index}"
+        for kind in kinds[: band.polarisations**2]
+        for index in range(len(manifest["beams"]))
+    ]
     stations = [min(STATION_ANTENNAS, count - first) for first in range(0, count, STATION_ANTENNAS)]
     baselines = count * (count + 1) // 2
     results = Results(
         weights=np.hstack(
-            [sink(f"weights_{index}", "u1", size, CHANNELS) for index, size in enumerate(stations)]
+            [sink(f"weights_{index}", "u1", size, band.channels) for index, size in enumerate(stations)]
         ),
         rfi_log=sink("rfi_log", EVENT),
         visibilities=np.stack(
-            [sink(f"visibilities_{index}", "<c8", baselines) for index in range(CHANNELS)], 1
+            [sink(f"visibilities_{index}", "<c8", baselines) for index in range(band.channels)], 1
         ),
-        gains=sink("gains", "<c8", count, CHANNELS),
-        qualities=sink("gain_quality", QUALITY, count, CHANNELS),
-        beams=np.array([sink(f"beam_{index}", "<f4", CHANNELS) for index in range(len(manifest["beams"]))]),
+        gains=sink("gains", "<c8", count, band.channels),
+        qualities=sink("gain_quality", QUALITY, count, band.channels),
+        beams=np.array([sink(name, "<f4", band.channels) for name in beams]),
         candidates=sink("candidates", CANDIDATE),
         verdicts=sink("verdicts", "u1"),
-        dumps=np.array([sink(f"dump_{index}", "i1", BLOCK_SAMPLES, 2) for index in range(count)]),
+        dumps=np.array([sink(f"dump_{index}", "i1", band.block_samples, 2) for index in range(count)]),
     )
     if unread:
         raise ValueError(f"{directory} has sinks of no known format: {sorted(unread)}")

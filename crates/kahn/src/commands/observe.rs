@@ -10,7 +10,7 @@ use kahn_client::{Client, Cursor, Selection, bad_input};
 use kahn_ingest::Journal;
 use kahn_network::{Network, ProcessSpec};
 use kahn_process::Registry;
-use kahn_radio::elements::{BLOCK_BYTES, Candidate, Quality};
+use kahn_radio::elements::{Candidate, Quality, Sample};
 use kahn_radio::{Band, Instrument, Manifest, Observation, RecordingFormat};
 use serde::Deserialize;
 
@@ -130,7 +130,7 @@ async fn saved<T: Pod>(client: &Client, name: &str, sink: &str, offset: u64) -> 
 /// Tells how many gains were solved in the end.
 async fn report_gains(client: &Client, name: &str) -> Result<()> {
     let manifest: Manifest = serde_json::from_slice(&saved(client, name, "manifest", 0).await?)?;
-    let table_bytes = manifest.positions.len() * manifest.channels * size_of::<Quality>();
+    let table_bytes = manifest.inputs() * manifest.channels * size_of::<Quality>();
     let offset = client.status(name)?.sinks["gain_quality"].saved_bytes.saturating_sub(table_bytes as u64);
     print(manifest.describe_gains(&saved(client, name, "gain_quality", offset).await?))
 }
@@ -152,9 +152,10 @@ async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) 
 
     let (Some(cores), Some(start), Some(stop)) = (cores, job.origin, job.stopped_at) else { return Ok(()) };
     let blocks = client.status(name)?.sinks["verdicts"].saved_bytes as f64;
-    let antennas = Selection::named(job, &["dump_*"])?.sinks.len();
+    let inputs = Selection::named(job, &["dump_*"])?.sinks.len();
+    let antennas = inputs / band.polarisations;
     let (sky, elapsed) = (blocks * band.block_seconds(), stop - start);
-    let rate = blocks * (antennas * BLOCK_BYTES) as f64 / elapsed / 1e6;
+    let rate = blocks * (inputs * band.block_bytes::<Sample>()) as f64 / elapsed / 1e6;
     print(format!(
         "{sky:.1} s of sky from {antennas} antennas in {elapsed:.1} s: {rate:.0} MB/s on {cores} cores, {:.1} MB/s per core",
         rate / f64::from(cores)

@@ -1,12 +1,11 @@
 use bytemuck::{cast_slice, cast_slice_mut};
-use kahn_dsp::{BLOCK_SAMPLES, SPECTRA, calibrate};
+use kahn_dsp::{SPECTRA, calibrate};
 use kahn_process::prelude::*;
 
-use super::weigher::Factors;
 use crate::band::Band;
-use crate::elements::{BLOCK_BYTES, Sample, Voltage};
+use crate::elements::{Factor, Sample, Voltage};
 use crate::spares::{self, SPARE_BYTES};
-use crate::{saturation, selected_isa};
+use crate::{check_length, saturation, selected_isa};
 
 /// Multiplies each channel of a block by its factor, and requantizes to 8 + 8 bits. It marks the saturated ones.
 #[derive(Serialize, Deserialize, JsonSchema)]
@@ -18,21 +17,22 @@ pub struct Calibrator {
 }
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
-pub const FACTORS: In<Factors> = In::new(1, "factors");
+pub const FACTORS: In<Factor> = In::new(1, "factors");
 pub const CALIBRATED: Out<Sample> = Out::new(0, "calibrated");
 
 impl Kind for Calibrator {
     const NAME: &str = "calibrator";
     const VERSION: u32 = 2;
     type State = ();
-    type Input = (Token<Voltage>, Token<Factors>);
+    type Input = (Token<Voltage>, Token<Factor>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        let bytes = self.band.block_bytes::<Sample>();
         declare.input(VOLTAGES);
         declare.input(FACTORS);
-        declare.output(CALIBRATED, Size::Exactly(BLOCK_BYTES)).traffic(self.band.per_second(BLOCK_BYTES));
+        declare.output(CALIBRATED, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = self.band.cost(60.0);
+        declare.cost = self.band.wide_cost(60.0);
         Ok(())
     }
 
@@ -41,11 +41,15 @@ impl Kind for Calibrator {
     }
 
     fn fire(&mut self, (): &mut (), (voltages, factors): Self::Input, writes: &mut Writes) -> Result<()> {
-        let Factors { factors, saturated } = factors.first().context("read no factors")?;
-        let mut calibrated = spares::take(BLOCK_SAMPLES);
+        check_length("voltages", &voltages, self.band.block_samples())?;
+        check_length("factors", &factors, self.band.channels)?;
+        let gains: Vec<_> = factors.iter().map(|channel| channel.factor).collect();
+        let mut calibrated = spares::take(voltages.len());
         let out = cast_slice_mut(calibrated.make_mut());
-        calibrate(selected_isa()?, cast_slice(&voltages), cast_slice(factors), out);
-        for (row, _) in out.chunks_mut(SPECTRA).zip(saturated).filter(|&(_, &flag)| flag == 1) {
+        calibrate(selected_isa()?, cast_slice(&voltages), cast_slice(&gains), out);
+        for (row, _) in
+            out.chunks_mut(SPECTRA).zip(factors.iter()).filter(|(_, channel)| channel.saturated == 1)
+        {
             saturation::mark(row);
         }
         spares::give(voltages);

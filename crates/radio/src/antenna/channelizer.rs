@@ -1,16 +1,15 @@
 use bytemuck::{cast_slice, cast_slice_mut};
-use kahn_dsp::{BLOCK_SAMPLES, CHANNELS, Ci8, HISTORY, SPECTRA, channelize};
+use kahn_dsp::{Ci8, SPECTRA, channelize, history_samples};
 use kahn_process::prelude::*;
 
-use super::VOLTAGE_BYTES;
 use crate::band::{Band, Sideband};
 use crate::elements::{Sample, Voltage};
 use crate::selected_isa;
 use crate::spares::{self, SPARE_BYTES};
 use crate::units::ALIASED_CHANNEL;
 
-/// Splits each raw block into 256 channels of ascending frequency, as `[channel][spectrum]`. A block with a
-/// gap, which is a spectrum's worth of zero samples, gives only zeros. One that is saturated is marked by zeros in
+/// Splits each raw block into channels of ascending frequency, as `[channel][spectrum]`. A block with a
+/// gap, which is a run of 256 zero samples, gives only zeros. One that is saturated is marked by zeros in
 /// the aliased channel, which is never used.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -23,21 +22,18 @@ pub struct Channelizer {
 pub const RAW: In<Sample> = In::new(0, "raw");
 pub const VOLTAGES: Out<Voltage> = Out::new(0, "voltages");
 
-/// The last samples of the previous block.
-#[derive(Serialize, Deserialize)]
+/// Gaps and saturation are looked for in runs of this many samples.
+const RUN: usize = 256;
+
+/// The last samples of the previous block, or none at first.
+#[derive(Default, Serialize, Deserialize)]
 pub struct History(Token<Sample>);
 
-impl Default for History {
-    fn default() -> Self {
-        Self(Token::zeroed(HISTORY))
-    }
-}
-
-/// Whether more than 5% of the parts are at full scale, going by every 64th spectrum.
+/// Whether more than 5% of the parts are at full scale, going by every 64th run.
 fn is_saturated(samples: &[Ci8]) -> bool {
-    let spectra = cast_slice::<_, i8>(samples).chunks(2 * CHANNELS).step_by(64);
+    let runs = cast_slice::<_, i8>(samples).chunks(2 * RUN).step_by(64);
     let clipped = |parts: &[i8]| parts.iter().map(|part| u16::from(part.unsigned_abs() >= 127)).sum::<u16>();
-    20 * spectra.map(clipped).map(usize::from).sum::<usize>() > 2 * BLOCK_SAMPLES / 64
+    20 * runs.map(clipped).map(usize::from).sum::<usize>() > 2 * samples.len() / 64
 }
 
 impl Kind for Channelizer {
@@ -47,11 +43,12 @@ impl Kind for Channelizer {
     type Input = Token<Sample>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        let bytes = self.band.block_bytes::<Voltage>();
         declare.input(RAW);
-        declare.output(VOLTAGES, Size::Exactly(VOLTAGE_BYTES)).traffic(self.band.per_second(VOLTAGE_BYTES));
-        declare.state_bytes = HISTORY * size_of::<Sample>() + 8;
-        declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = self.band.cost(130.0);
+        declare.output(VOLTAGES, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
+        declare.state_bytes = history_samples(self.band.channels) * size_of::<Sample>() + 8;
+        declare.scratch_bytes = SPARE_BYTES + bytes / 16;
+        declare.cost = self.band.wide_cost(130.0);
         Ok(())
     }
 
@@ -65,26 +62,30 @@ impl Kind for Channelizer {
         mut raw: Token<Sample>,
         writes: &mut Writes,
     ) -> Result<()> {
-        ensure!(raw.len() <= BLOCK_SAMPLES, "read {} samples, but a block has {BLOCK_SAMPLES}", raw.len());
-        if raw.len() < BLOCK_SAMPLES {
+        let (length, kept) = (self.band.block_samples(), history_samples(self.band.channels));
+        if history.is_empty() {
+            *history = Token::zeroed(kept);
+        }
+        ensure!(raw.len() <= length, "read {} samples, but a block has {length}", raw.len());
+        if raw.len() < length {
             // A live feed may stop part of the way through a block.
-            let short = std::mem::replace(&mut raw, Token::zeroed(BLOCK_SAMPLES));
+            let short = std::mem::replace(&mut raw, Token::zeroed(length));
             raw.make_mut()[..short.len()].copy_from_slice(&short);
         }
         if self.band.sideband == Sideband::Lower {
             raw.make_mut().iter_mut().for_each(Sample::mirror);
         }
         let samples: &[Ci8] = cast_slice(&raw);
-        let mut voltages = spares::take(BLOCK_SAMPLES);
+        let mut voltages = spares::take(length);
         let out = cast_slice_mut(voltages.make_mut());
         channelize(selected_isa()?, cast_slice(history), samples, out);
         super::offset::remove(out);
-        if samples.chunks(CHANNELS).any(crate::is_silent) {
+        if samples.chunks(RUN).any(crate::is_silent) {
             bytemuck::fill_zeroes(out);
         } else if is_saturated(samples) {
             bytemuck::fill_zeroes(&mut out[ALIASED_CHANNEL * SPECTRA..][..SPECTRA]);
         }
-        history.make_mut().copy_from_slice(&raw[BLOCK_SAMPLES - HISTORY..]);
+        history.make_mut().copy_from_slice(&raw[length - kept..]);
         writes.write(VOLTAGES, voltages);
         Ok(())
     }

@@ -26,7 +26,9 @@ impl Kind for DumpGate {
         declare.input(VERDICTS);
         declare.input(RAW);
         // Two blocks in about 20 s.
-        declare.output(DUMPED, Size::Exactly(BLOCK_BYTES)).traffic(BLOCK_BYTES as f64 / 10.0);
+        declare
+            .output(DUMPED, Size::Exactly(self.band.block_bytes::<Sample>()))
+            .traffic(BLOCK_BYTES as f64 / 10.0);
         declare.scratch_bytes = SPARE_BYTES;
         declare.cost = self.band.cost(1.0);
         Ok(())

@@ -3,19 +3,19 @@
 
 use kahn_dsp::{CHANNELS, Ci16, SPECTRA};
 
-/// Where a constant lands: in the middle of the band, or at its edge if the samples were real.
-const CHANNELS_WITH_OFFSETS: [usize; 2] = [CHANNELS / 2, 0];
-
 /// The least power of an offset, over the variance of a channel's mean. Noise never reaches it.
 const SIGNIFICANCE: i64 = 40;
 
-/// The most power of an offset, over the channel's noise. More is interference, which is left to be flagged.
+/// The most power of an offset, over the noise of one of 256 channels. More is interference, which is left to be flagged.
 const STRONGEST: i64 = 2;
 
 /// Takes a block's voltages as `[channel][spectrum]`.
 pub fn remove(voltages: &mut [Ci16]) {
     const COUNT: i64 = SPECTRA as i64;
-    for channel in CHANNELS_WITH_OFFSETS {
+    let channels = voltages.len() / SPECTRA;
+    let strongest = STRONGEST * channels.div_ceil(CHANNELS) as i64;
+    // A constant lands in the middle of the band, or at its edge if the samples were real.
+    for channel in [channels / 2, 0] {
         let row = &mut voltages[channel * SPECTRA..][..SPECTRA];
         let (mut re, mut im, mut power) = (0, 0, 0);
         for [real, imaginary] in row.iter().map(|voltage| [voltage.re, voltage.im].map(i64::from)) {
@@ -23,7 +23,7 @@ pub fn remove(voltages: &mut [Ci16]) {
         }
         let steady = (re * re + im * im) / COUNT;
         let noise = power - steady;
-        if steady * COUNT > SIGNIFICANCE * noise && steady <= STRONGEST * noise {
+        if steady * COUNT > SIGNIFICANCE * noise && steady <= strongest * noise {
             let [re, im] = [re, im].map(|sum| (sum + COUNT / 2).div_euclid(COUNT) as i16);
             for voltage in row {
                 *voltage = Ci16 { re: voltage.re.saturating_sub(re), im: voltage.im.saturating_sub(im) };

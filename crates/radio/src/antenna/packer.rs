@@ -1,5 +1,5 @@
 use bytemuck::cast_slice;
-use kahn_dsp::{CHANNELS, SPECTRA, gather_channel, pack_samples, unpack_samples};
+use kahn_dsp::{SPECTRA, gather_channel, pack_samples, unpack_samples};
 use kahn_process::Filling;
 use kahn_process::prelude::*;
 
@@ -30,9 +30,11 @@ impl Kind for Packer {
         let antennas = declare.connected.inputs.max(1);
         let bytes = antennas * SPECTRA * size_of::<Sample>();
         declare.input_row(ANTENNAS, antennas);
-        declare.output_row(PACKETS, CHANNELS, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
+        declare
+            .output_row(PACKETS, self.band.channels, Size::Exactly(bytes))
+            .traffic(self.band.per_second(bytes));
         declare.scratch_bytes = SPARE_BYTES;
-        declare.cost = self.band.cost(90.0 * antennas as f64);
+        declare.cost = self.band.wide_cost(90.0 * antennas as f64);
         Ok(())
     }
 
@@ -41,8 +43,11 @@ impl Kind for Packer {
     }
 
     fn fire(&mut self, (): &mut (), blocks: Self::Input, writes: &mut Writes) -> Result<()> {
+        blocks
+            .iter()
+            .try_for_each(|block| crate::check_length("samples", block, self.band.block_samples()))?;
         let samples: Vec<_> = blocks.iter().map(|block| cast_slice(block)).collect();
-        for channel in 0..CHANNELS {
+        for channel in 0..self.band.channels {
             let mut packet = Filling::new(blocks.len() * SPECTRA * size_of::<Sample>());
             gather_channel(&samples, channel, &mut packet);
             writes.write(PACKETS.nth(channel), Token::from(packet.finish()).cast());

@@ -1,14 +1,14 @@
 use std::ops::RangeInclusive;
 
 use bytemuck::cast_slice;
-use kahn_dsp::{CHANNELS, power_sums};
+use kahn_dsp::power_sums;
 use kahn_process::prelude::*;
 
-use super::{VOLTAGE_BYTES, sweeps};
+use super::sweeps;
 use crate::band::Band;
 use crate::elements::Voltage;
 use crate::units::ALIASED_CHANNEL;
-use crate::{median, selected_isa};
+use crate::{check_length, median, selected_isa};
 
 /// Gaussian noise falls outside these limits about once in 50,000 times.
 const CLEAN_KURTOSIS: RangeInclusive<f64> = 0.75..=1.35;
@@ -21,7 +21,7 @@ const LEVEL_SECONDS: f64 = 10.0;
 #[serde(default, deny_unknown_fields)]
 pub struct Flagging {
     /// Channels that are always zeroed.
-    pub masked: Vec<u8>,
+    pub masked: Vec<u16>,
     /// A channel with more than this times the band's usual power has no weight.
     pub loudest: f32,
 }
@@ -33,8 +33,13 @@ impl Default for Flagging {
 }
 
 impl Flagging {
-    /// Refuses settings that would flag plain noise.
-    pub fn check(&self) -> Result<()> {
+    /// Refuses settings that would flag plain noise, or that the band has no channel for.
+    pub fn check(&self, band: Band) -> Result<()> {
+        let last = band.channels - 1;
+        ensure!(
+            self.masked.iter().all(|&channel| usize::from(channel) <= last),
+            "`masked` lists channels from 0 to {last}"
+        );
         ensure!((1.5..=1e12).contains(&self.loudest), "`loudest` is a ratio of powers, from 1.5 to 1e12");
         Ok(())
     }
@@ -45,7 +50,7 @@ impl Flagging {
 }
 
 /// Flags each channel of a block whose spectral kurtosis is not that of noise, or which is far too loud, unless a
-/// dispersed pulse is the cause.
+/// dispersed pulse is the cause. If its second input is connected, it flags what that says instead.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RfiFilter {
@@ -58,6 +63,8 @@ pub struct RfiFilter {
 }
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
+/// For each channel, 1 to flag it or 0 to keep it.
+pub const GIVEN: In = In::new(1, "flags");
 pub const PASSED: Out<Voltage> = Out::new(0, "voltages");
 /// Each channel's sum of `|v|^2`, or 0 if it is flagged or masked. It is infinite if the block is saturated.
 pub const LEVELS: Out<f32> = Out::new(1, "levels");
@@ -73,6 +80,24 @@ impl RfiFilter {
         let level = remembered.map_or(now, |level| now.clamp(level / pace, level * pace));
         now.min(*remembered.insert(level))
     }
+
+    /// Each channel's flag.
+    fn judge(
+        &self,
+        remembered: &mut Option<f32>,
+        voltages: &[Voltage],
+        levels: &[f32],
+        kurtoses: &[f64],
+    ) -> Vec<u8> {
+        let limit = self.flagging.loudest * self.quiet_level(remembered, levels);
+        let is_bad = |(&level, kurtosis)| u8::from(!CLEAN_KURTOSIS.contains(kurtosis) || level > limit);
+        let mut flags: Vec<_> = levels.iter().zip(kurtoses).map(is_bad).collect();
+        let may_be_pulse =
+            |&channel: &usize| flags[channel] == 1 && kurtoses[channel] >= *CLEAN_KURTOSIS.start();
+        let suspects: Vec<_> = (0..flags.len()).filter(may_be_pulse).collect();
+        sweeps::swept(cast_slice(voltages), &suspects).for_each(|channel| flags[channel] = 0);
+        flags
+    }
 }
 
 impl Kind for RfiFilter {
@@ -80,46 +105,58 @@ impl Kind for RfiFilter {
     const VERSION: u32 = 2;
     /// The band's remembered level.
     type State = Option<f32>;
-    type Input = Token<Voltage>;
+    type Input = (Token<Voltage>, Option<Token>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        self.flagging.check()?;
-        let level_bytes = CHANNELS * size_of::<f32>();
+        self.flagging.check(self.band)?;
+        let level_bytes = self.band.channels * size_of::<f32>();
+        let bytes = self.band.block_bytes::<Voltage>();
         declare.input(VOLTAGES);
-        declare.output(PASSED, Size::Exactly(VOLTAGE_BYTES)).traffic(self.band.per_second(VOLTAGE_BYTES));
+        if declare.connected.inputs > 1 {
+            declare.input(GIVEN);
+        }
+        declare.output(PASSED, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         declare.output(LEVELS, Size::Exactly(level_bytes)).traffic(self.band.per_second(level_bytes));
-        declare.output(FLAGS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
-        declare.cost = self.band.cost(30.0);
+        declare
+            .output(FLAGS, Size::Exactly(self.band.channels))
+            .traffic(self.band.per_second(self.band.channels));
+        declare.cost = self.band.wide_cost(30.0);
         Ok(())
     }
 
-    fn read(&self, _: &Option<f32>, reads: &mut Reads) -> Read<Token<Voltage>> {
-        reads.read(VOLTAGES)
+    fn read(&self, _: &Option<f32>, reads: &mut Reads) -> Read<Self::Input> {
+        Ok((reads.read(VOLTAGES)?, (reads.input_count() > 1).then(|| reads.read(GIVEN)).transpose()?))
     }
 
-    fn fire(&mut self, level: &mut Option<f32>, voltages: Token<Voltage>, writes: &mut Writes) -> Result<()> {
+    fn fire(
+        &mut self,
+        level: &mut Option<f32>,
+        (voltages, given): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        check_length("voltages", &voltages, self.band.block_samples())?;
+        given.iter().try_for_each(|flags| check_length("flags", flags, self.band.channels))?;
         let sums = power_sums(selected_isa()?, cast_slice(&voltages));
-        let (mut levels, mut kurtoses) = (sums.map(|sums| sums.power), sums.map(|sums| sums.kurtosis()));
+        let (mut levels, mut kurtoses): (Vec<_>, Vec<_>) =
+            sums.iter().map(|sums| (sums.power, sums.kurtosis())).unzip();
         for &channel in &self.flagging.masked {
             (levels[usize::from(channel)], kurtoses[usize::from(channel)]) = (0.0, 1.0);
         }
         if sums[ALIASED_CHANNEL].power == 0.0 {
             // A gap or a saturated block, whose statistics mean nothing.
-            let levels = levels.map(|level| if level > 0.0 { f32::INFINITY } else { 0.0 });
+            levels.iter_mut().filter(|level| **level > 0.0).for_each(|level| *level = f32::INFINITY);
             writes.write(FLAGS, Token::from_slice(&[]));
             writes.write(PASSED, voltages);
             writes.write(LEVELS, Token::from_slice(&levels));
             return Ok(());
         }
-        let limit = self.flagging.loudest * self.quiet_level(level, &levels);
-        let mut flags: [_; CHANNELS] =
-            std::array::from_fn(|c| u8::from(!CLEAN_KURTOSIS.contains(&kurtoses[c]) || levels[c] > limit));
-        let may_be_pulse =
-            |&channel: &usize| flags[channel] == 1 && kurtoses[channel] >= *CLEAN_KURTOSIS.start();
-        let suspects: Vec<_> = (0..CHANNELS).filter(may_be_pulse).collect();
-        sweeps::swept(cast_slice(&voltages), &suspects).for_each(|channel| flags[channel] = 0);
-
-        levels.iter_mut().zip(flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
+        let flags = match given {
+            Some(given) => {
+                given.iter().zip(&levels).map(|(&flag, &level)| u8::from(flag != 0 && level > 0.0)).collect()
+            }
+            None => self.judge(level, &voltages, &levels, &kurtoses),
+        };
+        levels.iter_mut().zip(&flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
         writes.write(FLAGS, Token::from_slice(&flags));
         writes.write(PASSED, voltages);
         writes.write(LEVELS, Token::from_slice(&levels));

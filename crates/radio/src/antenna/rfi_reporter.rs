@@ -1,4 +1,3 @@
-use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
 use crate::band::Band;
@@ -24,7 +23,7 @@ pub const FLAGS: In = In::new(0, "flags");
 pub const EVENTS: Out<u64> = Out::new(0, "events");
 
 /// What has not been reported yet.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Unreported {
     next_block: u32,
     spell_class: u16,
@@ -32,13 +31,6 @@ pub struct Unreported {
     spell_flagged: u32,
     /// For each channel, the length of its run of flags.
     runs: Vec<u16>,
-}
-
-impl Default for Unreported {
-    fn default() -> Self {
-        let runs = vec![0; CHANNELS];
-        Self { next_block: 0, spell_class: RfiEvent::QUIET, spell_blocks: 0, spell_flagged: 0, runs }
-    }
 }
 
 impl Kind for RfiReporter {
@@ -54,9 +46,10 @@ impl Kind for RfiReporter {
         // A quiet block has under a quarter of its channels flagged, and its spell may end with them.
         declare
             .output(EVENTS, Size::Exactly(size))
-            .tokens(CHANNELS as u32 / 4)
+            .tokens(self.band.channels as u32 / 4)
             .traffic(self.band.per_second(size) / 3.0);
-        declare.cost = self.band.cost(4.0);
+        declare.state_bytes = self.band.channels * 3;
+        declare.cost = self.band.wide_cost(4.0);
         Ok(())
     }
 
@@ -68,7 +61,8 @@ impl Kind for RfiReporter {
     }
 
     fn fire(&mut self, state: &mut Unreported, flags: Option<Token>, writes: &mut Writes) -> Result<()> {
-        let (class, flagged) = flags.as_deref().map(classify).unzip();
+        state.runs.resize(self.band.channels, 0);
+        let (class, flagged) = flags.as_deref().map(|flags| classify(flags, self.band.channels)).unzip();
         let narrowband = flags.as_deref().filter(|_| class == Some(RfiEvent::QUIET));
         let longest = ((LONGEST_REPORT / self.band.block_seconds()) as u16).max(1);
         let (antenna, end_block) = (self.antenna, state.next_block);
@@ -103,10 +97,10 @@ impl Kind for RfiReporter {
 }
 
 /// A block's class, and how many of its channels are flagged.
-fn classify(flags: &[u8]) -> (u16, usize) {
+fn classify(flags: &[u8], channels: usize) -> (u16, usize) {
     match flags.iter().filter(|&&flag| flag != 0).count() {
-        _ if flags.is_empty() => (RfiEvent::GAP, CHANNELS),
-        flagged if flagged >= CHANNELS / 4 => (RfiEvent::STORM, flagged),
+        _ if flags.is_empty() => (RfiEvent::GAP, channels),
+        flagged if flagged >= channels / 4 => (RfiEvent::STORM, flagged),
         flagged => (RfiEvent::QUIET, flagged),
     }
 }

@@ -1,10 +1,11 @@
-use bytemuck::{Pod, Zeroable};
-use kahn_dsp::{CHANNELS, NOISE_GAIN, SPECTRA};
+use bytemuck::Zeroable;
+use kahn_dsp::{NOISE_GAIN, SPECTRA};
 use kahn_process::prelude::*;
 
+use super::phasing::Phasing;
 use crate::band::Band;
 use crate::channel::solution::Solution;
-use crate::elements::{Cf32, single};
+use crate::elements::{Cf32, Factor};
 use crate::units::{CALIBRATED_DEVIATION, MOST_POWER, RAW_DEVIATION};
 use crate::{check_integration, takes_solution};
 
@@ -28,37 +29,20 @@ pub struct Weigher {
     pub band: Band,
     /// Blocks in an integration.
     pub integration: u64,
+    /// Its cable and the phase centre, if there is either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phasing: Option<Phasing>,
 }
 
 pub const LEVELS: In<f32> = In::new(0, "levels");
 pub const SOLUTIONS: In<Solution> = In::new(1, "solutions");
-pub const FACTORS: Out<Factors> = Out::new(0, "factors");
+pub const FACTORS: Out<Factor> = Out::new(0, "factors");
 pub const WEIGHTS: Out = Out::new(1, "weights");
 
-/// What the calibrator does to each channel of a block.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub struct Factors {
-    pub factors: [Cf32; CHANNELS],
-    /// 1 where it is saturated.
-    pub saturated: [u8; CHANNELS],
-}
-
-impl Element for Factors {
-    const TYPE: &'static str = "factors";
-}
-
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Applied {
     next_block: u64,
     solutions: Token<Solution>,
-}
-
-impl Default for Applied {
-    fn default() -> Self {
-        let solutions: [_; CHANNELS] = std::array::from_fn(|channel| Solution::NONE.in_channel(channel));
-        Self { next_block: 0, solutions: Token::from_slice(&solutions) }
-    }
 }
 
 impl Kind for Weigher {
@@ -68,13 +52,15 @@ impl Kind for Weigher {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         check_integration(self.integration)?;
-        let factor_bytes = size_of::<Factors>();
+        let factor_bytes = self.band.channels * size_of::<Factor>();
         declare.input(LEVELS);
         declare.input(SOLUTIONS);
         declare.output(FACTORS, Size::Exactly(factor_bytes)).traffic(self.band.per_second(factor_bytes));
-        declare.output(WEIGHTS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(CHANNELS));
-        declare.state_bytes = CHANNELS * size_of::<Solution>() + 16;
-        declare.cost = self.band.cost(2.0);
+        declare
+            .output(WEIGHTS, Size::Exactly(self.band.channels))
+            .traffic(self.band.per_second(self.band.channels));
+        declare.state_bytes = self.band.channels * size_of::<Solution>() + 16;
+        declare.cost = self.band.wide_cost(2.0);
         Ok(())
     }
 
@@ -91,18 +77,29 @@ impl Kind for Weigher {
     ) -> Result<()> {
         if let Some(solutions) = solutions {
             state.solutions = solutions;
+        } else if state.next_block == 0 {
+            let none: Vec<_> =
+                (0..self.band.channels).map(|channel| Solution::NONE.in_channel(channel)).collect();
+            state.solutions = Token::from_slice(&none);
         }
-        let (mut block, mut weights) = (Factors::zeroed(), [0; CHANNELS]);
+        let (mut block, mut weights) =
+            (vec![Factor::zeroed(); self.band.channels], vec![0; self.band.channels]);
         for (channel, (solution, &level)) in state.solutions.iter().zip(levels.iter()).enumerate() {
             if level > 0.0 {
                 let power = solution.gain.norm_sqr();
                 let is_saturated = level > MOST_POWER * NOISE_LEVEL * power;
-                block.factors[channel] = Cf32(solution.gain.conj() * (SCALE / power));
-                block.saturated[channel] = is_saturated.into();
+                block[channel] = Factor {
+                    factor: Cf32(solution.gain.conj() * (SCALE / power)),
+                    saturated: is_saturated.into(),
+                };
                 weights[channel] = if is_saturated { 0 } else { solution.quality.weight as u8 };
             }
         }
-        writes.write(FACTORS, single(block));
+        if let Some(phasing) = &self.phasing {
+            let phases = phasing.factors(self.band, state.next_block);
+            block.iter_mut().zip(phases).for_each(|(channel, phase)| channel.factor.0 *= phase);
+        }
+        writes.write(FACTORS, Token::from_slice(&block));
         writes.write(WEIGHTS, Token::from_slice(&weights));
         state.next_block += 1;
         Ok(())

@@ -1,4 +1,3 @@
-use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
 use crate::band::Band;
@@ -45,10 +44,10 @@ impl Kind for WeightMask {
             (1..=STATION_ANTENNAS).contains(&self.antennas),
             "a station has 1 to {STATION_ANTENNAS} antennas"
         );
-        let bytes = self.antennas * CHANNELS;
+        let bytes = self.antennas * self.band.channels;
         declare.input(SOLUTIONS).tokens(self.antennas as u32);
         declare.input(UNMASKED);
-        declare.output(WEIGHTS, Size::Exactly(CHANNELS)).traffic(self.band.per_second(bytes));
+        declare.output(WEIGHTS, Size::Exactly(self.band.channels)).traffic(self.band.per_second(bytes));
         declare.state_bytes = bytes + 16;
         declare.cost = self.band.cost(0.3 * self.antennas as f64);
         Ok(())
@@ -71,7 +70,7 @@ impl Kind for WeightMask {
             state.mask =
                 Token::from_slice(&Vec::from_iter(all.map(|solution| u8::from(solution.was_wrong == 0))));
         }
-        let held = state.mask.chunks(CHANNELS).nth(state.rows as usize % self.antennas);
+        let held = state.mask.chunks(self.band.channels).nth(state.rows as usize % self.antennas);
         let held = held.context("the mask has too few antennas")?;
         row.make_mut().iter_mut().zip(held).for_each(|(weight, held)| *weight &= held);
         writes.write(WEIGHTS, row);

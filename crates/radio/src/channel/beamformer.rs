@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use kahn_dsp::beamform::{POWERS, form_beams, quantize_weight, scratch_bytes};
+use kahn_dsp::beamform::{POWERS, form_beams, form_stokes, quantize_weight, scratch_bytes};
 use kahn_dsp::{Ci8, SPECTRA};
 use kahn_process::prelude::*;
 
@@ -17,7 +17,7 @@ const STEERING_BLOCKS: u64 = 8;
 
 /// The second half of the corner turn: reads one channel's packet from each packer, writes the beams' powers
 /// as `[beam][time]`, and passes the packets on, less what is saturated. From the third integration on, it reads the antennas' weights at
-/// the start of each.
+/// the start of each. With two polarisations, the beams' Stokes Q, U and V follow their powers.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Beamformer {
@@ -32,7 +32,7 @@ pub struct Beamformer {
     pub field: Field,
     /// Blocks in an integration.
     pub integration: u64,
-    /// The weights, and the blocks that they are for.
+    /// The weights as `[polarisation][beam][antenna]`, and the blocks that they are for.
     #[serde(skip)]
     pub steered: Option<(Range<u64>, Vec<Ci8>)>,
 }
@@ -50,6 +50,11 @@ pub struct Forming {
 }
 
 impl Beamformer {
+    /// What it writes for a block.
+    fn values(&self) -> usize {
+        self.band.polarisations.pow(2) * self.field.beams() * POWERS
+    }
+
     fn weights(&mut self, &Forming { next_block: block, ref shares }: &Forming) -> &[Ci8] {
         self.steered.take_if(|(blocks, _)| !blocks.contains(&block));
         let (_, weights) = self.steered.get_or_insert_with(|| {
@@ -62,14 +67,19 @@ impl Beamformer {
             let seconds = (first as f64 + run as f64 / 2.0) * self.band.block_seconds();
             let frequency = catalogue.phase_frequency(self.band, self.channel);
             let full = Quality::FULL_BEAM_WEIGHT;
-            let mut weights = Vec::with_capacity(catalogue.beams.len() * positions.len());
-            for &beam in &catalogue.beams {
-                let direction = catalogue.turned(beam, seconds);
-                weights.extend(positions.iter().enumerate().map(|(antenna, &position)| {
-                    let share = f64::from(*shares.get(antenna).unwrap_or(&full)) / f64::from(full);
-                    let weight = steering(position, direction, frequency) * share;
-                    quantize_weight(weight.re as f32, -weight.im as f32)
-                }));
+            let (count, each) = (self.band.polarisations, catalogue.beams.len() * positions.len());
+            let mut weights = vec![Ci8::default(); count * each];
+            for (beam, &direction) in catalogue.beams.iter().enumerate() {
+                let offset = catalogue.offset(direction, seconds);
+                for (antenna, &position) in positions.iter().enumerate() {
+                    let phase = steering(position, offset, frequency);
+                    for polarisation in 0..count {
+                        let share = *shares.get(antenna * count + polarisation).unwrap_or(&full);
+                        let weight = phase * (f64::from(share) / f64::from(full));
+                        weights[polarisation * each + beam * positions.len() + antenna] =
+                            quantize_weight(weight.re as f32, -weight.im as f32);
+                    }
+                }
             }
             (first..first + run, weights)
         });
@@ -84,22 +94,22 @@ impl Kind for Beamformer {
     type Input = (Vec<Token<Sample>>, Option<Token<u16>>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        crate::check_size(self.layout.antennas(), self.field.beams())?;
-        crate::check_channel(self.channel)?;
+        let beams = self.field.beams();
+        let inputs = crate::count_inputs(self.band, self.layout.antennas(), beams)?;
+        crate::check_channel(self.band, self.channel)?;
         check_integration(self.integration)?;
-        let (antennas, beams) = (self.layout.antennas(), self.field.beams());
-        let packers = antennas.div_ceil(PACKET_ANTENNAS);
-        let (row_bytes, power_bytes) = (SPECTRA * size_of::<Sample>(), beams * POWERS * size_of::<f32>());
+        let packers = inputs.div_ceil(PACKET_ANTENNAS);
+        let (row_bytes, power_bytes) = (SPECTRA * size_of::<Sample>(), self.values() * size_of::<f32>());
         declare.input(WEIGHTS);
         declare.input_row(PACKERS, packers);
-        (declare.output(PACKETS, Size::Exactly(antennas.min(PACKET_ANTENNAS) * row_bytes)))
+        (declare.output(PACKETS, Size::Exactly(inputs.min(PACKET_ANTENNAS) * row_bytes)))
             .tokens(packers as u32)
-            .traffic(self.band.per_second(antennas * row_bytes));
+            .traffic(self.band.per_second(inputs * row_bytes));
         declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(self.band.per_second(power_bytes));
-        declare.state_bytes = antennas * size_of::<u16>();
-        declare.table_bytes = beams * antennas * size_of::<Ci8>();
-        declare.scratch_bytes = scratch_bytes(antennas, beams);
-        declare.cost = self.band.cost(2.0 + antennas as f64 * (0.5 + 0.02 * beams as f64));
+        declare.state_bytes = inputs * size_of::<u16>();
+        declare.table_bytes = beams * inputs * size_of::<Ci8>();
+        declare.scratch_bytes = self.band.polarisations * scratch_bytes(self.layout.antennas(), beams);
+        declare.cost = self.band.cost(2.0 + inputs as f64 * (0.5 + 0.02 * beams as f64));
         Ok(())
     }
 
@@ -120,13 +130,25 @@ impl Kind for Beamformer {
         if let Some(shares) = shares.filter(|shares| **shares != *state.shares) {
             (state.shares, self.steered) = (shares, None);
         }
+        let inputs = self.layout.antennas() * self.band.polarisations;
         let saturated = SaturatedRows::unmark(&mut packets);
-        if !saturated.are_most_of(self.layout.antennas()) {
+        if !saturated.are_most_of(inputs) {
             saturated.zero(&mut packets);
         }
-        let rows = antenna_rows(&packets, self.layout.antennas())?;
-        let mut powers = Token::zeroed(self.field.beams() * POWERS);
-        form_beams(selected_isa()?, &rows, self.weights(state), powers.make_mut());
+        let rows = antenna_rows(&packets, inputs)?;
+        let mut powers = Token::zeroed(self.values());
+        if self.band.polarisations == 1 {
+            form_beams(selected_isa()?, &rows, self.weights(state), powers.make_mut());
+        } else {
+            let (x, y): (Vec<_>, Vec<_>) = rows.as_chunks().0.iter().map(|&[x, y]| (x, y)).unzip();
+            let weights = self.weights(state);
+            form_stokes(
+                selected_isa()?,
+                [&x, &y],
+                weights.split_at(weights.len() / 2).into(),
+                powers.make_mut(),
+            );
+        }
         writes.write(BEAMS, powers);
         saturated.zero(&mut packets);
         packets.into_iter().for_each(|packet| writes.write(PACKETS, packet));

@@ -3,8 +3,9 @@ use kahn_dsp::correlate::{accumulate, baseline_count, carries_len, read_out, scr
 use kahn_process::prelude::*;
 
 use super::antenna_rows;
+use super::presence::Presence;
 use crate::band::Band;
-use crate::elements::{Cf32, Presence, Sample};
+use crate::elements::{Cf32, Sample};
 use crate::units::PACKET_ANTENNAS;
 use crate::{check_integration, is_silent, selected_isa};
 
@@ -16,7 +17,7 @@ pub struct Correlator {
     /// What the antennas sample.
     #[serde(default, skip_serializing_if = "Band::is_seeded")]
     pub band: Band,
-    /// How many antennas there are.
+    /// How many inputs there are: antennas times polarisations.
     pub antennas: usize,
     /// Blocks in an integration.
     pub integration: u64,
@@ -24,7 +25,8 @@ pub struct Correlator {
 
 pub const PACKETS: In<Sample> = In::new(0, "packets");
 pub const VISIBILITIES: Out<Cf32> = Out::new(0, "visibilities");
-pub const PRESENCE: Out<Presence> = Out::new(1, "presence");
+/// Each input's words of [`Presence`].
+pub const PRESENCE: Out<u64> = Out::new(1, "presence");
 
 /// An integration that has begun.
 #[derive(Serialize, Deserialize)]
@@ -32,7 +34,7 @@ pub struct Integration {
     blocks: u64,
     sums: Token<i32>,
     carries: Vec<i16>,
-    presence: Token<Presence>,
+    presence: Token<u64>,
 }
 
 impl Correlator {
@@ -41,16 +43,17 @@ impl Correlator {
     }
 
     fn add_block(&self, state: &mut Option<Integration>, packets: &[Token<Sample>]) -> Result<u64> {
+        let words = Presence::words(self.integration);
         let integration = state.get_or_insert_with(|| Integration {
             blocks: 0,
             sums: Token::zeroed(sums_len(self.antennas)),
             carries: Vec::new(),
-            presence: Token::zeroed(self.antennas),
+            presence: Token::zeroed(self.antennas * words),
         });
         let rows = antenna_rows(packets, self.antennas)?;
-        for (presence, row) in integration.presence.make_mut().iter_mut().zip(&rows) {
+        for (presence, row) in integration.presence.make_mut().chunks_mut(words).zip(&rows) {
             if !is_silent(row) {
-                presence.insert(integration.blocks);
+                presence[integration.blocks as usize / 64] |= 1 << (integration.blocks % 64);
             }
         }
         accumulate(selected_isa()?, &rows, integration.sums.make_mut(), &mut integration.carries);
@@ -71,11 +74,14 @@ impl Kind for Correlator {
         check_integration(self.integration)?;
         declare.input(PACKETS).tokens(self.packers() as u32);
         let baselines = baseline_count(self.antennas);
-        let (bytes, presence_bytes) = (baselines * size_of::<Cf32>(), self.antennas * size_of::<Presence>());
+        let (bytes, presence_bytes) = (
+            baselines * size_of::<Cf32>(),
+            self.antennas * Presence::words(self.integration) * size_of::<u64>(),
+        );
         let traffic = |bytes| self.band.per_second(bytes) / self.integration as f64;
         declare.output(VISIBILITIES, Size::Exactly(bytes)).traffic(traffic(bytes));
         declare.output(PRESENCE, Size::Exactly(presence_bytes)).traffic(traffic(presence_bytes));
-        // A carry takes two bytes, in memory and serialized: its magnitude stays under 200.
+        // A carry takes two bytes, in memory and serialized: its magnitude stays under 8,192.
         declare.state_bytes =
             4 * sums_len(self.antennas) + 2 * carries_len(self.antennas) + presence_bytes + 32;
         declare.scratch_bytes = scratch_bytes(self.antennas);

@@ -1,4 +1,3 @@
-use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
 use super::solution::Solution;
@@ -15,7 +14,7 @@ pub struct GainTable {
     /// What the antennas sample.
     #[serde(default, skip_serializing_if = "Band::is_seeded")]
     pub band: Band,
-    /// How many antennas there are.
+    /// How many inputs there are: antennas times polarisations.
     pub antennas: usize,
     /// Blocks in an integration.
     pub integration: u64,
@@ -35,21 +34,21 @@ impl Kind for GainTable {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         crate::check_size(self.antennas, 1)?;
         check_integration(self.integration)?;
-        let (bytes, blocks) = (CHANNELS * size_of::<Solution>(), self.integration as f64);
-        declare.input_row(SOLUTIONS, CHANNELS);
+        let (bytes, blocks) = (self.band.channels * size_of::<Solution>(), self.integration as f64);
+        declare.input_row(SOLUTIONS, self.band.channels);
         let [gains, qualities] =
-            [size_of::<Cf32>(), size_of::<Quality>()].map(|size| self.antennas * CHANNELS * size);
+            [size_of::<Cf32>(), size_of::<Quality>()].map(|size| self.antennas * self.band.channels * size);
         declare.output(GAINS, Size::Exactly(gains)).traffic(self.band.per_second(gains) / blocks);
         declare.output(QUALITIES, Size::Exactly(qualities)).traffic(self.band.per_second(qualities) / blocks);
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
             .traffic(self.band.per_second(STATION_ANTENNAS * bytes) / blocks);
-        declare.cost = self.band.cost(5.0 * self.antennas as f64 / blocks);
+        declare.cost = self.band.wide_cost(5.0 * self.antennas as f64 / blocks);
         Ok(())
     }
 
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
-        reads.read_row(SOLUTIONS, CHANNELS)
+        reads.read_row(SOLUTIONS, self.band.channels)
     }
 
     fn fire(&mut self, (): &mut (), solutions: Self::Input, writes: &mut Writes) -> Result<()> {

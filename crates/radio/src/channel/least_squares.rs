@@ -11,8 +11,8 @@ use kahn_dsp::SPECTRA;
 use kahn_dsp::correlate::{baseline_count, baseline_index};
 use num_complex::Complex32;
 
+use super::presence::Presence;
 use super::sky_model::ModelSource;
-use crate::elements::Presence;
 use crate::units::BLOCK_FLUX;
 
 /// Enough for a large array. In a small one the gains may swing, so later rounds go only half of the way.
@@ -257,7 +257,8 @@ mod tests {
         let gains: Vec<_> =
             scattered(2.3).enumerate().map(|(n, gain)| gain * (0.5 + n as f32 / 40.0)).collect();
         // Antenna 0 has no block at all, and the others have more patterns than `weigh` remembers.
-        let presence: Vec<_> = (0..ANTENNAS as u64).map(|n| Presence([n % 20 * 37, n])).collect();
+        let words: Vec<_> = (0..ANTENNAS as u64).map(|n| [n % 20 * 37, n]).collect();
+        let presence: Vec<_> = words.iter().map(|words| Presence(words)).collect();
         let pairs = (0..ANTENNAS).flat_map(|i| (0..=i).map(move |j| (i, j)));
         let measured = pairs.map(|(i, j)| {
             let sky: Complex32 =

@@ -6,6 +6,7 @@ mod estimates;
 pub mod gain_table;
 mod hindsight;
 mod least_squares;
+mod presence;
 mod sky_model;
 pub mod solution;
 pub mod solver;

@@ -14,9 +14,9 @@ use crate::units::BLOCK_FLUX;
 /// Where no baseline loses more than this share of a source, the loss is not worked out.
 const NEGLIGIBLE: f32 = 0.003;
 
-/// What is left of a signal in one channel when it meets itself this many samples later.
+/// What is left of a signal in one channel when it meets itself this many 256ths of a spectrum later.
 static COHERENCE: LazyLock<Vec<f32>> = LazyLock::new(|| {
-    let taps: Vec<f64> = (0..TAPS * CHANNELS).map(window).collect();
+    let taps: Vec<f64> = (0..TAPS * CHANNELS).map(|n| window(CHANNELS, n)).collect();
     let overlap = |lag: usize| taps.iter().zip(&taps[lag..]).map(|(early, late)| early * late).sum::<f64>();
     let whole = overlap(0);
     (0..=taps.len()).map(|lag| (overlap(lag) / whole) as f32).collect()
@@ -30,28 +30,32 @@ pub struct ModelSource {
     pub smears: Vec<Smear>,
 }
 
-/// The correlator neither delays an antenna nor stops its fringes, so a baseline loses by its ends' differences.
+/// Nothing delays an antenna to follow the sky, and only a phase centre's fringes are stopped, a block at a time. So a
+/// baseline loses by its ends' differences.
 #[derive(Clone, Copy)]
 pub struct Smear {
-    /// By how many samples the wave is early.
+    /// By how many 256ths of a spectrum the wave is early.
     lead: f32,
     /// How far its phase turns during the integration.
     turns: f32,
+    /// How far the phase centre's turns during one block.
+    step: f32,
 }
 
 impl Smear {
     /// The share of the source that the baseline between two antennas keeps.
     pub fn kept(self, other: Self) -> f32 {
-        let (lag, angle) = ((self.lead - other.lead).abs(), PI * (self.turns - other.turns));
+        let lag = (self.lead - other.lead).abs();
         let Some(&[near, far]) = COHERENCE.get(lag as usize..lag as usize + 2) else { return 0.0 };
-        let square = angle * angle;
-        let mean = if square < 0.25 {
-            1.0 - square / 6.0 + square * square / 120.0
-        } else {
-            libm::sinf(angle) / angle
-        };
+        let mean = sinc(self.turns - other.turns) * sinc(self.step - other.step);
         mean * (near + (far - near) * (lag - lag as usize as f32))
     }
+}
+
+fn sinc(turns: f32) -> f32 {
+    let angle = PI * turns;
+    let square = angle * angle;
+    if square < 0.25 { 1.0 - square / 6.0 + square * square / 120.0 } else { libm::sinf(angle) / angle }
 }
 
 /// The sources that are up in the middle of `blocks`.
@@ -64,20 +68,26 @@ pub fn sky_model(
 ) -> Vec<ModelSource> {
     let [start, end] = [blocks.start, blocks.end].map(|block| block as f64 * band.block_seconds());
     let frequency = catalogue.phase_frequency(band, channel);
-    let sample_rate = if catalogue.wideband { band.sample_rate } else { 0.0 };
+    let lags_a_second =
+        if catalogue.wideband { band.sample_rate * CHANNELS as f64 / band.channels as f64 } else { 0.0 };
+    let centres =
+        [-0.5, 0.5].map(|blocks| catalogue.centre_at(start.midpoint(end) + blocks * band.block_seconds()));
     let model = catalogue.sources.iter().filter_map(|source| {
         let [first, middle, last] =
-            [start, start.midpoint(end), end].map(|at| catalogue.turned(source.direction, at));
+            [start, start.midpoint(end), end].map(|at| catalogue.offset(source.direction, at));
+        let direction = catalogue.turned(source.direction, start.midpoint(end));
         let amplitude = (source.flux * f64::from(BLOCK_FLUX)).sqrt();
         let voltage = |&position: &Position| {
             let voltage = steering(position, middle, frequency) * amplitude;
             Complex32::new(voltage.re as f32, voltage.im as f32)
         };
-        let smear = |&position: &Position| Smear {
-            lead: (lead_seconds(position, middle) * sample_rate) as f32,
-            turns: ((lead_seconds(position, last) - lead_seconds(position, first)) * frequency) as f32,
+        let smear = |&position: &Position| {
+            let turns =
+                |from, to| ((lead_seconds(position, to) - lead_seconds(position, from)) * frequency) as f32;
+            let lead = (lead_seconds(position, direction) * lags_a_second) as f32;
+            Smear { lead, turns: turns(first, last), step: turns(centres[0], centres[1]) }
         };
-        (middle[2] > 0.0).then(|| ModelSource {
+        (direction[2] > 0.0).then(|| ModelSource {
             voltages: positions.iter().map(voltage).collect(),
             smears: if_noticeable(positions.iter().map(smear).collect()),
         })
@@ -87,10 +97,11 @@ pub fn sky_model(
 
 fn if_noticeable(smears: Vec<Smear>) -> Vec<Smear> {
     let extreme = |pick: fn(f32, f32) -> f32| {
-        smears
-            .iter()
-            .copied()
-            .reduce(|a, b| Smear { lead: pick(a.lead, b.lead), turns: pick(a.turns, b.turns) })
+        smears.iter().copied().reduce(|a, b| Smear {
+            lead: pick(a.lead, b.lead),
+            turns: pick(a.turns, b.turns),
+            step: pick(a.step, b.step),
+        })
     };
     match extreme(f32::min).zip(extreme(f32::max)) {
         Some((least, most)) if least.kept(most) < 1.0 - NEGLIGIBLE => smears,

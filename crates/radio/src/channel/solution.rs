@@ -9,7 +9,9 @@ use crate::units::ALIASED_CHANNEL;
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub struct Solution {
+    /// What the voltages are divided by.
     pub gain: Complex32,
+    /// How far it can be trusted.
     pub quality: Quality,
     /// 1 if the integration that this was solved from showed its own applied gain to be wrong, and otherwise 0.
     pub was_wrong: u32,

@@ -1,23 +1,28 @@
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use bytemuck::cast_slice;
 use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_process::prelude::*;
+use num_complex::Complex32;
 
 use super::estimates::{Estimate, Estimates};
 use super::hindsight::wrong_gains;
 use super::least_squares;
+use super::presence::Presence;
 use super::sky_model::sky_model;
 use super::solution::Solution;
 use crate::band::Band;
 use crate::check_integration;
-use crate::elements::{Cf32, Presence};
+use crate::elements::Cf32;
 use crate::sky::{Field, Layout};
 use crate::units::SOLUTION_DELAY;
 
 /// Fits each integration of one channel to the sky model, adds that to what is known of the antennas' gains, and
 /// writes for each antenna the gain to apply and its quality. It passes the visibilities on, with zeros for those
 /// that have no weight, or whose applied gain the fit contradicts.
+///
+/// The model's sources are unpolarised, so each polarisation is solved by itself.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Solver {
@@ -35,7 +40,7 @@ pub struct Solver {
 }
 
 pub const MEASURED: In<Cf32> = In::new(0, "measured");
-pub const PRESENCE: In<Presence> = In::new(1, "presence");
+pub const PRESENCE: In<u64> = In::new(1, "presence");
 pub const SOLUTIONS: Out<Solution> = Out::new(0, "solutions");
 /// Each antenna's [`Quality::beam_weight`](crate::elements::Quality::beam_weight).
 pub const BEAM_WEIGHTS: Out<u16> = Out::new(1, "beam_weights");
@@ -44,7 +49,8 @@ pub const VISIBILITIES: Out<Cf32> = Out::new(2, "visibilities");
 #[derive(Default, Serialize, Deserialize)]
 pub struct Solving {
     count: u64,
-    estimates: Estimates,
+    /// For each polarisation.
+    estimates: [Estimates; 2],
     /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations.
     latest: VecDeque<Token<Solution>>,
 }
@@ -53,26 +59,29 @@ impl Kind for Solver {
     const NAME: &str = "gain_solver";
     const VERSION: u32 = 2;
     type State = Solving;
-    type Input = (Token<Cf32>, Token<Presence>);
+    type Input = (Token<Cf32>, Token<u64>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        crate::check_size(self.layout.antennas(), self.field.beams())?;
-        crate::check_channel(self.channel)?;
+        let inputs = crate::count_inputs(self.band, self.layout.antennas(), self.field.beams())?;
+        crate::check_channel(self.band, self.channel)?;
         check_integration(self.integration)?;
         let (antennas, blocks) = (self.layout.antennas(), self.integration as f64);
         let [solution_bytes, weight_bytes] =
-            [size_of::<Solution>(), size_of::<u16>()].map(|size| antennas * size);
+            [size_of::<Solution>(), size_of::<u16>()].map(|size| inputs * size);
         let traffic = |bytes| self.band.per_second(bytes) / blocks;
         declare.input(MEASURED);
         declare.input(PRESENCE);
         declare.output(SOLUTIONS, Size::Exactly(solution_bytes)).traffic(traffic(solution_bytes));
         declare.output(BEAM_WEIGHTS, Size::Exactly(weight_bytes)).traffic(traffic(weight_bytes));
-        let visibility_bytes = baseline_count(antennas) * size_of::<Cf32>();
+        let visibility_bytes = baseline_count(inputs) * size_of::<Cf32>();
         declare.output(VISIBILITIES, Size::Exactly(visibility_bytes)).traffic(traffic(visibility_bytes));
         declare.state_bytes =
-            antennas * (size_of::<Estimate>() + SOLUTION_DELAY as usize * size_of::<Solution>());
-        declare.scratch_bytes = least_squares::scratch_bytes(antennas);
-        declare.cost = self.band.cost((20.0 + 0.016 * baseline_count(antennas) as f64) / blocks);
+            inputs * (size_of::<Estimate>() + SOLUTION_DELAY as usize * size_of::<Solution>());
+        declare.scratch_bytes =
+            least_squares::scratch_bytes(antennas) + visibility_bytes / 2 * (self.band.polarisations - 1);
+        declare.cost = self
+            .band
+            .cost(self.band.polarisations as f64 * (20.0 + 0.016 * baseline_count(antennas) as f64) / blocks);
         Ok(())
     }
 
@@ -86,31 +95,40 @@ impl Kind for Solver {
         (mut measured, presence): Self::Input,
         writes: &mut Writes,
     ) -> Result<()> {
+        let presence: Vec<_> = presence.chunks(Presence::words(self.integration)).map(Presence).collect();
         let (first, span) = (state.count * self.integration, Presence::span(&presence));
         let blocks = first + span.start..first + span.end;
         let model =
             sky_model(self.band, self.channel, &self.field.catalogue(), &self.layout.positions(), blocks);
-        let mut fits = least_squares::solve(cast_slice(&measured), &presence, &model);
         let applied = match state.count >= SOLUTION_DELAY {
             true => state.latest.pop_front().context("the applied gains are lost")?,
-            false => Token::repeat_with(fits.len(), || Solution::NONE.in_channel(self.channel)),
+            false => Token::repeat_with(presence.len(), || Solution::NONE.in_channel(self.channel)),
         };
-        for (fit, solution) in fits.iter_mut().zip(applied.iter()) {
-            *fit = fit.map(|fit| fit.before(solution.gain));
+        let (mut solutions, count) = (applied.to_vec(), self.band.polarisations);
+        for (polarisation, estimates) in state.estimates[..count].iter_mut().enumerate() {
+            let own: Vec<_> = (polarisation..applied.len()).step_by(count).collect();
+            let (presence, applied): (Vec<_>, Vec<_>) =
+                own.iter().map(|&input| (presence[input], applied[input])).unzip();
+            let mut fits =
+                least_squares::solve(&baselines_among(cast_slice(&measured), &own), &presence, &model);
+            for (fit, solution) in fits.iter_mut().zip(&applied) {
+                *fit = fit.map(|fit| fit.before(solution.gain));
+            }
+            let wrong = wrong_gains(&applied, &fits);
+            estimates.update(fits, (self.integration as f64 * self.band.block_seconds()) as f32);
+            for ((input, solution), is_wrong) in own.into_iter().zip(estimates.solutions()).zip(wrong) {
+                solutions[input] =
+                    Solution { was_wrong: is_wrong.into(), ..solution.in_channel(self.channel) };
+            }
         }
-        let wrong = wrong_gains(&applied, &fits);
-        for (antenna, (solution, &is_wrong)) in applied.iter().zip(&wrong).enumerate() {
-            if solution.quality.weight == 0 || is_wrong {
-                zero_baselines(measured.make_mut(), antenna, applied.len());
+        for (input, (applied, solution)) in applied.iter().zip(&solutions).enumerate() {
+            if applied.quality.weight == 0 || solution.was_wrong == 1 {
+                zero_baselines(measured.make_mut(), input, solutions.len());
             }
         }
         writes.write(VISIBILITIES, measured);
-        state.estimates.update(fits, (self.integration as f64 * self.band.block_seconds()) as f32);
 
-        let (solutions, weights): (Vec<_>, Vec<_>) = (state.estimates.solutions().into_iter().zip(wrong))
-            .map(|(solution, is_wrong)| Solution { was_wrong: is_wrong.into(), ..solution })
-            .map(|solution| (solution.in_channel(self.channel), solution.quality.beam_weight))
-            .unzip();
+        let weights: Vec<_> = solutions.iter().map(|solution| solution.quality.beam_weight).collect();
         let solutions = Token::from_slice(&solutions);
         writes.write(SOLUTIONS, solutions.clone());
         writes.write(BEAM_WEIGHTS, Token::from_slice(&weights));
@@ -118,6 +136,15 @@ impl Kind for Solver {
         state.count += 1;
         Ok(())
     }
+}
+
+/// The visibilities as if there were only these inputs, which ascend.
+fn baselines_among<'a>(all: &'a [Complex32], inputs: &[usize]) -> Cow<'a, [Complex32]> {
+    if baseline_count(inputs.len()) == all.len() {
+        return all.into();
+    }
+    let row = |(row, &i): (usize, &usize)| inputs[..=row].iter().map(move |&j| all[baseline_index(i, j)]);
+    inputs.iter().enumerate().flat_map(row).collect()
 }
 
 fn zero_baselines(visibilities: &mut [Cf32], antenna: usize, antennas: usize) {

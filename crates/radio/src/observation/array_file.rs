@@ -1,32 +1,31 @@
 //! The TOML file that describes an observatory's own array.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use jiff::Timestamp;
-use kahn_process::Params;
 use kahn_process::prelude::*;
 
+use super::angle::Angle;
+use super::antennas::{self, Antennas, FARTHEST};
+use super::changes::{Changes, Replacements, Tap};
+use super::geodesy::Place;
 use super::inputs::Input;
-use super::{Instrument, Site, Tuning, check_size};
-use crate::Flagging;
+use super::{Instrument, Site, Tuning, antenna_table, usual_integration};
 use crate::band::{Band, Sideband};
 use crate::search::SearchRequest;
 use crate::sky::{Catalogue, Field, Layout, Source, steady_blocks};
-use crate::units::FULL_INTEGRATION;
+use crate::{Flagging, check_size, count_inputs};
 
 const VERSION: u32 = 1;
 const MOST_SOURCES: usize = 64;
-/// In metres. Farther antennas are more likely given in Earth-centred coordinates than meant.
-const FARTHEST: f64 = 100e3;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArrayFile {
     version: Option<u32>,
-    latitude: f64,
-    longitude: f64,
-    #[serde(default)]
-    height: f64,
+    latitude: Option<Angle>,
+    longitude: Option<Angle>,
+    height: Option<f64>,
     #[serde(default)]
     ut1_offset: f64,
     /// A TOML date and time, or a string that holds one.
@@ -35,63 +34,78 @@ pub struct ArrayFile {
     #[serde(alias = "center_frequency")]
     centre_frequency: Option<f64>,
     sideband: Option<Sideband>,
+    pub channels: Option<usize>,
+    #[serde(alias = "polarizations")]
+    pub polarisations: Option<usize>,
+    pub integration_seconds: Option<f64>,
+    #[serde(alias = "phase_center")]
+    phase_centre: Option<Pointing>,
     wideband: Option<bool>,
     #[serde(default)]
     search: SearchRequest,
     #[serde(default)]
     flagging: Flagging,
-    antennas: Vec<Antenna>,
+    antennas: Antennas,
+    /// That of every antenna that names none.
+    input: Option<serde_json::Value>,
     #[serde(default)]
     sources: Vec<SkySource>,
-    beams: Vec<Beam>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Antenna {
-    position: Vec<f64>,
-    input: Option<Params>,
+    beams: Vec<Pointing>,
+    #[serde(default)]
+    replace: Replacements,
+    #[serde(default)]
+    taps: Vec<Tap>,
+    /// Where its relative paths start.
+    #[serde(skip)]
+    directory: PathBuf,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SkySource {
-    ra: f64,
-    dec: f64,
+    ra: Angle,
+    dec: Angle,
     flux: f64,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Beam {
-    ra: f64,
-    dec: f64,
+struct Pointing {
+    ra: Angle,
+    dec: Angle,
 }
 
 impl ArrayFile {
-    /// Reads a file, and gives its antennas' inputs too.
-    pub fn load(path: &Path) -> Result<(Self, Vec<Input>)> {
+    /// Reads a file, and its table of antennas if it names one.
+    pub fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path)?;
-        let file: Self = toml::from_str(&text)?;
+        let mut file: Self = toml::from_str(&text)?;
         ensure!(
             file.version.is_none_or(|version| version == VERSION),
             "this kahn reads only `version = {VERSION}`"
         );
-        check_size(file.antennas.len(), file.beams.len())?;
-
-        let directory = path.parent().unwrap_or(Path::new("."));
-        let input = |(number, antenna): (usize, &Antenna)| {
-            ensure!(
-                antenna.position.len() == 3 && antenna.position.iter().all(|metres| metres.abs() <= FARTHEST),
-                "antenna {number}: `position` is three numbers: metres east, north and up from the site, up to 100 km"
-            );
-            let input = antenna.input.clone().map(|table| Input::parse(table, directory));
-            input.unwrap_or(Ok(Input::Generator {})).with_context(|| format!("antenna {number}"))
-        };
-        let inputs = file.antennas.iter().enumerate().map(input).collect::<Result<Vec<_>>>()?;
         // Parsing text names the line of a fault, but drops the surplus values of a list. This refuses them.
         text.parse::<toml::Table>()?.try_into::<Self>()?;
-        Ok((file, inputs))
+        file.directory = std::path::absolute(path)?.parent().context("it is no file")?.into();
+        if let Some(table) = &file.antennas.table {
+            file.antennas.listed =
+                antenna_table::read(&file.directory.join(table)).with_context(|| table.clone())?;
+        }
+        check_size(file.antennas.listed.len(), file.beams.len())?;
+        Ok(file)
+    }
+
+    /// Each polarisation of each antenna.
+    pub fn inputs(&self, band: Band) -> Result<Vec<Input>> {
+        count_inputs(band, self.antennas.listed.len(), 1)?;
+        let inputs = antennas::each(&self.antennas.listed, |antenna| {
+            antenna.inputs(band, self.input.as_ref(), &self.directory)
+        })?;
+        Ok(inputs.into_iter().flatten().collect())
+    }
+
+    pub fn changes(self) -> Changes {
+        Changes { replace: self.replace, taps: self.taps }.with_paths_from(&self.directory)
     }
 
     pub fn tuning(&self) -> Tuning {
@@ -119,24 +133,28 @@ impl ArrayFile {
         is_wideband: bool,
     ) -> Result<Instrument> {
         let site = self.site(start.context("it has no `start`; add one, or give --start")?)?;
-        let position = |antenna: &Antenna| std::array::from_fn(|axis| antenna.position[axis]);
-        let positions: Vec<_> = self.antennas.iter().map(position).collect();
-        self.flagging.check().context("in `flagging`")?;
+        let place = Place { latitude: site.latitude, longitude: site.longitude, height: site.height };
+        let positions = antennas::each(&self.antennas.listed, |antenna| antenna.position(place))?;
+        self.flagging.check(band).context("in `flagging`")?;
         Ok(Instrument {
             band,
-            integration: integration.unwrap_or(steady_blocks(band, &positions).min(FULL_INTEGRATION)),
+            integration: integration.unwrap_or(steady_blocks(band, &positions).min(usual_integration(band))),
             layout: Layout::Listed(positions),
             field: Field::Listed(self.catalogue(site, self.wideband.unwrap_or(is_wideband))?),
             search: self.search.settle(band).context("in `search`")?,
             flagging: self.flagging.clone(),
             site: Some(site),
+            labels: antennas::labels(&self.antennas.listed, band)?,
         })
     }
 
     fn site(&self, start: Timestamp) -> Result<Site> {
-        let &Self { latitude, longitude, height, ut1_offset, .. } = self;
-        ensure!(latitude.abs() <= 90.0, "`latitude` is in degrees, from -90 to 90");
-        ensure!(longitude.abs() <= 360.0, "`longitude` is in degrees, from -360 to 360");
+        let Place { latitude, longitude, height } = match (&self.latitude, &self.longitude) {
+            (Some(latitude), Some(longitude)) => Place::new(latitude, longitude, self.height.unwrap_or(0.0))?,
+            (None, None) if self.height.is_none() => antennas::middle(&self.antennas.listed)?,
+            _ => bail!("give both `latitude` and `longitude`"),
+        };
+        let ut1_offset = self.ut1_offset;
         ensure!(height.abs() <= FARTHEST, "`height` is in metres, up to 100 km");
         ensure!(ut1_offset.abs() <= 100.0, "`ut1_offset` is UT1 less UTC, in seconds, up to 100");
         Ok(Site { latitude, longitude, height, ut1_offset, start: start.as_duration().as_secs_f64() })
@@ -144,23 +162,27 @@ impl ArrayFile {
 
     fn catalogue(&self, site: Site, wideband: bool) -> Result<Catalogue> {
         ensure!(self.sources.len() <= MOST_SOURCES, "a sky model has at most {MOST_SOURCES} sources");
-        let direction = |what: &str, number: usize, ra: f64, dec: f64| {
-            ensure!(ra.abs() <= 360.0 && dec.abs() <= 90.0, "{what} {number}: `ra` and `dec` are in degrees");
-            Ok(site.direction(ra, dec))
+        let direction = |what: String, ra: &Angle, dec: &Angle| {
+            let direction =
+                || anyhow::Ok(site.direction(ra.right_ascension()?, dec.degrees("dec", 90.0, "NS")?));
+            direction().context(what)
         };
-        let source = |(number, &SkySource { ra, dec, flux })| {
+        let source = |(number, &SkySource { ref ra, ref dec, flux })| {
             ensure!(
                 flux > 0.0 && flux <= 10.0,
                 "source {number}: `flux` is a fraction of one antenna's noise, up to 10"
             );
-            Ok(Source { direction: direction("source", number, ra, dec)?, flux })
+            Ok(Source { direction: direction(format!("source {number}"), ra, dec)?, flux })
         };
-        let beam = |(number, &Beam { ra, dec })| direction("beam", number, ra, dec);
+        let beam =
+            |(number, Pointing { ra, dec }): (usize, &Pointing)| direction(format!("beam {number}"), ra, dec);
+        let centre = |Pointing { ra, dec }: &Pointing| direction("`phase_centre`".into(), ra, dec);
         Ok(Catalogue {
             sources: self.sources.iter().enumerate().map(source).collect::<Result<_>>()?,
             beams: self.beams.iter().enumerate().map(beam).collect::<Result<_>>()?,
             pole: Some(site.pole()),
             wideband,
+            phase_centre: self.phase_centre.as_ref().map(centre).transpose()?,
         })
     }
 }

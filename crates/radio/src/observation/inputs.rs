@@ -1,7 +1,7 @@
 //! Where each antenna's raw blocks come from.
 
 use std::num::NonZeroU64;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kahn_kinds::{Live, Slice};
 use kahn_network::{ByteSize, Network, ProcessHandle};
@@ -45,13 +45,25 @@ impl Input {
         Ok(input)
     }
 
+    /// Makes it that of one of two polarisations, where the array has one `input` for both.
+    pub fn of_polarisation(mut self, polarisation: usize) -> Result<Self> {
+        if let Some(recording) = self.recording_mut() {
+            ensure!(
+                recording.thread.is_none() && recording.polarization == 0,
+                "its `input` picks one stream; give a list of two inputs, for X and Y"
+            );
+            recording.polarization = polarisation;
+        }
+        Ok(self)
+    }
+
     pub fn recording_mut(&mut self) -> Option<&mut Recording> {
         if let Self::Recording(recording) = self { Some(recording) } else { None }
     }
 
     /// Adds the source of antenna `number`, and returns the process whose output 0 has its blocks.
     pub fn add_to(&self, network: &mut Network, plan: &Plan, number: usize) -> ProcessHandle {
-        let (name, integration) = (format!("antenna_{number}"), plan.instrument.integration);
+        let (name, integration) = (format!("antenna_{number}"), plan.checkpoint_blocks());
         let size = ByteSize(BLOCK_BYTES as u64);
         if let antenna @ Some(_) = plan.live_antenna(number) {
             return network.add(name, Live { size, antenna });
@@ -91,7 +103,7 @@ impl Input {
 }
 
 /// The recordings `antenna_0`, `antenna_1` and so on in a directory.
-pub fn recordings_in(directory: &Path) -> Result<Vec<Input>> {
+pub fn recordings_in(directory: &Path) -> Result<Vec<PathBuf>> {
     let shown = directory.display();
     let directory = directory.canonicalize().with_context(|| format!("cannot open {shown}"))?;
     let path_of = |antenna| {
@@ -112,5 +124,16 @@ pub fn recordings_in(directory: &Path) -> Result<Vec<Input>> {
             path.display()
         );
     }
-    Ok(paths.into_iter().map(|path| Input::Recording(Box::new(Recording::new(path)))).collect())
+    Ok(paths)
+}
+
+/// The inputs from a file for each of them, or for each antenna with both polarisations in it.
+pub fn from_recordings(paths: Vec<PathBuf>, inputs: usize, polarisations: usize) -> Result<Vec<Input>> {
+    let (found, antennas) = (paths.len(), inputs / polarisations);
+    ensure!(found == inputs || found == antennas, "--input has {found} recordings, for {antennas} antennas");
+    let streams = inputs / found;
+    let input = |number: usize| {
+        Input::Recording(Box::new(Recording::new(&paths[number / streams]))).of_polarisation(number % streams)
+    };
+    (0..inputs).map(input).collect()
 }

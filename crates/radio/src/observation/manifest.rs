@@ -1,11 +1,12 @@
 //! What a reader of the saved bytes needs to know.
 
+use kahn_dsp::SPECTRA;
 use kahn_dsp::beamform::SPECTRA_PER_POWER;
-use kahn_dsp::{CHANNELS, SPECTRA};
 use kahn_process::prelude::*;
 
 use super::Site;
-use crate::band::{Band, Sideband};
+use crate::antenna::phasing::Phasing;
+use crate::band::{Band, Sideband, is};
 use crate::elements::Quality;
 use crate::sky::{Catalogue, Field, Layout, Position};
 use crate::units::{ALIASED_CHANNEL, BLOCK_FLUX, STATION_ANTENNAS};
@@ -18,20 +19,23 @@ pub struct Manifest {
     pub version: u32,
     /// Samples a second.
     pub sample_rate: f64,
-    /// The frequency of channel 128, in hertz.
+    /// The frequency of the middle channel, in hertz.
     pub centre_frequency: f64,
     /// Which way the spectrum of the raw samples in the dumps runs. Channels always ascend in frequency.
     #[serde(default)]
     pub sideband: Sideband,
     /// Frequency channels.
     pub channels: usize,
+    /// Inputs for each antenna. With two, `2 a` is antenna `a`'s X and `2 a + 1` its Y.
+    #[serde(default = "one", skip_serializing_if = "is::<1>")]
+    pub polarisations: usize,
     /// Spectra in a block.
     pub block_spectra: usize,
     /// Spectra in one value of a beam.
     pub beam_spectra: usize,
     /// Blocks in an integration.
     pub integration_blocks: u64,
-    /// Antennas in each `weights` sink but the last.
+    /// Inputs in each `weights` sink but the last.
     pub station_antennas: usize,
     /// The visibility that a source of flux 1 adds in one block.
     pub block_flux: f32,
@@ -50,23 +54,63 @@ pub struct Manifest {
     pub catalogue: Catalogue,
     /// Each antenna's position.
     pub positions: Vec<Position>,
+    /// What the array file says of them besides.
+    #[serde(flatten)]
+    pub labels: Labels,
+}
+
+fn one() -> usize {
+    1
+}
+
+/// What an array file says of its antennas besides their positions. A list that it says nothing of is empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+pub struct Labels {
+    /// Each antenna's name.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
+    /// Each antenna's number in the products.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub numbers: Vec<u32>,
+    /// Each input's cable delay, in seconds.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub delays: Vec<f64>,
+}
+
+impl Labels {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Manifest {
+    /// Antennas times polarisations.
+    pub fn inputs(&self) -> usize {
+        self.positions.len() * self.polarisations
+    }
+
+    /// An input's antenna, by name if it has one, and its polarisation if there are two.
+    pub fn input_name(&self, input: usize) -> String {
+        let antenna = input / self.polarisations;
+        let name = self.labels.names.get(antenna).cloned().unwrap_or_else(|| antenna.to_string());
+        name + if self.polarisations == 1 { "" } else { [" X", " Y"][input % 2] }
+    }
+
     /// Says for people how much of one integration's `gain_quality` is unsolved.
     pub fn describe_gains(&self, table: &[Quality]) -> String {
         const MOST_NAMED: usize = 10;
         if self.catalogue.sources.is_empty() {
             return "gains: none are solved, as the sky model has no source".into();
         }
-        let wanted: Vec<_> = (0..CHANNELS)
-            .filter(|&c| c != ALIASED_CHANNEL && !self.flagging.masked.contains(&(c as u8)))
+        let wanted: Vec<_> = (0..self.channels)
+            .filter(|&c| c != ALIASED_CHANNEL && !self.flagging.masked.contains(&(c as u16)))
             .collect();
         let unsolved = |row: &[Quality]| wanted.iter().filter(|&&c| !row[c].is_solved()).count();
-        let counts: Vec<_> = table.chunks(CHANNELS).map(unsolved).collect();
+        let counts: Vec<_> = table.chunks(self.channels).map(unsolved).collect();
         let (total, all) = (counts.iter().sum::<usize>(), counts.len() * wanted.len());
         let worst = (0..counts.len()).filter(|&antenna| 2 * counts[antenna] > wanted.len());
-        let worst: Vec<_> = worst.map(|antenna| antenna.to_string()).collect();
+        let worst: Vec<_> = worst.map(|input| self.input_name(input)).collect();
         let detail = match worst.len() {
             0 => String::new(),
             count if count == counts.len() => {
@@ -102,6 +146,9 @@ pub struct Instrument {
     pub flagging: Flagging,
     /// Where and when.
     pub site: Option<Site>,
+    /// The antennas' names, numbers and cables.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 pub const TEXT: Out = Out::new(0, "manifest");
@@ -115,7 +162,8 @@ impl Instrument {
             sample_rate: self.band.sample_rate,
             centre_frequency: self.band.centre_frequency,
             sideband: self.band.sideband,
-            channels: CHANNELS,
+            channels: self.band.channels,
+            polarisations: self.band.polarisations,
             block_spectra: SPECTRA,
             beam_spectra: SPECTRA_PER_POWER,
             integration_blocks: self.integration,
@@ -127,7 +175,26 @@ impl Instrument {
             site: self.site,
             catalogue: self.field.catalogue(),
             positions: self.layout.positions(),
+            labels: self.labels.clone(),
         })
+    }
+
+    /// The cable delay, in seconds, that every input is brought to.
+    pub(super) fn longest_delay(&self) -> f64 {
+        self.labels.delays.iter().copied().reduce(f64::max).unwrap_or(0.0)
+    }
+
+    /// By how many whole samples an input is delayed, and what its phases then are, if it needs any.
+    pub(super) fn phasing(&self, input: usize, position: Position) -> (usize, Option<Phasing>) {
+        let sky = Catalogue { sources: Vec::new(), beams: Vec::new(), ..self.field.catalogue() };
+        let delay = self.labels.delays.get(input).copied();
+        if delay.is_none() && sky.phase_centre.is_none() {
+            return (0, None);
+        }
+        let (delay, rate) = (delay.unwrap_or(0.0), self.band.sample_rate);
+        let early = if sky.wideband { self.longest_delay() - delay } else { 0.0 };
+        let shift = (early * rate).round();
+        (shift as usize, Some(Phasing { position, delay, lateness: shift / rate - early, sky }))
     }
 
     fn line(&self) -> Result<String> {

@@ -1,6 +1,11 @@
 //! An observation as the command line asks for it.
 
+mod angle;
+mod antenna_table;
+mod antennas;
 mod array_file;
+mod changes;
+mod geodesy;
 mod inputs;
 mod live;
 mod manifest;
@@ -18,18 +23,20 @@ use kahn_process::prelude::*;
 use kahn_recordings::{Faults, StatedBand, Writer};
 
 use self::array_file::ArrayFile;
+pub use self::changes::Changes;
 use self::inputs::Input;
 pub use self::live::{HeardAntenna, Sending};
-pub use self::manifest::{Instrument, Manifest};
+pub use self::manifest::{Instrument, Labels, Manifest};
 use self::recordings::Recordings;
 pub use self::site::Site;
 pub use self::truth::{StormTruth, Truth};
 pub use self::tuning::Tuning;
+use crate::antenna::aligner::LONGEST_SHIFT;
 use crate::band::Band;
 use crate::search::SearchRequest;
 use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius};
-use crate::units::FULL_INTEGRATION;
-use crate::{Flagging, check_integration, check_size, selected_isa};
+use crate::units::{CHANNELS, FULL_INTEGRATION, LONGEST_INTEGRATION};
+use crate::{Flagging, check_integration, check_size, count_inputs, selected_isa};
 
 const DEFAULT_NAME: &str = "observation";
 const DEFAULT_SEED: u64 = 1;
@@ -47,7 +54,7 @@ pub struct Observation {
     /// How many antennas to simulate; the full array has 1200 [default: 48]
     #[arg(long, value_name = "N")]
     pub antennas: Option<usize>,
-    /// Seconds of sky, rounded to blocks of 262,144 samples [default: 576 blocks, 60.4 s at 2.5 MS/s; or all of the recordings or feeds]
+    /// Seconds of sky, rounded to blocks of 1,024 spectra [default: 60.4 s at 2.5 MS/s; or all of the recordings or feeds]
     #[arg(long, value_name = "S")]
     pub seconds: Option<f64>,
     /// Chooses the simulated array and sky
@@ -62,9 +69,21 @@ pub struct Observation {
     /// The job's name
     #[arg(long, default_value = DEFAULT_NAME)]
     pub name: String,
-    /// Blocks in an integration, up to 96 (10.07 s) [default: 96, or fewer if fringes turn on long baselines]
+    /// Blocks in an integration, up to 4000 [default: 96 of 256 channels, which is 10.07 s at 2.5 MS/s, or fewer if fringes turn on long baselines]
     #[arg(long, value_name = "BLOCKS")]
     pub integration: Option<u64>,
+    /// The same in seconds, rounded to whole blocks
+    #[arg(long, value_name = "S", conflicts_with = "integration")]
+    pub integration_seconds: Option<f64>,
+    /// Frequency channels: a power of two from 64 to 4096 [default: the array file's, or 256]
+    #[arg(long, value_name = "N")]
+    pub channels: Option<usize>,
+    /// 1 or 2 [default: the array file's, or 1]
+    #[arg(long, value_name = "N", alias = "polarizations")]
+    pub polarisations: Option<usize>,
+    /// Stages to replace and streams to tap: an array file's `replace` and `taps`, as one JSON object
+    #[arg(long, value_name = "JSON")]
+    pub changes: Option<Changes>,
     /// How many beams to form [default: one for every 8 antennas, up to 32]
     #[arg(long, value_name = "N")]
     pub beams: Option<usize>,
@@ -92,6 +111,10 @@ impl Default for Observation {
             live: false,
             name: DEFAULT_NAME.into(),
             integration: None,
+            integration_seconds: None,
+            channels: None,
+            polarisations: None,
+            changes: None,
             beams: None,
             input: None,
             array: None,
@@ -125,7 +148,8 @@ struct Plan {
     heard: Vec<HeardAntenna>,
     /// Each antenna, were it simulated.
     simulated: Vec<SimulatedAntenna>,
-    /// `None` to go on until an input ends.
+    changes: Changes,
+    /// Those of the sources. `None` to go on until an input ends.
     blocks: Option<u64>,
     pace: Option<f64>,
     /// What the request allows, but probably doesn't mean.
@@ -136,12 +160,19 @@ impl Plan {
     fn simulated_blocks(&self) -> u64 {
         self.blocks.unwrap_or(DEFAULT_BLOCKS)
     }
+
+    /// The fewest of a source's blocks that make whole integrations.
+    fn checkpoint_blocks(&self) -> u64 {
+        let spectra = self.instrument.integration * self.instrument.band.channels as u64;
+        spectra >> spectra.trailing_zeros().min(CHANNELS.ilog2())
+    }
 }
 
 impl Observation {
     /// The network that makes the observation.
     pub fn network(&self) -> Result<Network> {
-        wiring::network(&self.name, &self.plan()?)
+        let plan = self.plan()?;
+        plan.changes.apply(wiring::network(&self.name, &plan)?)
     }
 
     /// What the request allows, but probably doesn't mean.
@@ -172,7 +203,7 @@ impl Observation {
         /// Antennas that are recorded together share the work on the sky, but each holds a file open.
         const OPEN_FILES: usize = 64;
         let (plan, isa) = (self.plan()?, selected_isa()?);
-        let (catalogue, Band { sample_rate, centre_frequency, sideband }) =
+        let (catalogue, Band { sample_rate, centre_frequency, sideband, .. }) =
             (plan.instrument.field.catalogue(), plan.instrument.band);
         ensure!(
             f64::from(sample_rate as u32) == sample_rate,
@@ -205,11 +236,13 @@ impl Observation {
             self.pace.is_none_or(|pace| pace > 0.0 && pace.is_finite()),
             "--pace must be a number above 0"
         );
-        let (file, mut inputs) = self.inputs()?;
+        let file = self.in_array_file(self.array.as_deref().map(ArrayFile::load).transpose())?;
+        let division = self.division(file.as_ref())?;
+        let mut inputs = self.inputs(file.as_ref(), division)?;
         let has_generator = inputs.iter().any(|input| matches!(input, Input::Generator {}));
         let has_live = inputs.iter().any(|input| matches!(input, Input::Live(_)));
         let is_all_generated = inputs.iter().all(|input| matches!(input, Input::Generator {}));
-        let (antennas, mut doubts) = (inputs.len(), Vec::new());
+        let (antennas, mut doubts) = (inputs.len() / division.polarisations, Vec::new());
 
         let start = self.start.or(self.in_array_file(file.as_ref().map_or(Ok(None), ArrayFile::start))?);
         let heard = live::heard(&inputs, self.live)?;
@@ -224,7 +257,8 @@ impl Observation {
             "the sample rate is not the seeded sky's, and nothing tells the centre frequency; give \
              --centre-frequency and --sideband, or the array file's `centre_frequency` and `sideband`"
         );
-        let band = tuning.band()?;
+        let band =
+            Band { channels: division.channels, polarisations: division.polarisations, ..tuning.band()? };
         ensure!(
             heard.is_empty() || band.sample_rate % if self.live { 1000.0 } else { 1.0 } == 0.0,
             "VDIF packets cannot carry {} samples a second",
@@ -233,81 +267,130 @@ impl Observation {
         recordings.set_sample_rate(tuning.sample_rate)?;
         let is_simulated = has_generator || self.input.is_some() && recordings.are_simulated();
         let start = recordings.line_up(start, has_live, &mut doubts)?;
+        let integration = self.integration(file.as_ref(), band)?;
         let instrument = match &file {
-            Some(file) => {
-                self.in_array_file(file.instrument(band, start, self.integration, !is_simulated))?
-            }
-            None => self.seeded(band, antennas)?,
+            Some(file) => self.in_array_file(file.instrument(band, start, integration, !is_simulated))?,
+            None => self.seeded(band, antennas, integration)?,
         };
         ensure!(
             !(has_generator && instrument.field.catalogue().wideband),
             "generators give no wideband phases; remove `wideband = true` from the array file"
         );
         if self.seconds.is_none() && has_generator && has_live {
-            let seconds = DEFAULT_BLOCKS as f64 * band.block_seconds();
+            let seconds = DEFAULT_BLOCKS as f64 * band.of_sources().block_seconds();
             doubts.push(format!("the array's generators end the observation after {seconds:.1} s; give --seconds for a longer one"));
         }
 
         let blocks = self.seconds.map(|seconds| {
             ensure!(seconds > 0.0 && seconds <= MOST_SECONDS, "--seconds must be above 0 and at most a year");
-            Ok(((seconds / band.block_seconds()).round() as u64).max(1))
+            Ok(band.source_blocks(((seconds / band.block_seconds()).round() as u64).max(1)))
         });
-        let positions = instrument.layout.positions();
-        let simulation = Simulation { seed: self.seed, antennas, radius: array_radius(&positions), band };
-        let simulated = (positions.into_iter().enumerate())
-            .map(|(number, position)| SimulatedAntenna { simulation, number, position })
-            .collect();
+        let (positions, delays) = (instrument.layout.positions(), &instrument.labels.delays);
+        let simulation = Simulation {
+            seed: self.seed,
+            antennas,
+            radius: array_radius(&positions),
+            band: band.of_sources(),
+        };
+        let simulated = (0..inputs.len()).map(|number| SimulatedAntenna {
+            simulation,
+            number,
+            position: positions[number / band.polarisations],
+            polarisation: number % band.polarisations,
+            delay: delays.get(number).copied(),
+        });
+        let simulated = simulated.collect();
+        let spread = instrument.longest_delay() - delays.iter().copied().reduce(f64::min).unwrap_or(0.0);
+        ensure!(
+            spread * band.sample_rate <= LONGEST_SHIFT as f64,
+            "the cables' delays differ by {:.0} ns, which is over {LONGEST_SHIFT} samples; `delay_ns` is in nanoseconds",
+            spread * 1e9
+        );
+        let mut changes = file.map(|file| file.changes()).unwrap_or_default();
+        changes.extend(self.changes.clone().unwrap_or_default());
         Ok(Plan {
             instrument,
             inputs,
             heard,
             simulated,
+            changes,
             blocks: blocks.transpose()?,
             pace: self.pace,
             doubts,
         })
     }
 
-    /// The array file if there is one, and each antenna's input.
-    fn inputs(&self) -> Result<(Option<ArrayFile>, Vec<Input>)> {
-        let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
-        let (file, mut inputs) = match &self.array {
-            Some(path) => {
-                self.in_array_file(ArrayFile::load(path)).map(|(file, inputs)| (Some(file), inputs))?
+    /// A band that has the right numbers of channels and polarisations.
+    fn division(&self, file: Option<&ArrayFile>) -> Result<Band> {
+        let agreed = |what: &str, flag: Option<usize>, key: Option<usize>| match flag.zip(key) {
+            Some((flag, key)) if flag != key => {
+                bail!("the command line has {flag} {what}, but the array file has {key}")
             }
+            _ => Ok(flag.or(key)),
+        };
+        Band::SEEDED.divided(
+            agreed("channels", self.channels, file.and_then(|file| file.channels))?,
+            agreed("polarisations", self.polarisations, file.and_then(|file| file.polarisations))?,
+        )
+    }
+
+    /// The blocks in an integration, if anything says.
+    fn integration(&self, file: Option<&ArrayFile>, band: Band) -> Result<Option<u64>> {
+        let seconds = self.integration_seconds.or(file.and_then(|file| file.integration_seconds));
+        let Some(seconds) = seconds.filter(|_| self.integration.is_none()) else {
+            return Ok(self.integration);
+        };
+        let (block, blocks) = (band.block_seconds(), (seconds / band.block_seconds()).round() as u64);
+        ensure!(
+            (1..=LONGEST_INTEGRATION).contains(&blocks),
+            "`integration_seconds` is from {block:.4} (one block) to {:.1} in this band, not {seconds}",
+            LONGEST_INTEGRATION as f64 * block
+        );
+        Ok(Some(blocks))
+    }
+
+    /// Each polarisation of each antenna.
+    fn inputs(&self, file: Option<&ArrayFile>, division: Band) -> Result<Vec<Input>> {
+        let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
+        let mut inputs = match file {
+            Some(file) => self.in_array_file(file.inputs(division))?,
             None => {
                 let antennas =
                     self.antennas.or(recordings.as_ref().map(Vec::len)).unwrap_or(DEFAULT_ANTENNAS);
-                check_size(antennas, 1)?;
-                (None, (0..antennas).map(|_| Input::Generator {}).collect())
+                (0..count_inputs(division, antennas, 1)?).map(|_| Input::Generator {}).collect()
             }
         };
-        let Some(recordings) = recordings else { return Ok((file, inputs)) };
-        let (found, antennas) = (recordings.len(), inputs.len());
-        ensure!(found == antennas, "--input has {found} recordings, for {antennas} antennas");
+        let Some(recordings) = recordings else { return Ok(inputs) };
         if let Some(number) = inputs.iter_mut().position(|input| input.recording_mut().is_some()) {
             bail!(
-                "the array file names a recording for antenna {number}, and --input names another; give only one"
+                "the array file names a recording for antenna {}, and --input names another; give only one",
+                number / division.polarisations
             );
         }
-        Ok((file, recordings))
+        inputs::from_recordings(recordings, inputs.len(), division.polarisations)
     }
 
     fn in_array_file<T>(&self, result: Result<T>) -> Result<T> {
         result.with_context(|| self.array.as_deref().unwrap_or(Path::new("")).display().to_string())
     }
 
-    fn seeded(&self, band: Band, antennas: usize) -> Result<Instrument> {
+    fn seeded(&self, band: Band, antennas: usize, integration: Option<u64>) -> Result<Instrument> {
         let beams = self.beams.unwrap_or(antennas.div_ceil(8).min(FULL_BEAMS));
         check_size(antennas, beams)?;
         Ok(Instrument {
             band,
             layout: Layout::Seeded { seed: self.seed, antennas },
             field: Field::Seeded { seed: self.seed, beams },
-            integration: self.integration.unwrap_or(FULL_INTEGRATION),
+            integration: integration.unwrap_or(usual_integration(band)),
             search: SearchRequest::SEEDED.settle(band)?,
             flagging: Flagging::default(),
             site: None,
+            labels: Labels::default(),
         })
     }
+}
+
+/// As many samples as the full array's, in the band's blocks.
+fn usual_integration(band: Band) -> u64 {
+    FULL_INTEGRATION * CHANNELS as u64 / band.channels as u64
 }

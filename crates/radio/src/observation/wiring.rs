@@ -1,11 +1,11 @@
 //! Joins the stages into the observation's network. No channel states a capacity.
 
-use kahn_dsp::CHANNELS;
 use kahn_kinds::{Deal, Fork, Gather, Merge, Sink};
 use kahn_network::{Network, Outlet, ProcessHandle};
 use kahn_process::{Element, Result};
 
 use super::{Instrument, Plan, manifest};
+use crate::antenna::aligner::{self, Aligner};
 use crate::antenna::calibrator::{self, Calibrator};
 use crate::antenna::channelizer::{self, Channelizer};
 use crate::antenna::gate::{self, DumpGate};
@@ -26,7 +26,7 @@ use crate::search::filter::{self, BoxcarFilter};
 use crate::search::sifter::{self, Sifter};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
 use crate::search::verifier::{self, Verifier};
-use crate::units::{PACKET_ANTENNAS, STATION_ANTENNAS};
+use crate::units::{CHANNELS, PACKET_ANTENNAS, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -59,7 +59,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
         sifter: network.add("sifter", Sifter { band, search: plan.instrument.search, grid: Grid::default() }),
-        subbands: (0..CHANNELS / SUBBAND_CHANNELS)
+        subbands: (0..band.channels / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
         packers: (0..antennas.div_ceil(PACKET_ANTENNAS))
@@ -70,7 +70,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     let stations: Vec<_> =
         (0..antennas.div_ceil(STATION_ANTENNAS)).map(|number| wiring.station(number)).collect();
     (0..antennas).for_each(|number| wiring.antenna(number, &stations[number / STATION_ANTENNAS]));
-    (0..CHANNELS).for_each(|number| wiring.channel(number));
+    (0..band.channels).for_each(|number| wiring.channel(number));
     let groups = plan.instrument.search.grid(band)?.groups();
     (0..plan.instrument.field.beams()).for_each(|number| wiring.beam(number, groups));
     Ok(wiring.finish())
@@ -118,7 +118,13 @@ impl Wiring<'_> {
     fn antenna(&mut self, number: usize, station: &Station) {
         let band = self.plan.instrument.band;
         let (member, integration) = (number % STATION_ANTENNAS, self.plan.instrument.integration);
-        let source = self.plan.inputs[number].add_to(&mut self.network, self.plan, number);
+        let (shift, phasing) = self.plan.instrument.phasing(number, self.plan.simulated[number].position);
+        let mut source = self.plan.inputs[number].add_to(&mut self.network, self.plan, number);
+        if shift > 0 || band.channels != CHANNELS {
+            let aligner = self.network.add(format!("aligner_{number}"), Aligner { band, shift });
+            self.network.connect(source.output_at(0), aligner.input(aligner::SOURCE));
+            source = aligner;
+        }
         let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer { band });
         let filter = self.network.add(
             format!("rfi_filter_{number}"),
@@ -127,7 +133,7 @@ impl Wiring<'_> {
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
         let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band });
-        let weigher = self.network.add(format!("weigher_{number}"), Weigher { band, integration });
+        let weigher = self.network.add(format!("weigher_{number}"), Weigher { band, integration, phasing });
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
@@ -155,7 +161,7 @@ impl Wiring<'_> {
     fn channel(&mut self, channel: usize) {
         let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
         let network = &mut self.network;
-        let correlator = Correlator { band, antennas: layout.antennas(), integration };
+        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration };
         let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
         let beamformer = Beamformer { band, channel, layout, field, integration, steered: None };
         let beamformer = network.add(format!("beamformer_{channel}"), beamformer);
@@ -179,24 +185,36 @@ impl Wiring<'_> {
         self.save(format!("visibilities_{channel}"), solver.output(solver::VISIBILITIES));
     }
 
+    /// Joins and saves row `row` of what the beamformers write.
+    fn assembler(&mut self, name: String, sink: String, row: usize) -> ProcessHandle {
+        let band = self.plan.instrument.band;
+        let assembler = self.network.add(name, BeamAssembler { band });
+        self.save(sink, assembler.output(beam::SPECTRA));
+        for (index, subband) in self.subbands.iter().enumerate() {
+            self.network
+                .connect(subband.output(subband::BEAMS.nth(row)), assembler.input(beam::SUBBANDS.nth(index)));
+        }
+        assembler
+    }
+
     fn beam(&mut self, number: usize, groups: usize) {
-        let Instrument { band, search, .. } = self.plan.instrument;
-        let assembler = self.network.add(format!("assembler_{number}"), BeamAssembler { band });
+        let Instrument { band, search, ref field, .. } = self.plan.instrument;
+        let assembler = self.assembler(format!("assembler_{number}"), format!("beam_{number}"), number);
+        for (index, parameter) in (1..band.polarisations.pow(2)).zip(["q", "u", "v"]) {
+            self.assembler(
+                format!("{parameter}_assembler_{number}"),
+                format!("stokes_{parameter}_{number}"),
+                index * field.beams() + number,
+            );
+        }
         let baseline = self.network.add(format!("baseline_{number}"), Baseline { band, search, reach: 0 });
         let deviations = self.fork(format!("beam_fork_{number}"), baseline.output(baseline::DEVIATIONS));
-        self.save(format!("beam_{number}"), assembler.output(beam::SPECTRA));
 
         let network = &mut self.network;
         let dedisperser = Dedisperser { band, search, tree: Default::default() };
         let dedisperser = network.add(format!("dedisperser_{number}"), dedisperser);
         let verifier =
             network.add(format!("verifier_{number}"), Verifier { band, search, grid: Grid::default() });
-        for (index, subband) in self.subbands.iter().enumerate() {
-            network.connect(
-                subband.output(subband::BEAMS.nth(number)),
-                assembler.input(beam::SUBBANDS.nth(index)),
-            );
-        }
         network.connect(assembler.output(beam::SERIES), baseline.input(baseline::POWERS_IN));
         network.connect(deviations(0), dedisperser.input(dedisperser::DEVIATIONS));
         network.connect(deviations(1), verifier.input(verifier::DEVIATIONS));

@@ -1,21 +1,21 @@
 use std::array::from_fn;
 use std::collections::VecDeque;
 
-use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
 use kahn_process::prelude::*;
 
 use super::subband::SUBBAND_CHANNELS;
-use super::{BLOCK_VALUES, DEVIATION_STEPS, Search};
+use super::{DEVIATION_STEPS, Search, block_values};
 use crate::band::Band;
 use crate::median;
 use crate::units::ALIASED_CHANNEL;
 
-/// A subband's levels within this share of each other are the same but for noise, whose deviation is 1%.
+/// A subband's levels within this share of each other are the same but for noise, whose deviation is 1% in one
+/// polarisation.
 const SAME_LEVEL: f32 = 0.025;
 
-/// The same for the whole band's levels, whose deviation is 0.35%.
-const SAME_BAND_LEVEL: f32 = 1.015;
+/// The same for the whole band's levels, whose deviation is 0.35% in 256 channels.
+const SAME_BAND_LEVEL: f64 = 0.015;
 
 /// A channel that is this far under its baseline has lost antennas.
 const DIP: f32 = 0.85;
@@ -53,14 +53,16 @@ impl Kind for Baseline {
     type Input = Option<Token<f32>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        let (reach, bytes) = (self.search.grid(self.band)?.baseline_reach(), BLOCK_VALUES * size_of::<i16>());
+        let (reach, bytes) =
+            (self.search.grid(self.band)?.baseline_reach(), block_values(self.band) * size_of::<i16>());
         declare.input(POWERS_IN);
         declare
             .output(DEVIATIONS, Size::Exactly(bytes))
             .tokens(reach as u32 + 1)
             .traffic(self.band.per_second(bytes));
-        declare.state_bytes = (2 * reach + 1) * ((BLOCK_VALUES + CHANNELS) * size_of::<f32>() + 16);
-        declare.cost = self.band.cost(40.0 + 30.0 * reach as f64);
+        declare.state_bytes =
+            (2 * reach + 1) * ((block_values(self.band) + self.band.channels) * size_of::<f32>() + 16);
+        declare.cost = self.band.wide_cost(40.0 + 30.0 * reach as f64);
         Ok(())
     }
 
@@ -80,9 +82,15 @@ impl Kind for Baseline {
         let Window { means, waiting } = window;
         let ready = match powers {
             Some(powers) => {
-                ensure!(powers.len() == BLOCK_VALUES, "a block of a beam has {BLOCK_VALUES} values");
+                ensure!(
+                    powers.len() == block_values(self.band),
+                    "a block of a beam has {} values",
+                    block_values(self.band)
+                );
                 let mut channels = powers.chunks(POWERS).map(|row| row.iter().sum::<f32>() / POWERS as f32);
-                means.push_back(Token::repeat_with(CHANNELS, || channels.next().unwrap_or_default()));
+                means.push_back(Token::repeat_with(self.band.channels, || {
+                    channels.next().unwrap_or_default()
+                }));
                 waiting.push_back(powers);
                 means.drain(..means.len().saturating_sub(2 * self.reach + 1));
                 if means.len() > 2 * self.reach { waiting.len() - self.reach } else { 0 }
@@ -91,10 +99,10 @@ impl Kind for Baseline {
         };
         for _ in 0..ready {
             let own = means.len() - waiting.len();
-            let levelled = levelled(means, &means[own]);
-            let subbands = (0..CHANNELS).step_by(SUBBAND_CHANNELS);
+            let levelled = levelled(self.band, means, &means[own]);
+            let subbands = (0..self.band.channels).step_by(SUBBAND_CHANNELS);
             let mut baseline: Vec<_> =
-                subbands.flat_map(|first| subband_baseline(&levelled, own, first)).collect();
+                subbands.flat_map(|first| subband_baseline(self.band, &levelled, own, first)).collect();
             for (level, &mean) in
                 baseline.iter_mut().zip(means[own].iter()).filter(|(level, mean)| **mean < DIP * **level)
             {
@@ -103,7 +111,7 @@ impl Kind for Baseline {
             // A bright pulse would pass through it twice.
             baseline[ALIASED_CHANNEL] = 0.0;
             let powers = waiting.pop_front().context("no block is waiting")?;
-            writes.write(DEVIATIONS, deviations(&powers, &baseline));
+            writes.write(DEVIATIONS, deviations(self.band, &powers, &baseline));
         }
         Ok(())
     }
@@ -114,7 +122,8 @@ impl Kind for Baseline {
 /// Flags and gains make steps, and next to a step a plain median is the most extreme value of its side: an error
 /// that adds up over the channels like a pulse. So steps are followed in the levels of many channels, which have
 /// less noise: first the band's, and then, as a step may vary across the band, each subband's.
-fn levelled(window: &VecDeque<Token<f32>>, own: &[f32]) -> Vec<Vec<f32>> {
+fn levelled(band: Band, window: &VecDeque<Token<f32>>, own: &[f32]) -> Vec<Vec<f32>> {
+    let same = (1.0 + SAME_BAND_LEVEL * (256.0 / (band.channels * band.polarisations) as f64).sqrt()) as f32;
     let level = |means: &Token<f32>| {
         let both = means.iter().zip(own).filter(|&(&mean, &own)| mean > 0.0 && own > 0.0);
         median(&mut both.map(|(mean, own)| mean / own).collect::<Vec<_>>())
@@ -122,9 +131,9 @@ fn levelled(window: &VecDeque<Token<f32>>, own: &[f32]) -> Vec<Vec<f32>> {
     let levels: Vec<_> = window.iter().map(level).collect();
     let usual = median(&mut levels.iter().flatten().copied().collect::<Vec<_>>());
     // A block under the usual level holds no pulse, so its own level is the right one.
-    let usual = usual.filter(|&usual| usual <= SAME_BAND_LEVEL).unwrap_or(1.0);
+    let usual = usual.filter(|&usual| usual <= same).unwrap_or(1.0);
     let scaled = |(means, level): (&Token<f32>, Option<f32>)| {
-        let is_step = |factor: &f32| factor.max(1.0 / factor) > SAME_BAND_LEVEL;
+        let is_step = |factor: &f32| factor.max(1.0 / factor) > same;
         let factor = level.map(|level| usual / level).filter(is_step).unwrap_or(1.0);
         means.iter().map(|mean| mean * factor).collect()
     };
@@ -132,7 +141,8 @@ fn levelled(window: &VecDeque<Token<f32>>, own: &[f32]) -> Vec<Vec<f32>> {
 }
 
 /// The level without pulses, in block `own`, of the channels from `first` on.
-fn subband_baseline(window: &[Vec<f32>], own: usize, first: usize) -> [f32; SUBBAND_CHANNELS] {
+fn subband_baseline(band: Band, window: &[Vec<f32>], own: usize, first: usize) -> [f32; SUBBAND_CHANNELS] {
+    let same = SAME_LEVEL / (band.polarisations as f32).sqrt();
     let rows: Vec<_> = window.iter().map(|means| &means[first..][..SUBBAND_CHANNELS]).collect();
     let mut values = Vec::with_capacity(rows.len().max(SUBBAND_CHANNELS));
     let mut median_ratio = |pairs: &mut dyn Iterator<Item = (f32, f32)>| {
@@ -145,20 +155,21 @@ fn subband_baseline(window: &[Vec<f32>], own: usize, first: usize) -> [f32; SUBB
 
     let mut usual = median_ratio(&mut levels.iter().map(|&level| (level, 1.0)));
     for _ in 0..2 {
-        let near = levels.iter().filter(|&&level| (level - usual).abs() <= SAME_LEVEL * usual);
+        let near = levels.iter().filter(|&&level| (level - usual).abs() <= same * usual);
         if let count @ 1.. = near.clone().count() {
             usual = near.sum::<f32>() / count as f32;
         }
     }
-    let level = if levels[own] < (1.0 - 2.0 * SAME_LEVEL) * usual { levels[own] } else { usual };
+    let level = if levels[own] < (1.0 - 2.0 * same) * usual { levels[own] } else { usual };
     from_fn(|c| level * median_ratio(&mut rows.iter().zip(&levels).map(|(row, &level)| (row[c], level))))
 }
 
-fn deviations(powers: &[f32], baseline: &[f32]) -> Token<i16> {
+fn deviations(band: Band, powers: &[f32], baseline: &[f32]) -> Token<i16> {
     // The channels that have weight make up for the noise of those that have none.
-    let live = baseline.iter().filter(|&&level| level > 0.0).count().max(CHANNELS / 16);
-    let steps = DEVIATION_STEPS as f32 * ((SPECTRA_PER_POWER * CHANNELS) as f32 / live as f32).sqrt();
-    let mut deviations = Token::zeroed(BLOCK_VALUES);
+    let live = baseline.iter().filter(|&&level| level > 0.0).count().max(band.channels / 16);
+    let steps = DEVIATION_STEPS as f32
+        * ((SPECTRA_PER_POWER * band.polarisations * band.channels) as f32 / live as f32).sqrt();
+    let mut deviations = Token::zeroed(powers.len());
     let rows = deviations.make_mut().chunks_mut(POWERS).zip(powers.chunks(POWERS));
     for ((deviations, powers), &level) in rows.zip(baseline).filter(|&(_, &level)| level > 0.0) {
         let scale = steps / level;

@@ -1,13 +1,11 @@
-use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
 use super::subband::SUBBAND_CHANNELS;
 use crate::band::Band;
 
-const SUBBAND_COUNT: usize = CHANNELS / SUBBAND_CHANNELS;
-
-/// Joins one beam's subbands. It writes the powers as `[time][channel]`, and for the search as `[channel][time]`.
+/// Joins one beam's subbands. It writes the powers as `[time][channel]`, and as `[channel][time]` if a
+/// search is connected.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BeamAssembler {
@@ -27,30 +25,32 @@ impl Kind for BeamAssembler {
     type Input = Vec<Token<f32>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        let bytes = CHANNELS * POWERS * size_of::<f32>();
-        declare.input_row(SUBBANDS, SUBBAND_COUNT);
-        for port in [SPECTRA, SERIES] {
+        let bytes = self.band.channels * POWERS * size_of::<f32>();
+        declare.input_row(SUBBANDS, self.band.channels / SUBBAND_CHANNELS);
+        for port in [SPECTRA, SERIES].into_iter().take(declare.connected.outputs.max(1)) {
             declare.output(port, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         }
-        declare.cost = self.band.cost(40.0);
+        declare.cost = self.band.wide_cost(40.0);
         Ok(())
     }
 
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
-        reads.read_row(SUBBANDS, SUBBAND_COUNT)
+        reads.read_row(SUBBANDS, self.band.channels / SUBBAND_CHANNELS)
     }
 
     fn fire(&mut self, (): &mut (), subbands: Self::Input, writes: &mut Writes) -> Result<()> {
         let series = Token::from_pieces(subbands.iter().map(|subband| &subband[..]));
-        let mut spectra = Token::zeroed(CHANNELS * POWERS);
-        let by_time = spectra.make_mut().as_chunks_mut::<CHANNELS>().0;
+        let mut spectra = Token::zeroed(self.band.channels * POWERS);
+        let by_time = spectra.make_mut();
         for (channel, powers) in series.as_chunks::<POWERS>().0.iter().enumerate() {
-            for (spectrum, &power) in by_time.iter_mut().zip(powers) {
+            for (spectrum, &power) in by_time.chunks_exact_mut(self.band.channels).zip(powers) {
                 spectrum[channel] = power;
             }
         }
         writes.write(SPECTRA, spectra);
-        writes.write(SERIES, series);
+        if writes.output_count() > 1 {
+            writes.write(SERIES, series);
+        }
         Ok(())
     }
 }

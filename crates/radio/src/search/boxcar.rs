@@ -1,7 +1,6 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use kahn_dsp::CHANNELS;
 use kahn_process::prelude::*;
 
 /// A run of times in each of a run of a beam's channels, which is later in the lower ones. Times are in beam values.
@@ -12,33 +11,36 @@ pub struct Boxcar {
     pub start: i64,
     /// The signal-to-noise ratio of the sum over it.
     pub snr: f64,
+    /// Its length.
     pub width: i32,
     /// How much later it starts in channel 0.
     pub sweep: i32,
+    /// Its lowest channel.
     pub first_channel: i32,
+    /// The channel above its highest.
     pub end_channel: i32,
 }
 
 impl Boxcar {
-    pub fn across_band(start: i64, width: i32, sweep: i32, snr: f64) -> Self {
-        Self { start, snr, width, sweep, first_channel: 0, end_channel: CHANNELS as i32 }
+    pub(super) fn across_band(channels: usize, start: i64, width: i32, sweep: i32, snr: f64) -> Self {
+        Self { start, snr, width, sweep, first_channel: 0, end_channel: channels as i32 }
     }
 
-    pub fn end(self) -> i64 {
+    pub(super) fn end(self) -> i64 {
         self.start + i64::from(self.width)
     }
 
-    pub fn channels(self) -> Range<usize> {
+    pub(super) fn channels(self) -> Range<usize> {
         self.first_channel as usize..self.end_channel as usize
     }
 
     /// A verifier reports interference without a sweep.
-    pub fn is_pulse(self) -> bool {
+    pub(super) fn is_pulse(self) -> bool {
         self.sweep > 0
     }
 
     /// The stronger of the two, or `self` on a tie.
-    pub fn or_stronger(self, other: Self) -> Self {
+    pub(super) fn or_stronger(self, other: Self) -> Self {
         if other.snr > self.snr { other } else { self }
     }
 }

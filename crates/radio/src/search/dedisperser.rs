@@ -1,17 +1,17 @@
 use kahn_dsp::beamform::POWERS;
-use kahn_dsp::{CHANNELS, Isa, sum_rows};
+use kahn_dsp::{Isa, sum_rows};
 use kahn_process::prelude::*;
 
 use super::settings::{delay, sweep_shares};
 use super::subband::SUBBAND_CHANNELS;
-use super::{BLOCK_VALUES, Grid, Search};
+use super::{Grid, Search, block_values};
 use crate::band::Band;
 use crate::selected_isa;
 
 /// Sums one beam's channels along every trial sweep, and writes to each group of trials its `[trial][time]`.
 ///
 /// It is a tree of two levels. Within a subband the trials of a group differ by less than a value, so they share the
-/// subbands' sums, and each trial adds 16 rows instead of 256.
+/// subbands' sums, and each trial adds a row for each 16 channels.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Dedisperser {
@@ -53,18 +53,16 @@ struct Group {
     subbands: Vec<usize>,
 }
 
-const SUBBANDS: usize = CHANNELS / SUBBAND_CHANNELS;
-
 impl Tree {
     fn new(grid: &Grid, shares: &[f64]) -> Self {
         let middle = |subband: usize| shares[subband * SUBBAND_CHANNELS + SUBBAND_CHANNELS / 2];
-        let mut row_lengths = [POWERS; CHANNELS];
+        let (mut row_lengths, subbands) = (vec![POWERS; shares.len()], shares.len() / SUBBAND_CHANNELS);
         let group = |group| {
             let (sweeps, lag) = (&grid.sweeps[grid.group(group)], grid.group_lag(group));
             let (first, shared, last) = (sweeps[0], sweeps[sweeps.len() / 2], sweeps[sweeps.len() - 1]);
             let offset =
                 |sweep, subband| (delay(sweep, middle(subband)) - delay(first, middle(subband))) as usize;
-            let span = POWERS + (0..SUBBANDS).map(|subband| offset(last, subband)).fold(0, usize::max);
+            let span = POWERS + (0..subbands).map(|subband| offset(last, subband)).fold(0, usize::max);
             let age = |channel: usize| {
                 let middle = middle(channel / SUBBAND_CHANNELS);
                 let delay = delay(first, middle) + delay(shared, shares[channel]) - delay(shared, middle);
@@ -72,8 +70,8 @@ impl Tree {
                 row_lengths[channel] = row_lengths[channel].max(age);
                 age
             };
-            let channels = (0..CHANNELS).map(age).collect();
-            let parts = |&sweep| (0..SUBBANDS).map(move |subband| subband * span + offset(sweep, subband));
+            let channels = (0..shares.len()).map(age).collect();
+            let parts = |&sweep| (0..subbands).map(move |subband| subband * span + offset(sweep, subband));
             Group { span, channels, subbands: sweeps.iter().flat_map(parts).collect() }
         };
         let mut groups: Vec<_> = (0..grid.groups()).map(group).collect();
@@ -90,7 +88,8 @@ impl Tree {
 
     /// A sum may run past the end of its rows, into values that no trial uses, so the last row is padded.
     fn history_len(&self) -> usize {
-        self.row_ends[CHANNELS - 1] + self.groups.iter().map(|group| group.span).fold(0, usize::max)
+        self.row_ends[self.row_ends.len() - 1]
+            + self.groups.iter().map(|group| group.span).fold(0, usize::max)
     }
 
     fn append(&self, rows: &mut [i16], block: &[i16]) {
@@ -105,10 +104,11 @@ impl Tree {
 
 impl Group {
     fn series(&self, isa: Isa, rows: &[i16], subbands: &mut Vec<i32>) -> Token<i32> {
-        subbands.resize(SUBBANDS * self.span, 0);
+        let count = self.channels.len() / SUBBAND_CHANNELS;
+        subbands.resize(count * self.span, 0);
         sum_rows(isa, rows, &self.channels, SUBBAND_CHANNELS, subbands);
-        let mut series = Token::zeroed(self.subbands.len() / SUBBANDS * POWERS);
-        sum_rows(isa, subbands, &self.subbands, SUBBANDS, series.make_mut());
+        let mut series = Token::zeroed(self.subbands.len() / count * POWERS);
+        sum_rows(isa, subbands, &self.subbands, count, series.make_mut());
         series
     }
 }
@@ -127,8 +127,9 @@ impl Kind for Dedisperser {
         declare.input(DEVIATIONS);
         declare.output_row(SERIES, groups, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         declare.state_bytes = Tree::new(&grid, &sweep_shares(self.band)).history_len() * size_of::<i16>();
-        declare.table_bytes = (groups * CHANNELS + trials * SUBBANDS) * size_of::<usize>();
-        declare.cost = self.band.cost(4.0 * groups as f64);
+        declare.table_bytes = (groups * self.band.channels + trials * self.band.channels / SUBBAND_CHANNELS)
+            * size_of::<usize>();
+        declare.cost = self.band.wide_cost(4.0 * groups as f64);
         Ok(())
     }
 
@@ -149,7 +150,10 @@ impl Kind for Dedisperser {
             history.rows = Token::zeroed(self.tree.history_len());
         }
         history.flushed += usize::from(deviations.is_none());
-        self.tree.append(history.rows.make_mut(), &deviations.unwrap_or_else(|| Token::zeroed(BLOCK_VALUES)));
+        self.tree.append(
+            history.rows.make_mut(),
+            &deviations.unwrap_or_else(|| Token::zeroed(block_values(self.band))),
+        );
         let (isa, mut subbands) = (selected_isa()?, Vec::new());
         for (number, group) in self.tree.groups.iter().enumerate() {
             writes.write(SERIES.nth(number), group.series(isa, &history.rows, &mut subbands));

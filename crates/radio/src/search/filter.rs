@@ -1,4 +1,3 @@
-use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
@@ -42,7 +41,11 @@ impl Tables {
     fn new(grid: &Grid, group: usize) -> Self {
         Self {
             lag: grid.group_lag(group).into(),
-            widths: grid.widths.iter().map(|&width| (width as usize, grid.noise(CHANNELS, width))).collect(),
+            widths: grid
+                .widths
+                .iter()
+                .map(|&width| (width as usize, grid.noise(grid.channels, width)))
+                .collect(),
             trials: grid
                 .group(group)
                 .map(|trial| (grid.sweeps[trial], grid.widths_of(trial).len()))
@@ -107,7 +110,9 @@ impl Kind for BoxcarFilter {
                 // Nearly always there is none, and this loop has no branch.
                 if sums.clone().fold(false, |any, sum| any | (sum >= least * noise)) {
                     let start = first + 1 - width as i64;
-                    let hit = |(sum, start)| Boxcar::across_band(start, width as i32, sweep, sum / noise);
+                    let hit = |(sum, start)| {
+                        Boxcar::across_band(self.band.channels, start, width as i32, sweep, sum / noise)
+                    };
                     hits.extend(sums.zip(start..).filter(|&(sum, _)| sum >= least * noise).map(hit));
                 }
             }

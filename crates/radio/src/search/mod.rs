@@ -15,13 +15,16 @@ pub mod subband;
 pub mod verifier;
 mod waterfall;
 
-use boxcar::Boxcar;
-use kahn_dsp::CHANNELS;
+pub use boxcar::Boxcar;
 use kahn_dsp::beamform::POWERS;
 pub use settings::{Grid, Search, SearchRequest};
 
+use crate::band::Band;
+
 /// The values in one block of a beam.
-const BLOCK_VALUES: usize = CHANNELS * POWERS;
+fn block_values(band: Band) -> usize {
+    band.channels * POWERS
+}
 
 /// Deviations are whole numbers, so that every sum of them is exact. This many make one standard deviation.
 const DEVIATION_STEPS: f64 = 8.0;

@@ -3,7 +3,6 @@
 use std::iter::successors;
 use std::ops::Range;
 
-use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
@@ -108,19 +107,24 @@ impl Search {
         let (narrowest, widest) = (((narrowest / value) as i32).max(1), (widest / value).ceil() as i32);
         let longest = (greatest * values_per_measure).ceil() as i32;
         let sweeps = successors(Some(0), |&sweep| {
-            (sweep < longest).then(|| longest.min(sweep + sweep_step(sweep, narrowest)))
+            (sweep < longest).then(|| longest.min(sweep + sweep_step(band.channels, sweep, narrowest)))
         });
         // Each is at most half as wide again as the last: 1, 2, 3, 4, 6, 8, 12 and so on.
         let widths = successors(Some(narrowest), |&width| {
             (width < widest).then(|| widest.min(width + (1 << width.ilog2() >> 1).max(1)))
         });
-        Ok(Grid { sweeps: sweeps.collect(), widths: widths.collect(), values_per_measure })
+        Ok(Grid {
+            sweeps: sweeps.collect(),
+            widths: widths.collect(),
+            values_per_measure,
+            channels: band.channels,
+        })
     }
 }
 
-/// Trials may be further apart where a pulse is wide in any case: it takes 1/256 of its sweep to cross one channel.
-fn sweep_step(sweep: i32, narrowest: i32) -> i32 {
-    (1 + sweep / 384).max(narrowest / 2)
+/// Trials may be further apart where a pulse is wide in any case: it takes a channel's share of its sweep to cross it.
+fn sweep_step(channels: usize, sweep: i32, narrowest: i32) -> i32 {
+    (1 + sweep / (3 * channels as i32 / 2)).max(narrowest / 2)
 }
 
 /// The trials of a search. Times are in beam values.
@@ -132,6 +136,8 @@ pub struct Grid {
     pub widths: Vec<i32>,
     /// The sweep of a dispersion measure of 1.
     pub values_per_measure: f64,
+    /// How many channels a sweep crosses.
+    pub channels: usize,
 }
 
 impl Grid {
@@ -168,7 +174,7 @@ impl Grid {
 
     /// The widths that a trial is filtered with. A wide boxcar sees the same at many trials, and takes a few of them.
     pub(super) fn widths_of(&self, trial: usize) -> &[i32] {
-        let step = sweep_step(self.sweeps[trial], self.widths[0]);
+        let step = sweep_step(self.channels, self.sweeps[trial], self.widths[0]);
         let is_taken = |&width: &i32| trial.is_multiple_of(1 << (width / (2 * step)).max(1).ilog2());
         &self.widths[..self.widths.partition_point(is_taken)]
     }
@@ -193,7 +199,9 @@ impl Grid {
 
 /// For each channel, the share of a sweep that it takes a pulse to reach it.
 pub fn sweep_shares(band: Band) -> Vec<f64> {
-    (0..CHANNELS).map(|channel| band.dispersion_delay(1.0, channel) / band.dispersion_delay(1.0, 0)).collect()
+    (0..band.channels)
+        .map(|channel| band.dispersion_delay(1.0, channel) / band.dispersion_delay(1.0, 0))
+        .collect()
 }
 
 /// The whole values by which a sweep delays a channel with this share of it.

@@ -126,8 +126,10 @@ impl Sifter {
     }
 
     fn dump(&self, pulse: Boxcar) -> Range<u64> {
-        // It takes 1/256 of its sweep to cross the lowest channel.
-        let last = pulse.end() + i64::from(pulse.sweep + pulse.sweep / 256) + margin(pulse.width);
+        // It takes a channel's share of its sweep to cross the lowest channel.
+        let last = pulse.end()
+            + i64::from(pulse.sweep + pulse.sweep / self.band.channels as i32)
+            + margin(pulse.width);
         match self.search.dump_blocks {
             Some(blocks) => block_of(pulse.start)..block_of(pulse.start) + u64::from(blocks),
             None => block_of(pulse.start - margin(pulse.width))..block_of(last) + 1,
@@ -220,7 +222,8 @@ mod tests {
         let of_beam = |beam| {
             (0..80).map(move |block| {
                 let found = events.iter().filter(|event| (event.0, event.1) == (block, beam));
-                let boxcar = |event: &(_, _, _, _)| Boxcar::across_band(block * 64 + 30, 2, event.3, event.2);
+                let boxcar =
+                    |event: &(_, _, _, _)| Boxcar::across_band(256, block * 64 + 30, 2, event.3, event.2);
                 found.map(boxcar).collect::<Vec<_>>()
             })
         };

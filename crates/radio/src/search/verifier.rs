@@ -6,7 +6,7 @@ use kahn_process::prelude::*;
 use super::Boxcar;
 use super::settings::{HIT_SHARE, sweep_shares};
 use super::waterfall::Waterfall;
-use super::{BLOCK_VALUES, Grid, Search};
+use super::{Grid, Search, block_values};
 use crate::band::Band;
 
 /// These bound the memory and the work when interference fills the beam. The strongest come first.
@@ -132,11 +132,11 @@ impl Kind for Verifier {
         declare
             .output(EVENTS, Size::AtMost(MOST_EVENTS * size_of::<Boxcar>()))
             .traffic(self.band.per_second(16));
-        let values = kept_blocks(&grid) * BLOCK_VALUES;
+        let values = kept_blocks(&grid) * block_values(self.band);
         declare.state_bytes = values * size_of::<i16>() + 2 * MOST_HITS * size_of::<Boxcar>();
         declare.table_bytes = grid.sweeps.len() * size_of::<i32>();
         declare.scratch_bytes = values * size_of::<i32>();
-        declare.cost = self.band.cost(30.0);
+        declare.cost = self.band.wide_cost(30.0);
         Ok(())
     }
 

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use kahn_dsp::CHANNELS;
 use kahn_dsp::beamform::POWERS;
 use kahn_process::Token;
 
@@ -47,7 +46,7 @@ impl<'a> Waterfall<'a> {
             totals
         };
         let times = first..first + (blocks.len() * POWERS) as i64;
-        Self { grid, shares, times, totals: (0..CHANNELS).map(totals).collect() }
+        Self { grid, shares, times, totals: (0..grid.channels).map(totals).collect() }
     }
 
     /// The part of a channel that a boxcar covers, counted from the waterfall's first time.
@@ -77,12 +76,12 @@ impl<'a> Waterfall<'a> {
     /// The best undispersed boxcar, over any run of channels, that can be reached from where `pulse` is strongest.
     pub fn fit_burst(&self, pulse: Boxcar) -> Boxcar {
         let mut totals = vec![0];
-        for channel in 0..CHANNELS {
+        for channel in 0..self.grid.channels {
             totals.push(totals[channel] + self.sum(pulse, channel));
         }
-        let mut best = (f64::MIN, 0..CHANNELS);
-        for count in (0..=CHANNELS.ilog2()).map(|doublings| 1 << doublings) {
-            for first in 0..=CHANNELS - count {
+        let mut best = (f64::MIN, 0..self.grid.channels);
+        for count in (0..=self.grid.channels.ilog2()).map(|doublings| 1 << doublings) {
+            for first in 0..=self.grid.channels - count {
                 let strength = (totals[first + count] - totals[first]) as f64 / (count as f64).sqrt();
                 if strength > best.0 {
                     best = (strength, first..first + count);
@@ -101,7 +100,7 @@ impl<'a> Waterfall<'a> {
             (1..=widest).contains(&boxcar.width)
                 && (0..=self.grid.longest()).contains(&boxcar.sweep)
                 && (0..boxcar.end_channel).contains(&boxcar.first_channel)
-                && boxcar.end_channel <= CHANNELS as i32
+                && boxcar.end_channel <= self.grid.channels as i32
         };
         let mut stride = 1 << best.width.max(4).ilog2();
         while stride > 0 {
@@ -125,7 +124,7 @@ impl<'a> Waterfall<'a> {
 
     /// Sets an event to 0, with its wings and what the filter bank leaks of it. Returns all that it erased.
     pub fn erase(&mut self, event: Boxcar) -> Boxcar {
-        let stride = event.width + event.sweep / CHANNELS as i32;
+        let stride = event.width + event.sweep / self.grid.channels as i32;
         let is_lit = |start| self.measured(Boxcar { start, width: stride, ..event }).snr >= WING;
         let (mut start, mut end) = (event.start, event.end());
         while is_lit(start - i64::from(stride)) {
@@ -134,12 +133,12 @@ impl<'a> Waterfall<'a> {
         while is_lit(end) {
             end += i64::from(stride);
         }
-        let margin = 2 + event.width / 4 + 2 * event.sweep / CHANNELS as i32;
+        let margin = 2 + event.width / 4 + 2 * event.sweep / self.grid.channels as i32;
         let erased = Boxcar {
             start: start - i64::from(margin),
             width: (end - start) as i32 + 2 * margin,
             first_channel: (event.first_channel - 1).max(0),
-            end_channel: (event.end_channel + 1).min(CHANNELS as i32),
+            end_channel: (event.end_channel + 1).min(self.grid.channels as i32),
             ..event
         };
         for channel in erased.channels() {

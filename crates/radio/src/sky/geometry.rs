@@ -110,6 +110,9 @@ pub struct Catalogue {
     /// Whether each channel has the phases of its own frequency, as real antennas give. Generators give
     /// every channel those of the centre frequency.
     pub wideband: bool,
+    /// Where the point whose fringes are stopped is when the observation starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phase_centre: Option<Direction>,
 }
 
 impl Catalogue {
@@ -123,6 +126,17 @@ impl Catalogue {
             let across = pole[next] * direction[last] - pole[last] * direction[next];
             direction[axis] * cos + across * sin + pole[axis] * along
         })
+    }
+
+    /// Where the phase centre is after `seconds`, or zeros if there is none.
+    pub(crate) fn centre_at(&self, seconds: f64) -> Direction {
+        self.phase_centre.map_or([0.0; 3], |centre| self.turned(centre, seconds))
+    }
+
+    /// [`Catalogue::turned`], less the phase centre: what the phases follow once fringes are stopped.
+    pub(crate) fn offset(&self, direction: Direction, seconds: f64) -> Direction {
+        let (turned, centre) = (self.turned(direction, seconds), self.centre_at(seconds));
+        [0, 1, 2].map(|axis| turned[axis] - centre[axis])
     }
 
     /// The frequency whose phases `channel` has.
@@ -195,6 +209,7 @@ impl Field {
                     beams: (0..beams).map(beam).collect(),
                     pole: None,
                     wideband: false,
+                    phase_centre: None,
                 }
             }
             Self::Listed(ref catalogue) => catalogue.clone(),

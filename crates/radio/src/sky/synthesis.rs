@@ -32,17 +32,26 @@ const PULSE_ENERGY: f64 = 16.0;
 pub struct SimulatedAntenna {
     /// The sky.
     pub simulation: Simulation,
-    /// The antenna's number.
+    /// The input's number.
     pub number: usize,
     /// Metres east, north and up from the middle of the array.
     pub position: Position,
+    /// 0 or 1. Sources are unpolarised, and all else is the same in both.
+    #[serde(default, skip_serializing_if = "crate::band::is::<0>")]
+    pub polarisation: usize,
+    /// Its cable's delay in seconds, which turns every channel as it does the centre frequency.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay: Option<f64>,
 }
 
 impl SimulatedAntenna {
     /// Its samples during a block.
     pub fn block(self, isa: Isa, catalogue: &Catalogue, block: u64) -> Token<Sample> {
-        let gain =
+        let mut gain =
             self.simulation.gain(self.number).at(self.simulation.band, block) * f64::from(RAW_DEVIATION);
+        if let Some(delay) = self.delay {
+            gain *= phasor(-self.simulation.band.centre_frequency * delay);
+        }
         let streams: Vec<_> = (self.shares(catalogue, block).into_iter())
             .map(|(stream, share)| (stream.samples(isa, self.simulation, block), share * gain))
             .collect();
@@ -64,7 +73,7 @@ impl SimulatedAntenna {
 
     /// The streams that it receives, and their weights for noise of deviation 1.
     fn shares(self, catalogue: &Catalogue, block: u64) -> Vec<(Stream, Complex64)> {
-        let Self { simulation, number, position } = self;
+        let Self { simulation, number, position, polarisation, .. } = self;
         let band = simulation.band;
         let noise_share = |power: f64| power.sqrt() / f64::from(STREAM_DEVIATION);
         let wave_share = |power: f64| power.sqrt() * SQRT_2 / WAVE_AMPLITUDE;
@@ -77,7 +86,10 @@ impl SimulatedAntenna {
         let mut shares = vec![(Stream::Tones, nearby * wave_share(TONE_POWER / CHANNELS as f64))];
         for (index, source) in catalogue.sources.iter().enumerate() {
             if catalogue.turned(source.direction, seconds)[2] > 0.0 {
-                shares.push((Stream::Source(index), from(source.direction) * noise_share(source.flux)));
+                shares.push((
+                    Stream::Source(polarisation << 16 | index),
+                    from(source.direction) * noise_share(source.flux),
+                ));
             }
         }
         if simulation.storms(block..block + 1).any(|storm| storm.covers(position)) {

@@ -31,7 +31,7 @@ pub struct Antennas<'a> {
 impl<'a> Antennas<'a> {
     pub fn read(manifest: &'a Manifest, band: Band, saved: &mut dyn Saved) -> Result<Self> {
         let blocks = |seconds: f64| (seconds / band.block_seconds()).ceil() as u32;
-        let mut tallies = vec![Tally::default(); manifest.positions.len()];
+        let mut tallies = vec![Tally::default(); manifest.inputs()];
         let events = recent_events(saved, blocks(RECENT_SECONDS))?;
         for spell in events.iter().filter(|event| event.class != RfiEvent::NARROWBAND) {
             let tally = tallies.get_mut(usize::from(spell.antenna)).context("an unknown antenna reports")?;
@@ -84,7 +84,7 @@ impl<'a> Antennas<'a> {
     }
 
     fn dead(&self) -> Option<String> {
-        named((0..self.tallies.len()).filter(|&antenna| self.tallies[antenna].is_dead))
+        named(self.manifest, (0..self.tallies.len()).filter(|&antenna| self.tallies[antenna].is_dead))
     }
 }
 
@@ -109,7 +109,7 @@ fn recent_events(saved: &mut dyn Saved, blocks: u32) -> Result<Vec<RfiEvent>> {
 
 /// Each antenna's median amplitude, over the channels that are solved.
 pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
-    let (antennas, channels) = (manifest.positions.len(), manifest.channels);
+    let (antennas, channels) = (manifest.inputs(), manifest.channels);
     let (_, gains) = saved.last_rows::<Cf32>("gains", antennas * channels, 1)?;
     let (_, qualities) = saved.last_rows::<Quality>("gain_quality", antennas * channels, 1)?;
     let amplitude = |(gains, qualities): (&[Cf32], &[Quality])| {
@@ -121,7 +121,7 @@ pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
         Vec::from_iter(gains.chunks(channels).zip(qualities.chunks(channels)).map(amplitude));
     amplitudes.resize(antennas, None);
     let is_any_solved = amplitudes.iter().any(Option::is_some);
-    let note = match named((0..antennas).filter(|&antenna| amplitudes[antenna].is_none())) {
+    let note = match named(manifest, (0..antennas).filter(|&antenna| amplitudes[antenna].is_none())) {
         None => "all are solved".into(),
         Some(unsolved) if is_any_solved => format!("unsolved: {unsolved}"),
         Some(_) => "none is solved".into(),
@@ -132,18 +132,25 @@ pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
 
 /// Takes each antenna's value, and whether that is bad.
 fn map(manifest: &Manifest, value: Axis, values: impl Iterator<Item = (Option<f32>, bool)>) -> Chart {
-    let points = manifest.positions.iter().zip(values).enumerate().map(|(number, (&[x, y, _], one))| Point {
-        name: format!("antenna {number}"),
-        x,
-        y,
-        value: one.0,
-        is_bad: one.1,
-    });
+    // An antenna's two polarisations stand side by side.
+    let apart = 0.01 * crate::sky::array_radius(&manifest.positions);
+    let beside = |&[x, y, z]: &[f64; 3]| {
+        (0..manifest.polarisations).map(move |index| [x + index as f64 * apart, y, z])
+    };
+    let points = manifest.positions.iter().flat_map(beside).zip(values).enumerate().map(
+        |(number, ([x, y, _], one))| Point {
+            name: format!("antenna {}", manifest.input_name(number)),
+            x,
+            y,
+            value: one.0,
+            is_bad: one.1,
+        },
+    );
     Chart::Map { value, points: points.collect() }
 }
 
-fn named(antennas: impl Iterator<Item = usize>) -> Option<String> {
-    let names = Vec::from_iter(antennas.map(|antenna| antenna.to_string()));
+fn named(manifest: &Manifest, antennas: impl Iterator<Item = usize>) -> Option<String> {
+    let names = Vec::from_iter(antennas.map(|input| manifest.input_name(input)));
     Some(match names.len() {
         0 => return None,
         1 => format!("antenna {}", names[0]),

@@ -57,6 +57,35 @@ fn gains_and_beams_track_the_turning_sky() {
 }
 
 #[test]
+fn stopped_fringes_lose_nothing_in_a_long_integration() {
+    let directory = tempfile::tempdir().unwrap();
+    let coherence = |centre: &str| {
+        let observation = Observation {
+            seconds: Some(7.0),
+            channels: Some(64),
+            integration: None,
+            ..array(directory.path(), GENERATOR)
+        };
+        let path = observation.array.as_ref().unwrap();
+        let text = format!("integration_seconds = 7\n{centre}\n{}", std::fs::read_to_string(path).unwrap());
+        std::fs::write(path, text.replace("flux = 0.05", "flux = 1e-6")).unwrap();
+        let night = Night::of(&observation);
+        assert_eq!(night.truth.manifest.integration_blocks, 267);
+        let errors = night.gain_errors(0);
+        assert!(errors.iter().all(|&error| error < 0.05), "{errors:?}");
+        let sum = |baseline: usize| {
+            (1..64)
+                .map(|c| night.saved::<Complex32>(&format!("visibilities_{c}"))[baseline])
+                .sum::<Complex32>()
+        };
+        sum(4).norm() / (sum(2).re * sum(5).re).sqrt() * 1.2 / 0.2
+    };
+    let (turning, stopped) =
+        (coherence(""), coherence("phase_centre = { ra = '5h34m31.2s', dec = '22:00:36' }"));
+    assert!(turning < 0.85 && (stopped - 1.0).abs() < 0.05, "{turning} and {stopped}");
+}
+
+#[test]
 fn a_recording_is_found_beside_the_array_file() {
     let directory = tempfile::tempdir().unwrap();
     let short = |input| Observation { seconds: seconds(3), ..array(directory.path(), input) };
@@ -165,7 +194,13 @@ fn bad_requests_are_refused_with_their_cause() {
     assert_refused(Observation { beams: Some(1 << 40), ..default() }, "1 to 256 beams");
     assert_refused(Observation { seconds: Some(f64::NAN), ..default() }, "--seconds");
     assert_refused(Observation { pace: Some(0.0), ..default() }, "--pace");
-    assert_refused(Observation { integration: Some(97), ..default() }, "1 to 96 blocks");
+    assert_refused(Observation { integration: Some(4001), ..default() }, "1 to 4000 blocks");
+    assert_refused(
+        Observation { integration_seconds: Some(0.01), ..default() },
+        "from 0.1049 (one block) to 419.4",
+    );
+    assert_refused(Observation { channels: Some(1000), ..default() }, "a power of two from 64 to 4096");
+    assert_refused(Observation { polarisations: Some(4), ..default() }, "1 or 2");
     assert_refused(array(directory.path(), "{ path = 'a.vdif' }"), "antenna 0: `input` needs a `kind`");
     assert_refused(array(directory.path(), "{ kind = 'live', size = 8 }"), "unknown field `size`");
 

@@ -1,6 +1,8 @@
 //! Whole observations on small arrays, through the reference executor.
 
+mod antennas;
 mod arrays;
+mod changes;
 mod full_size;
 mod recordings;
 mod same_bytes;
@@ -73,10 +75,11 @@ impl Night {
         let injected: Vec<_> =
             self.truth.gains[integration].iter().map(|&[re, im]| Complex64::new(re, im)).collect();
         let turn = Complex64::cis(injected.iter().sum::<Complex64>().arg());
-        let solved = gains.chunks(CHANNELS).skip(integration * antennas).map(|channels| {
+        let count = self.truth.manifest.channels;
+        let solved = gains.chunks(count).skip(integration * antennas).map(|channels| {
             channels.iter().map(|gain| Complex64::new(gain.re.into(), gain.im.into())).sum::<Complex64>()
         });
-        solved.zip(injected).map(|(sum, injected)| (sum / CHANNELS as f64 * turn - injected).norm()).collect()
+        solved.zip(injected).map(|(sum, injected)| (sum / count as f64 * turn - injected).norm()).collect()
     }
 
     fn assert_saved(&self, expected: &BTreeMap<String, Vec<u8>>) {

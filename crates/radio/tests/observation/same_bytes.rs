@@ -30,6 +30,18 @@ static OBSERVATION: LazyLock<Observation> = LazyLock::new(|| {
 
 static NIGHT: LazyLock<Night> = LazyLock::new(|| Night::of(&OBSERVATION));
 
+/// Two polarisations, cables and a phase centre, with more channels than usual and with fewer.
+fn real_arrays() -> [Observation; 2] {
+    let array = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/observation/real.toml").into());
+    [(64, 3), (512, 8)].map(|(channels, blocks)| Observation {
+        array: array.clone(),
+        channels: Some(channels),
+        seconds: seconds(blocks),
+        integration: Some(if channels == 64 { 4 } else { 1 }),
+        ..Observation::default()
+    })
+}
+
 #[test]
 fn recordings_of_the_generators_save_the_same_bytes() {
     for format in [RecordingFormat::Vdif, RecordingFormat::Dada] {
@@ -45,7 +57,14 @@ fn recordings_of_the_generators_save_the_same_bytes() {
 #[test]
 fn every_instruction_set_saves_the_same_bytes() {
     const OUTPUT: &str = "KAHN_TEST_SAVED_BYTES";
-    let saved = NIGHT.sinks.values().flatten().copied().collect::<Vec<_>>();
+    let real = real_arrays().map(|observation| Night::of(&observation));
+    let saved = real
+        .iter()
+        .chain([&*NIGHT])
+        .flat_map(|night| night.sinks.values())
+        .flatten()
+        .copied()
+        .collect::<Vec<_>>();
     if let Some(path) = std::env::var_os(OUTPUT) {
         return std::fs::write(path, saved).unwrap();
     }
@@ -60,7 +79,14 @@ fn every_instruction_set_saves_the_same_bytes() {
 
 #[test]
 fn restoring_every_process_before_every_firing_changes_nothing() {
-    let (graph, registry) = (graph(&OBSERVATION), registry());
+    NIGHT.assert_saved(&saved_with_restores(&OBSERVATION));
+    for observation in real_arrays() {
+        Night::of(&observation).assert_saved(&saved_with_restores(&observation));
+    }
+}
+
+fn saved_with_restores(observation: &Observation) -> BTreeMap<String, Vec<u8>> {
+    let (graph, registry) = (graph(observation), registry());
     let mut queues: Vec<_> = graph.channels.iter().map(|channel| Queue::new(channel.sizes)).collect();
     let mut running = Vec::new();
     for spec in &graph.processes {
@@ -88,7 +114,11 @@ fn restoring_every_process_before_every_firing_changes_nothing() {
                 assert!(saved.len() as u64 <= spec.state_bytes + 1024, "{} understates its state", spec.name);
                 return true;
             }
-            assert!(ports.firings() > 0, "{} was idle", spec.name);
+            assert!(
+                ports.firings() > 0 || spec.saved.is_some() && observation.array.is_some(),
+                "{} was idle",
+                spec.name
+            );
             ports.outputs.iter().for_each(|output| queues[output.queue].end(Ending::Ended));
             if spec.saved.is_some() {
                 let runs = queues[ports.outputs[0].queue].runs();
@@ -97,5 +127,5 @@ fn restoring_every_process_before_every_firing_changes_nothing() {
             false
         });
     }
-    NIGHT.assert_saved(&sinks);
+    sinks
 }

@@ -126,7 +126,7 @@ fn assert_pulses_are_found_and_dumped(night: &Night) {
         band: Default::default(),
     };
     for (number, &position) in manifest.positions.iter().enumerate() {
-        let antenna = SimulatedAntenna { simulation, number, position };
+        let antenna = SimulatedAntenna { simulation, number, position, polarisation: 0, delay: None };
         let raw = |&block: &u64| {
             antenna.block(Isa::selected().unwrap(), &manifest.catalogue, block).as_bytes().to_vec()
         };

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
 use super::FrameFormat;
@@ -56,7 +56,6 @@ impl Stream {
         if let Some(truncation) = truncation.as_ref().filter(|_| file.bytes < whole) {
             bail!("{truncation}");
         }
-        ensure!(selection.polarization == 0, "VDIF has no `polarization`; choose a `thread` or a `channel`");
         check_choice("channel", selection.channel, format.channels)?;
 
         let thread = Thread::find(frames, selection)?;

@@ -60,7 +60,15 @@ impl Thread {
         // A thread with few frames is a damaged header, unless it is asked for.
         let most = met.values().map(Vec::len).max().context("it has no valid frame")?;
         let threads: BTreeSet<u16> = met.keys().copied().filter(|id| 4 * met[id].len() >= most).collect();
-        let id = selection.thread.or(threads.first().copied()).expect("one has the most frames");
+        ensure!(
+            selection.polarization == 0
+                || (selection.polarization, selection.thread, threads.len()) == (1, None, 2),
+            "VDIF has no `polarization` unless it has just two threads; choose a `thread` or a `channel`"
+        );
+        let id = selection
+            .thread
+            .or(threads.iter().nth(selection.polarization).copied())
+            .expect("one has the most frames");
         let Some(own) = met.get(&id) else { bail!("it has no thread {id}; its threads are {threads:?}") };
 
         // The start of a file may be unlike the rest.

@@ -3,7 +3,21 @@
 The writers are in `kahn.radio.uvh5`, `kahn.radio.filterbank` and `kahn.radio.plots`.
 """
 
-from .manifest import CANDIDATE, RFI_EVENT, Manifest, Site
+from .changes import Tap
+from .manifest import BOXCAR, CANDIDATE, FACTOR, GAIN_QUALITY, RFI_EVENT, SOLUTION, Manifest, Site
 from .observation import Observation, observation_network, truth
 
-__all__ = ["CANDIDATE", "RFI_EVENT", "Manifest", "Observation", "Site", "observation_network", "truth"]
+__all__ = [
+    "BOXCAR",
+    "CANDIDATE",
+    "FACTOR",
+    "GAIN_QUALITY",
+    "RFI_EVENT",
+    "SOLUTION",
+    "Manifest",
+    "Observation",
+    "Site",
+    "Tap",
+    "observation_network",
+    "truth",
+]

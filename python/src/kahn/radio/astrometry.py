@@ -1,5 +1,7 @@
 """Times and coordinates as file formats want them. No table is needed: TT is taken to be UTC."""
 
+from typing import cast
+
 import erfa
 import numpy as np
 from numpy.typing import NDArray
@@ -55,3 +57,20 @@ def equatorial(site: Site, direction: NDArray[np.float64]) -> tuple[float, float
         celestial -= earth["v"] / erfa.DC
     right_ascension, declination = np.degrees(erfa.c2s(celestial))
     return right_ascension % 360, declination
+
+
+def phase_frame(manifest: Manifest, seconds: float) -> tuple[NDArray[np.float64], float, float, float]:
+    """The phase centre's `u`, `v` and `w` as rows of east, north and up, where `v` points to the north of J2000.
+
+    After them come its apparent right ascension and declination, and the angle of `v` from the north of the day.
+    """
+    site, centre = manifest.site, cast(NDArray[np.float64], manifest.phase_centre)
+    w = direction_at(manifest, centre, seconds)
+    east, present_east = (
+        np.cross(axes[:, 2], w) for axes in (_celestial_axes(site, seconds), earth_axes(site))
+    )
+    u = east / np.linalg.norm(east)
+    v = np.cross(w, u)
+    longitude, declination = erfa.c2s(w @ earth_axes(site))
+    right_ascension = erfa.anp(sidereal_time(site, seconds) + longitude - np.radians(site.longitude))
+    return np.array([u, v, w]), right_ascension, declination, np.arctan2(v @ present_east, u @ present_east)

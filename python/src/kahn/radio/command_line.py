@@ -52,6 +52,7 @@ def _parser() -> argparse.ArgumentParser:
     uvh5.set_defaults(write=_uvh5)
     filterbank = command("filterbank", "write beams as SIGPROC filterbank", "DIR", "gets beam_N.fil")
     filterbank.add_argument("--beam", type=int, action="append", metavar="N", help="only this; repeatable")
+    filterbank.add_argument("--stokes", action="store_true", help="I, Q, U and V, and not only I")
     filterbank.set_defaults(write=_filterbank)
     for timed in (uvh5, filterbank):
         timed.add_argument(
@@ -94,7 +95,9 @@ def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
 def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None:
     manifest = observation.manifest
     start, stop = _overlapping(arguments, manifest.value_seconds)
-    written = write_filterbanks(observation, arguments.output, start, stop, beams=arguments.beam)
+    written = write_filterbanks(
+        observation, arguments.output, start, stop, beams=arguments.beam, stokes=arguments.stokes
+    )
     for path, count in written.items():
         print(f"{path}: {count} samples, {count * manifest.value_seconds:.2f} s")
     values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
@@ -108,8 +111,8 @@ def _report_gaps(observation: Observation) -> None:
     gaps = observation.gap_blocks()
     if gaps.any():
         print(
-            f"warning: {np.count_nonzero(gaps)} of {len(gaps)} antennas had missing, damaged or saturated samples, in "
-            f"{gaps.sum()} blocks in all; antenna {gaps.argmax()} has the most, with {gaps.max()}",
+            f"warning: {np.count_nonzero(gaps)} of {len(gaps)} inputs had missing, damaged or saturated samples, in "
+            f"{gaps.sum()} blocks in all; {observation.manifest.input_name(int(gaps.argmax()))} has the most, with {gaps.max()}",
             file=sys.stderr,
         )
 
@@ -123,8 +126,8 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
         seconds = SOLUTION_DELAY * manifest.integration_blocks * manifest.block_seconds
         print(f"note: the observation's first {seconds:.1f} s are uncalibrated", file=sys.stderr)
     later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
-    unsolved = np.zeros(manifest.antennas)
-    step = max(1, 16_384 // manifest.antennas)
+    unsolved = np.zeros(manifest.inputs)
+    step = max(1, 16_384 // manifest.inputs)
     for first in later[::step]:
         is_wrong = np.delete(
             ~observation.calibrated(first, min(first + step, later.stop)), manifest.masked, axis=2
@@ -133,7 +136,7 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
     if unsolved.max() >= 0.001:
         print(
             f"warning: {unsolved.mean():.1%} of the gains after the first two integrations are unsolved or did not "
-            f"hold; antenna {unsolved.argmax()} has the most, with {unsolved.max():.1%}",
+            f"hold; {manifest.input_name(int(unsolved.argmax()))} has the most, with {unsolved.max():.1%}",
             file=sys.stderr,
         )
 

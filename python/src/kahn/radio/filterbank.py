@@ -27,10 +27,14 @@ def write_filterbanks(
     stop: int | None = None,
     *,
     beams: Iterable[int] | None = None,
+    stokes: bool = False,
 ) -> dict[Path, int]:
-    """Writes values `start:stop` of these beams, or of all, as `beam_N.fil`. Returns each file's length."""
+    """Writes values `start:stop` of these beams, or of all, as `beam_N.fil`. Returns each file's length.
+
+    With `stokes`, a file has four IFs: I, Q, U and V.
+    """
     beams = range(len(observation.manifest.beams)) if beams is None else beams
-    chosen = {beam: observation.beam_values(beam)[start:stop] for beam in beams}
+    chosen = {beam: observation.beam_values(beam, stokes=stokes)[start:stop] for beam in beams}
     for beam, values in chosen.items():
         if not values:
             seconds = len(observation.beam_values(beam)) * observation.manifest.value_seconds
@@ -38,13 +42,16 @@ def write_filterbanks(
     paths, abandoned = {beam: Path(directory, f"beam_{beam}.fil") for beam in chosen}, threading.Event()
 
     def write(beam: int, values: range) -> None:
-        sink, row = f"beam_{beam}", observation.beam_row
+        sinks, row = observation.beam_sinks(beam, stokes=stokes), observation.beam_row
+        streams = [
+            observation.job.stream(sink, row, values.start, values.stop, rows=CHUNK_VALUES) for sink in sinks
+        ]
         with replacing(paths[beam]) as partial, partial.open("wb") as file:
-            file.write(_header(observation, beam, values.start))
-            for chunk in observation.job.stream(sink, row, values.start, values.stop, rows=CHUNK_VALUES):
+            file.write(_header(observation, beam, values.start, len(sinks)))
+            for chunks in zip(*streams, strict=True):
                 if abandoned.is_set():
                     raise CancelledError
-                file.write(np.ascontiguousarray(chunk[:, ::-1]).data)
+                file.write(np.stack([chunk[:, ::-1] for chunk in chunks], axis=1).data)
 
     with copying_threads() as pool:
         try:
@@ -54,7 +61,7 @@ def write_filterbanks(
     return {paths[beam]: len(values) for beam, values in chosen.items()}
 
 
-def _header(observation: Observation, beam: int, first_value: int) -> bytes:
+def _header(observation: Observation, beam: int, first_value: int, ifs: int) -> bytes:
     manifest = observation.manifest
     seconds = first_value * manifest.value_seconds - manifest.filter_delay
     right_ascension, declination = astrometry.equatorial(manifest.site, manifest.beams[beam])
@@ -76,7 +83,7 @@ def _header(observation: Observation, beam: int, first_value: int) -> bytes:
         "fch1": manifest.frequencies[-1] / 1e6,
         "foff": -manifest.channel_width / 1e6,
         "nchans": manifest.channels,
-        "nifs": 1,
+        "nifs": ifs,
         "nbits": 32,
         "nbeams": len(manifest.beams),
         "ibeam": beam,

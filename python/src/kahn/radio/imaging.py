@@ -6,6 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import BadInput
+from . import astrometry
+from .manifest import pair_index
 from .observation import Observation
 from .weighting import Coverage
 
@@ -53,14 +55,21 @@ def sky_image(observation: Observation, integration: int) -> SkyImage:
     step = min(manifest.channels, -(-manifest.baselines * manifest.channels // MOST_VISIBILITIES))
     channels = range(step // 2, manifest.channels, step)
     coverage = Coverage(observation.weights(blocks.start, blocks.stop)[:, :, channels])
-    total = int(coverage.counts(range(manifest.antennas))[used].sum())
+    # XX, and YY if there is one.
+    pairs = pair_index(*manifest.products(range(manifest.antennas)))[used, : manifest.polarisations]
+    total = int(coverage.counts(range(manifest.inputs))[pairs].sum())
     if total == 0:
         reach = MOST_PIXELS / PIXELS_PER_WAVELENGTH
         raise BadInput(f"integration {integration} has no data on baselines of under {reach:.0f} wavelengths")
 
-    sums = observation.visibilities(integration, channels)[:, used].ravel()
+    sums = observation.visibilities(integration, channels)[:, pairs].sum(axis=2).ravel()
     wavenumbers = manifest.phase_frequencies[channels] / LIGHT_SPEED
     u, v, w = (np.outer(wavenumbers, axis).ravel() for axis in metres[used].T)
+    if manifest.phase_centre is not None:
+        east, north, up = astrometry.direction_at(
+            manifest, manifest.phase_centre, observation.middle_of(integration)
+        )
+        sums = sums * np.exp(2j * np.pi * (u * east + v * north + w * up))
     pixels = max(FEWEST_PIXELS, 1 << int(lengths[used].max() * PIXELS_PER_WAVELENGTH).bit_length())
     cosines = np.fft.fftshift(np.fft.fftfreq(pixels, 0.5)).astype(np.float64)
     squares = 1 - cosines**2 - cosines[:, None] ** 2
@@ -96,7 +105,11 @@ def waterfall(observation: Observation, beam: int, time: float, measure: float) 
     blocks = (start + np.arange(len(power))) * manifest.beam_spectra // manifest.block_spectra
     for part in np.split(power, np.flatnonzero(np.diff(blocks)) + 1):
         level = part.mean(axis=0)
-        part[:] = (part - level) / np.where(level > 0, level, 1) * np.sqrt(manifest.beam_spectra)
+        part[:] = (
+            (part - level)
+            / np.where(level > 0, level, 1)
+            * np.sqrt(manifest.beam_spectra * manifest.polarisations)
+        )
 
     profile = np.zeros(len(power))
     for channel, shift in enumerate(np.rint(delays / manifest.value_seconds).astype(int)):

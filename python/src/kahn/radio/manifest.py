@@ -27,6 +27,12 @@ RFI_EVENT = np.dtype(
     + [("blocks", "<u2"), ("class", "<u2"), ("flagged", "<u4")]
 )
 GAP_CLASS = 2
+FACTOR = np.dtype([("factor", "<c8"), ("saturated", "<u4")])
+SOLUTION = np.dtype([("gain", "<c8"), ("quality", GAIN_QUALITY), ("was_wrong", "<u4")])
+BOXCAR = np.dtype(
+    [("start", "<i8"), ("snr", "<f8")]
+    + [(name, "<i4") for name in ("width", "sweep", "first_channel", "end_channel")]
+)
 
 
 @dataclass(frozen=True)
@@ -54,6 +60,8 @@ class Manifest:
     sideband: str
     """Which way the spectrum of a dump runs: `upper` or `lower`. Channels always rise."""
     channels: int
+    polarisations: int
+    """Inputs for each antenna. With two, input `2 a` is antenna `a`'s X and `2 a + 1` its Y."""
     block_spectra: int
     beam_spectra: int
     integration_blocks: int
@@ -65,6 +73,12 @@ class Manifest:
     """If so the site is `NOMINAL_SITE`, and the sky does not turn."""
     masked: tuple[int, ...]
     """The channels that never have weight."""
+    names: tuple[str, ...]
+    numbers: tuple[int, ...]
+    delays: tuple[float, ...]
+    """Each input's cable delay in seconds, or none."""
+    phase_centre: NDArray[np.float64] | None
+    """Where fringes are stopped, if anywhere."""
     positions: NDArray[np.float64]
     beams: NDArray[np.float64]
     sources: NDArray[np.float64]
@@ -74,10 +88,15 @@ class Manifest:
     def from_json(cls, json: Mapping[str, Any]) -> Self:
         if json.get("version") != VERSION:
             raise BadInput(f"the manifest has version {json.get('version')}; this package reads {VERSION}")
-        site = json.get("site")
+        site, antennas = json.get("site"), range(len(json["positions"]))
         converted: dict[str, Any] = {
             "sideband": "upper",
+            "polarisations": 1,
             **json,
+            "names": tuple(json.get("names", [f"antenna_{number}" for number in antennas])),
+            "numbers": tuple(json.get("numbers", antennas)),
+            "delays": tuple(json.get("delays", ())),
+            "phase_centre": np.array(json["phase_centre"], float) if "phase_centre" in json else None,
             "site": Site(*(site.get(field.name) for field in fields(Site))) if site else NOMINAL_SITE,
             "is_seeded": site is None,
             "masked": (0, *json["flagging"]["masked"]) if "flagging" in json else (),
@@ -91,6 +110,28 @@ class Manifest:
     @property
     def antennas(self) -> int:
         return len(self.positions)
+
+    @property
+    def inputs(self) -> int:
+        return self.antennas * self.polarisations
+
+    def input_name(self, number: int) -> str:
+        return self.names[number // self.polarisations] + [" X", " Y"][number % 2] * (self.polarisations - 1)
+
+    @property
+    def input_pairs(self) -> int:
+        """How many sums an integration has in each channel. With one polarisation, they are the baselines."""
+        return self.inputs * (self.inputs + 1) // 2
+
+    def products(self, antennas: range) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """`[baseline][product]` for the baselines whose `i` is in `antennas`: the inputs of `i` and of `j`.
+
+        The products are XX, YY, XY and YX, where the first letter is `j`'s.
+        """
+        i = np.repeat(antennas, np.add(antennas, 1))[:, None]
+        j = np.concatenate([np.arange(antenna + 1) for antenna in antennas])[:, None]
+        count = self.polarisations
+        return count * i + [0, 1, 1, 0][: count**2], count * j + [0, 1, 0, 1][: count**2]
 
     @property
     def baselines(self) -> int:
@@ -126,5 +167,11 @@ class Manifest:
 
     @property
     def filter_delay(self) -> float:
-        """By how many seconds the channelizer delays the sky."""
-        return FILTER_DELAY_SPECTRA / self.channel_width
+        """By how many seconds the cables and the channelizer delay the sky."""
+        return max(self.delays, default=0) + FILTER_DELAY_SPECTRA / self.channel_width
+
+
+def pair_index(one: NDArray[np.intp], other: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Where the sum of two inputs is saved. It is that of `q conj(q)` with the higher input first."""
+    higher = np.maximum(one, other)
+    return np.asarray(higher * (higher + 1) // 2 + np.minimum(one, other))

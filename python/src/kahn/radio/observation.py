@@ -2,7 +2,7 @@
 
 import json
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -15,6 +15,7 @@ from ..cluster import Cluster
 from ..errors import BadInput, KahnError
 from ..job import Job
 from ..network import Network
+from .changes import Process, Tap, changes_json
 from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
 
 VISIBILITY = np.dtype("<c8")
@@ -23,9 +24,21 @@ GAIN_JUMP = 0.2
 """An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""
 
 
-def observation_network(cluster: Cluster, **flags: object) -> Network:
-    """The network of `kahn observe` with these flags, such as `antennas=48` or `array="site.toml"`."""
-    return Network.from_document(json.loads(cluster.binary.call("observe", print=True, **flags)))
+def observation_network(
+    cluster: Cluster,
+    *,
+    replace: Mapping[str, Process] | None = None,
+    taps: Iterable[Tap] = (),
+    **flags: object,
+) -> Network:
+    """The network of `kahn observe` with these flags, such as `antennas=48` or `array="site.toml"`.
+
+    `replace` maps the names of stages, or of single processes, to what takes their place.
+    """
+    changes = changes_json(replace or {}, taps)
+    return Network.from_document(
+        json.loads(cluster.binary.call("observe", print=True, changes=changes, **flags))
+    )
 
 
 def truth(cluster: Cluster, **flags: object) -> dict[str, Any]:
@@ -65,11 +78,11 @@ class Observation:
         if not sinks["manifest"].saved_bytes:
             raise KahnError(f"job `{job.name}` is {self.status.state}, and has not saved its manifest yet")
         self.manifest = manifest = Manifest.from_json(json.loads(self._read("manifest", np.uint8).tobytes()))
-        self._gains_row = np.dtype(("<c8", (manifest.antennas, manifest.channels)))
+        self._gains_row = np.dtype(("<c8", (manifest.inputs, manifest.channels)))
         self.beam_row = np.dtype(("<f4", manifest.channels))
         """The type of one value of a beam, for `Job.stream`."""
 
-        antennas, size = range(manifest.antennas), manifest.station_antennas
+        antennas, size = range(manifest.inputs), manifest.station_antennas
         self._stations = {
             f"weights_{first // size}": antennas[first : first + size] for first in antennas[::size]
         }
@@ -87,7 +100,7 @@ class Observation:
         solutions = {"gains", "gain_quality"} & sinks.keys()
         self.integrations = min(
             whole + (has_ended and rest > 0),
-            visibilities // (manifest.baselines * VISIBILITY.itemsize),
+            visibilities // (manifest.input_pairs * VISIBILITY.itemsize),
             *(sinks[sink].saved_bytes // self._gains_row.itemsize for sink in solutions),
         )
         """The integrations whose visibilities, weights and solutions are all saved."""
@@ -103,10 +116,10 @@ class Observation:
         return (blocks.start + blocks.stop) / 2 * self.manifest.block_seconds - self.manifest.filter_delay
 
     def visibilities(self, integration: int, channels: Sequence[int] | None = None) -> NDArray[np.complex64]:
-        """`[channel][baseline]` of one integration: sums, not divided by weights."""
+        """`[channel][pair of inputs]` of one integration: sums, not divided by weights."""
         number = range(self.integrations)[integration]
         channels = range(self.manifest.channels) if channels is None else channels
-        result = np.empty((len(channels), self.manifest.baselines), VISIBILITY)
+        result = np.empty((len(channels), self.manifest.input_pairs), VISIBILITY)
         with self.visibility_files(range(number, number + 1), channels) as paths:
             for path, row in zip(paths, result, strict=True):
                 with path.open("rb") as file:
@@ -117,16 +130,16 @@ class Observation:
     def visibility_files(
         self, integrations: range, channels: Sequence[int], scratch: PathLike | None = None
     ) -> Iterator[list[Path]]:
-        """A temporary file of `[integration][baseline]` for each channel, under `scratch` or `$TMPDIR`."""
+        """A temporary file of `[integration][pair of inputs]` for each channel, under `scratch` or `$TMPDIR`."""
         sinks = [f"visibilities_{channel}" for channel in channels]
-        row_bytes = self.manifest.baselines * VISIBILITY.itemsize
+        row_bytes = self.manifest.input_pairs * VISIBILITY.itemsize
         with self._files(sinks, integrations, row_bytes, scratch) as paths:
             yield paths
 
     def weights(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
-        """`[block][antenna][channel]`: 1, or 0 where the data was flagged or its gain was poor."""
+        """`[block][input][channel]`: 1, or 0 where the data was flagged or its gain was poor."""
         blocks, channels = range(self.blocks)[start:stop], self.manifest.channels
-        result = np.empty((len(blocks), self.manifest.antennas, channels), np.uint8)
+        result = np.empty((len(blocks), self.manifest.inputs, channels), np.uint8)
         # The last station may be smaller, and then its blocks are at other offsets.
         for size in set(map(len, self._stations.values())):
             stations = {sink: members for sink, members in self._stations.items() if len(members) == size}
@@ -137,11 +150,11 @@ class Observation:
         return result
 
     def solved_gains(self, start: int = 0, stop: int | None = None) -> NDArray[np.complex64]:
-        """`[integration][antenna][channel]`: the gains that were solved from each integration."""
+        """`[integration][input][channel]`: the gains that were solved from each integration."""
         return self._read("gains", self._gains_row, start, stop)
 
     def applied_gains(self, start: int = 0, stop: int | None = None) -> NDArray[np.complex64]:
-        """`[integration][antenna][channel]`: the gains that each integration's samples were divided by."""
+        """`[integration][input][channel]`: the gains that each integration's samples were divided by."""
         integrations = range(self.integrations)[start:stop]
         first, last = (max(end - SOLUTION_DELAY, 0) for end in (integrations.start, integrations.stop))
         solved = self.solved_gains(first, last)
@@ -149,28 +162,46 @@ class Observation:
         return np.concatenate([unsolved, solved])
 
     def gain_qualities(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
-        """`[integration][antenna][channel]`: the `error`, `weight` and `beam_weight` of each of `solved_gains`."""
+        """`[integration][input][channel]`: the `error`, `weight` and `beam_weight` of each of `solved_gains`."""
         return self._read("gain_quality", (GAIN_QUALITY, self._gains_row.shape), start, stop)
 
     def calibrated(self, start: int = 0, stop: int | None = None) -> NDArray[np.bool_]:
-        """`[integration][antenna][channel]`: whether the applied gain was solved, and still held in that integration."""
+        """`[integration][input][channel]`: whether the applied gain was solved, and still held in that integration."""
         integrations = range(self.integrations)[start:stop]
         result = np.zeros((len(integrations), *self._gains_row.shape), bool)
         later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
         if later and len(self.manifest.sources):
             rows = later.start - SOLUTION_DELAY, later.stop
-            has_qualities = "gain_quality" in self.status.sinks
-            held = _held(self.solved_gains(*rows), self.gain_qualities(*rows)) if has_qualities else True
-            result[-len(later) :] = held
+            result[-len(later) :] = True
+            if "gain_quality" in self.status.sinks:
+                gains, qualities = self.solved_gains(*rows), self.gain_qualities(*rows)
+                for polarisation in range(self.manifest.polarisations):
+                    own = slice(polarisation, None, self.manifest.polarisations)
+                    result[-len(later) :, own] = _held(gains[:, own], qualities[:, own])
         return result
 
-    def beam_values(self, beam: int) -> range:
+    def beam_sinks(self, beam: int, *, stokes: bool = False) -> list[str]:
+        """The sink of a beam's power, and with `stokes` those of its Q, U and V too."""
+        if stokes and self.manifest.polarisations == 1:
+            raise BadInput(f"job `{self.job.name}` has one polarisation, and Stokes parameters take two")
+        return [f"beam_{beam}", *(f"stokes_{parameter}_{beam}" for parameter in "quv" if stokes)]
+
+    def beam_values(self, beam: int, *, stokes: bool = False) -> range:
         """The numbers of the values that a beam has saved."""
-        return self._rows(f"beam_{beam}", self.beam_row)
+        return min(
+            (self._rows(sink, self.beam_row) for sink in self.beam_sinks(beam, stokes=stokes)), key=len
+        )
 
     def beam(self, beam: int, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
         """`[value][channel]`: a beam's power."""
         return self._read(f"beam_{beam}", self.beam_row, start, stop)
+
+    def stokes(self, beam: int, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
+        """`[value][I, Q, U, V][channel]` of a beam."""
+        values, sinks = self.beam_values(beam, stokes=True)[start:stop], self.beam_sinks(beam, stokes=True)
+        return np.stack(
+            [self._read(sink, self.beam_row, values.start, values.stop) for sink in sinks], axis=1
+        )
 
     def candidates(self) -> NDArray[np.void]:
         return self._read("candidates", CANDIDATE)
@@ -179,8 +210,8 @@ class Observation:
         return self._read("rfi_log", RFI_EVENT, start, stop)
 
     def gap_blocks(self) -> NDArray[np.int64]:
-        """For each antenna, how many blocks had missing or saturated samples."""
-        counts = np.zeros(self.manifest.antennas, np.int64)
+        """For each input, how many blocks had missing or saturated samples."""
+        counts = np.zeros(self.manifest.inputs, np.int64)
         saved = len(self._rows("rfi_log", RFI_EVENT))
         for events in self.job.stream("rfi_log", RFI_EVENT, 0, saved, rows=1 << 18):
             gaps = events[events["class"] == GAP_CLASS]
@@ -192,7 +223,7 @@ class Observation:
         return np.flatnonzero(self._read("verdicts", np.uint8))
 
     def dump(self, antenna: int, start: int = 0, stop: int | None = None) -> NDArray[np.int8]:
-        """`[dumped block][sample][real, imaginary]`: an antenna's raw samples around the pulses."""
+        """`[dumped block][sample][real, imaginary]`: an input's raw samples around the pulses."""
         samples = self.manifest.block_spectra * self.manifest.channels
         return self._read(f"dump_{antenna}", ("i1", (samples, 2)), start, stop)
 

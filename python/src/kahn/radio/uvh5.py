@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from contextlib import ExitStack
+from typing import Any
 
 import h5py
 import numpy as np
@@ -14,7 +15,7 @@ from ..binary import PathLike
 from ..errors import BadInput
 from . import uvh5_header
 from .files import replacing
-from .manifest import Manifest
+from .manifest import Manifest, pair_index
 from .observation import VISIBILITY, Observation
 from .threads import copying_threads
 from .weighting import Coverage
@@ -23,6 +24,7 @@ BATCH_BYTES = 256 << 20
 """Integrations are fetched together up to this size, to share the cost of starting a command."""
 
 SLAB_BASELINES = 4096
+"""With one polarisation and 256 channels. With more, a slab has as many values."""
 
 
 def write_uvh5(
@@ -37,8 +39,8 @@ def write_uvh5(
     manifest, integrations = observation.manifest, range(observation.integrations)[start:stop]
     if not integrations:
         raise BadInput(f"there is no integration in that range: {observation.integrations} are saved")
-    weight_bytes = manifest.integration_blocks * manifest.antennas
-    integration_bytes = (manifest.baselines * VISIBILITY.itemsize + weight_bytes) * manifest.channels
+    weight_bytes = manifest.integration_blocks * manifest.inputs
+    integration_bytes = (manifest.input_pairs * VISIBILITY.itemsize + weight_bytes) * manifest.channels
     step = max(1, BATCH_BYTES // integration_bytes)
     batches = [integrations[first : first + step] for first in range(0, len(integrations), step)]
     with (
@@ -68,13 +70,13 @@ class _Batch:
         self.weights = observation.weights(self.blocks.start, self.blocks.stop)
         self.gains = observation.applied_gains(integrations.start, integrations.stop)
         self.calibrated = observation.calibrated(integrations.start, integrations.stop)
-        self._first_row = integrations.start * observation.manifest.baselines
+        self._first_row = integrations.start * observation.manifest.input_pairs
         self._cleanup, channels = ExitStack(), range(observation.manifest.channels)
         paths = self._cleanup.enter_context(observation.visibility_files(integrations, channels, scratch))
         self._files = [self._cleanup.enter_context(path.open("rb", buffering=0)) for path in paths]
 
     def sums(self, rows: range) -> NDArray[np.complex64]:
-        """`[channel][row]`, where rows count baselines from the observation's first integration."""
+        """`[channel][row]`, where rows count pairs of inputs from the observation's first integration."""
         sums = np.empty((len(self._files), len(rows)), VISIBILITY)
         for file, channel in zip(self._files, sums, strict=True):
             os.preadv(file.fileno(), [channel.data], (rows.start - self._first_row) * VISIBILITY.itemsize)
@@ -90,15 +92,13 @@ class _Writer:
         self._first_integration = integrations.start
         blocks = _blocks_of(observation, integrations)
         self._first_block = blocks.start
-        antennas, channels = self._manifest.antennas, self._manifest.channels
-        shape = (len(integrations) * self._manifest.baselines, channels, 1)
+        inputs, channels = self._manifest.inputs, self._manifest.channels
+        shape = (len(integrations) * self._manifest.baselines, channels, self._manifest.polarisations**2)
         self._means = file.create_dataset("Data/visdata", shape, VISIBILITY)
         self._flags = file.create_dataset("Data/flags", shape, bool)
         self._fractions = file.create_dataset("Data/nsamples", shape, "<f4")
-        self._weights = file.create_dataset("Kahn/weights", (len(blocks), antennas, channels), "u1")
-        self._gains = file.create_dataset(
-            "Kahn/applied_gains", (len(integrations), antennas, channels), "<c8"
-        )
+        self._weights = file.create_dataset("Kahn/weights", (len(blocks), inputs, channels), "u1")
+        self._gains = file.create_dataset("Kahn/applied_gains", (len(integrations), inputs, channels), "<c8")
         self._calibrated = file.create_dataset("Kahn/calibrated", self._gains.shape, bool)
         file["Kahn"].attrs["version"] = 1
 
@@ -114,20 +114,33 @@ class _Writer:
                 task.result()
 
     def _write_slab(self, batch: _Batch, integration: int, coverage: Coverage, antennas: range) -> None:
-        manifest, counts = self._manifest, coverage.counts(antennas)[..., None]
-        first = integration * manifest.baselines + antennas.start * (antennas.start + 1) // 2
-        rows = range(first, first + len(counts))
+        manifest = self._manifest
+        inputs = range(antennas.start * manifest.polarisations, antennas.stop * manifest.polarisations)
+        counts, before = coverage.counts(inputs), inputs.start * (inputs.start + 1) // 2
+        first = integration * manifest.input_pairs + before
         # A sum of no blocks is 0, and stays so. Multiplying complex numbers is quicker than dividing them.
         scales = np.float32(1 / manifest.block_flux) / np.maximum(counts, 1)
-        place = _within(rows, self._first_integration * manifest.baselines)
-        self._means[place] = np.multiply(batch.sums(rows).T[..., None], scales, order="C")
+        means = np.multiply(batch.sums(range(first, first + len(counts))).T, scales, order="C")
         flags = counts == 0
         # Without a sky model nothing is calibrated, and nothing is meant to be.
         if len(manifest.sources):
             is_wrong = ~batch.calibrated[integration - batch.integrations.start]
-            flags[..., 0] |= np.concatenate([is_wrong[: i + 1] | is_wrong[i] for i in antennas])
-        self._flags[place] = flags
-        self._fractions[place] = counts / np.float32(coverage.blocks)
+            flags |= np.concatenate([is_wrong[: i + 1] | is_wrong[i] for i in inputs])
+
+        i, j = manifest.products(antennas)
+        pairs = pair_index(i, j) - before
+
+        def by_product(values: NDArray[Any]) -> NDArray[Any]:
+            return values[..., None] if manifest.polarisations == 1 else values[pairs].mT
+
+        row = (integration - self._first_integration) * manifest.baselines + antennas.start * (
+            antennas.start + 1
+        ) // 2
+        place, means = slice(row, row + len(pairs)), by_product(means)
+        # An antenna's own YX is saved only as its XY.
+        means.mT[i < j] = means.mT[i < j].conj()
+        self._means[place], self._flags[place] = means, by_product(flags)
+        self._fractions[place] = by_product(counts / np.float32(coverage.blocks))
 
 
 def _slabs(manifest: Manifest) -> Iterator[range]:
@@ -135,7 +148,10 @@ def _slabs(manifest: Manifest) -> Iterator[range]:
     first, baselines = 0, 0
     for stop in range(1, manifest.antennas + 1):
         baselines += stop
-        if baselines >= SLAB_BASELINES or stop == manifest.antennas:
+        if (
+            baselines * manifest.polarisations**2 * manifest.channels >= SLAB_BASELINES * 256
+            or stop == manifest.antennas
+        ):
             yield range(first, stop)
             first, baselines = stop, 0
 

@@ -1,4 +1,4 @@
-"""The `Header` group of UVH5 version 1.2, for data that is not phased."""
+"""The `Header` group of UVH5 version 1.2."""
 
 from collections.abc import Mapping
 from typing import Any
@@ -7,9 +7,11 @@ import h5py
 import numpy as np
 
 from . import astrometry
+from .manifest import Manifest
 from .observation import Observation
 
-XX = -5
+PRODUCTS = [-5, -6, -7, -8]
+"""XX, YY, XY and YX."""
 ROWS_AT_A_TIME = 1 << 18
 
 
@@ -24,6 +26,25 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         history += " There is no sky model, so nothing is calibrated."
     if not manifest.wideband:
         history += " Every channel has the geometric phases of the centre frequency."
+    if manifest.polarisations == 2:
+        history += " The phase between X and Y is not calibrated."
+    centre: dict[str, object] = {
+        "name": "zenith",
+        "type": "unprojected",
+        "frame": "altaz",
+        "lon": 0.0,
+        "lat": np.pi / 2,
+    }
+    if manifest.phase_centre is not None:
+        lon, lat = np.radians(astrometry.equatorial(site, manifest.phase_centre))
+        centre = {
+            "name": "phase_centre",
+            "type": "sidereal",
+            "frame": "icrs",
+            "epoch": 2000.0,
+            "lon": lon,
+            "lat": lat,
+        }
     fields = {
         "version": "1.2",
         "history": history,
@@ -35,8 +56,8 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         "altitude": site.height,
         "Nants_telescope": manifest.antennas,
         "Nants_data": manifest.antennas,
-        "antenna_numbers": np.arange(manifest.antennas),
-        "antenna_names": np.array([f"antenna_{number}" for number in range(manifest.antennas)], "S"),
+        "antenna_numbers": np.array(manifest.numbers),
+        "antenna_names": np.array([name.encode() for name in manifest.names], "S"),
         "antenna_positions": manifest.positions @ astrometry.earth_axes(site),
         "Nbls": manifest.baselines,
         "Ntimes": len(integrations),
@@ -49,15 +70,11 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         "Nspws": 1,
         "spw_array": [0],
         "flex_spw_id_array": np.zeros(manifest.channels, int),
-        "Npols": 1,
-        "polarization_array": [XX],
+        "Npols": manifest.polarisations**2,
+        "polarization_array": PRODUCTS[: manifest.polarisations**2],
         "vis_units": "uncalib",
         "Nphase": 1,
-        "phase_center_catalog/0/cat_name": "zenith",
-        "phase_center_catalog/0/cat_type": "unprojected",
-        "phase_center_catalog/0/cat_frame": "altaz",
-        "phase_center_catalog/0/cat_lon": 0.0,
-        "phase_center_catalog/0/cat_lat": np.pi / 2,
+        **{f"phase_center_catalog/0/cat_{key}": value for key, value in centre.items()},
         "extra_keywords/WIDEBAND": manifest.wideband,
     }
     for name, value in fields.items():
@@ -65,29 +82,48 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
     _write_rows(header, observation, integrations)
 
 
+def _frame(manifest: Manifest, seconds: float) -> tuple[Any, float, float, float]:
+    """As `astrometry.phase_frame`, and for data that is not phased too."""
+    if manifest.phase_centre is not None:
+        return astrometry.phase_frame(manifest, seconds)
+    return (
+        np.eye(3),
+        astrometry.sidereal_time(manifest.site, seconds),
+        np.radians(manifest.site.latitude),
+        0.0,
+    )
+
+
 def _write_rows(header: h5py.Group, observation: Observation, integrations: range) -> None:
     """The arrays that have a row for each time and baseline. A night's would not fit in memory."""
     manifest, site = observation.manifest, observation.manifest.site
     # UVH5 has uvw = r_2 - r_1 and a phase of +2 pi uvw.d, which is that of q_i conj(q_j) if i is antenna 2.
     second, first = manifest.baseline_antennas()
+    numbers, metres = (
+        np.array(manifest.numbers, "<i4"),
+        manifest.positions[second] - manifest.positions[first],
+    )
     by_baseline = {
-        "ant_1_array": first.astype("<i4"),
-        "ant_2_array": second.astype("<i4"),
-        "uvw_array": manifest.positions[second] - manifest.positions[first],
+        "ant_1_array": numbers[first],
+        "ant_2_array": numbers[second],
         "phase_center_id_array": np.zeros(manifest.baselines, "<i4"),
-        "phase_center_app_dec": np.full(manifest.baselines, np.radians(site.latitude)),
-        "phase_center_frame_pa": np.zeros(manifest.baselines),
     }
     step = max(1, ROWS_AT_A_TIME // manifest.baselines)
     for done in range(0, len(integrations), step):
         batch = integrations[done : done + step]
         middles = [observation.middle_of(integration) for integration in batch]
-        by_time = {
+        axes, right_ascensions, declinations, angles = zip(
+            *(_frame(manifest, at) for at in middles), strict=True
+        )
+        by_time: Mapping[str, Any] = {
             "time_array": [astrometry.julian_date(site, middle) for middle in middles],
-            "phase_center_app_ra": [astrometry.sidereal_time(site, middle) for middle in middles],
+            "phase_center_app_ra": right_ascensions,
+            "phase_center_app_dec": declinations,
+            "phase_center_frame_pa": angles,
             "integration_time": [len(observation.blocks_of(n)) * manifest.block_seconds for n in batch],
         }
         columns: Mapping[str, Any] = {
+            "uvw_array": np.concatenate([metres @ rows.T for rows in axes]),
             **{name: np.concatenate([column] * len(batch)) for name, column in by_baseline.items()},
             **{name: np.repeat(column, manifest.baselines) for name, column in by_time.items()},
         }

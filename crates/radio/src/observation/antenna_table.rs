@@ -1,0 +1,205 @@
+//! A CSV file of antennas, as spreadsheets save it.
+
+use std::collections::BTreeMap;
+use std::io::Read as _;
+use std::path::Path;
+
+use kahn_process::prelude::*;
+use serde_json::{Value, json};
+
+use super::angle::Angle;
+use super::antennas::Antenna;
+
+const MOST_BYTES: u64 = 16 << 20;
+
+/// Each column's name, and its other names.
+const COLUMNS: &[&[&str]] = &[
+    &["name"],
+    &["number"],
+    &["east", "e"],
+    &["north", "n"],
+    &["up", "u"],
+    &["x"],
+    &["y"],
+    &["z"],
+    &["latitude", "lat"],
+    &["longitude", "lon", "long"],
+    &["height", "altitude"],
+    &["delay_ns"],
+    &["delay_x_ns"],
+    &["delay_y_ns"],
+    &["recording"],
+    &["recording_x"],
+    &["recording_y"],
+    &["sender"],
+    &["listeners"],
+    &["station"],
+    &["notes", "note", "comment", "comments"],
+];
+
+pub fn read(path: &Path) -> Result<Vec<Antenna>> {
+    ensure!(path.metadata()?.is_file(), "it is not a regular file");
+    let mut bytes = Vec::new();
+    std::fs::File::open(path)?.take(MOST_BYTES).read_to_end(&mut bytes)?;
+    ensure!((bytes.len() as u64) < MOST_BYTES, "it is far too large for a table of antennas");
+    let text = str::from_utf8(&bytes)
+        .ok()
+        .filter(|text| !text.contains('\0'))
+        .context("it is not UTF-8 text; save it as \"CSV UTF-8\"")?;
+    let text = text.trim_start_matches('\u{feff}');
+
+    // Where the comma is the decimal mark, spreadsheets part the cells with something else.
+    let header =
+        text.split(['\r', '\n']).find(|line| line.contains(char::is_alphabetic) && !line.starts_with('#'));
+    let delimiter = header.unwrap_or_default().bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let mut reader = csv::ReaderBuilder::new();
+    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    let (mut columns, mut antennas) = (None::<Vec<_>>, Vec::new());
+    for record in reader.from_reader(text.as_bytes()).records() {
+        let record = record?;
+        if record.iter().all(str::is_empty) || record[0].starts_with('#') {
+            continue;
+        }
+        // The reader's own count is of the line where the last record ended.
+        let after = record.position().map_or(0, |position| position.byte() as usize);
+        let start = text.len() - text[after..].trim_start_matches(['\r', '\n']).len();
+        let line = format!(
+            "line {}",
+            1 + text[..start].matches(if text.contains('\n') { '\n' } else { '\r' }).count()
+        );
+        match &columns {
+            None => columns = Some(columns_of(&record).context(line)?),
+            Some(columns) => {
+                let origin = Some(format!("{} {line}", path.file_name().unwrap_or_default().display()));
+                let row = Row::new(columns, &record, delimiter != b',');
+                let directory = path.parent().unwrap_or(path);
+                antennas
+                    .push(Antenna { origin, ..row.and_then(|row| row.antenna(directory)).context(line)? });
+                crate::check_size(antennas.len(), 1)?;
+            }
+        }
+    }
+    ensure!(!antennas.is_empty(), "it needs a line that names the columns, and then a line for each antenna");
+    Ok(antennas)
+}
+
+/// `None` for a column with no heading.
+fn columns_of(headings: &csv::StringRecord) -> Result<Vec<Option<&'static str>>> {
+    let mut columns = Vec::new();
+    for heading in headings {
+        let lower = heading.to_lowercase();
+        let mut words: Vec<_> =
+            lower.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
+        words.retain(|word| !["antenna", "cable", "m", "deg"].contains(word));
+        let column = COLUMNS.iter().find(|names| names.contains(&&*words.join("_"))).map(|names| names[0]);
+        ensure!(
+            column.is_some() || heading.is_empty(),
+            "the column {heading:.40?} is none of {}",
+            COLUMNS.iter().map(|names| names[0]).collect::<Vec<_>>().join(", ")
+        );
+        ensure!(column.is_none() || !columns.contains(&column), "the column {heading:?} is there twice");
+        columns.push(column);
+    }
+    Ok(columns)
+}
+
+/// The cells of one line that are not empty.
+struct Row<'a> {
+    cells: BTreeMap<&'static str, &'a str>,
+    has_decimal_commas: bool,
+}
+
+impl<'a> Row<'a> {
+    fn new(
+        columns: &[Option<&'static str>],
+        record: &'a csv::StringRecord,
+        has_decimal_commas: bool,
+    ) -> Result<Self> {
+        let cell = |(index, cell): (usize, &'a str)| {
+            let column = columns.get(index).copied().flatten();
+            Ok((column.with_context(|| format!("{cell:.40?} is in no named column"))?, cell))
+        };
+        let cells = record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).map(cell);
+        Ok(Self { cells: cells.collect::<Result<_>>()?, has_decimal_commas })
+    }
+
+    fn numeral(&self, column: &str) -> Result<String> {
+        let cell = self.cells.get(column).with_context(|| format!("it has no `{column}`"))?.replace('−', "-");
+        Ok(if self.has_decimal_commas { cell.replace(',', ".") } else { cell })
+    }
+
+    fn number(&self, column: &str) -> Result<f64> {
+        let number = self.numeral(column)?.parse().ok().filter(|number: &f64| number.is_finite());
+        number.with_context(|| {
+            format!("`{column}` is {:.40?}, which is not a plain number", self.cells[column])
+        })
+    }
+
+    fn has_any(&self, columns: &[&str]) -> bool {
+        columns.iter().any(|column| self.cells.contains_key(column))
+    }
+
+    fn numbers(&self, columns: &[&str]) -> Result<Option<Vec<f64>>> {
+        self.has_any(columns).then(|| columns.iter().map(|column| self.number(column)).collect()).transpose()
+    }
+
+    /// One value for both polarisations, or a list from a column for each.
+    fn polarised(
+        &self,
+        [both, x, y]: [&str; 3],
+        value: impl Fn(&str) -> Result<Value>,
+    ) -> Result<Option<Value>> {
+        match [both, x, y].map(|column| self.has_any(&[column])) {
+            [false, false, false] => Ok(None),
+            [true, false, false] => value(both).map(Some),
+            [false, true, true] => Ok(Some(json!([value(x)?, value(y)?]))),
+            _ => bail!("give either `{both}`, or both `{x}` and `{y}`"),
+        }
+    }
+
+    fn antenna(&self, directory: &Path) -> Result<Antenna> {
+        let geodetic = || {
+            anyhow::Ok((
+                Angle::Text(self.numeral("latitude")?),
+                Angle::Text(self.numeral("longitude")?),
+                self.number("height")?,
+            ))
+        };
+        let number = |cell: &&str| {
+            cell.parse()
+                .with_context(|| format!("`number` is {cell:.40?}, which is not a whole number from 0"))
+        };
+        let recording = |column: &str| {
+            Ok(json!({ "kind": "recording", "path": directory.join(self.cells[column]).to_string_lossy() }))
+        };
+        let mut antenna = Antenna {
+            name: self.cells.get("name").map(|&name| name.into()),
+            number: self.cells.get("number").map(number).transpose()?,
+            position: self.numbers(&["east", "north", "up"])?,
+            itrf: self.numbers(&["x", "y", "z"])?,
+            geodetic: self.has_any(&["latitude", "longitude", "height"]).then(geodetic).transpose()?,
+            delay_ns: self.polarised(["delay_ns", "delay_x_ns", "delay_y_ns"], |column| {
+                Ok(self.number(column)?.into())
+            })?,
+            input: self.polarised(["recording", "recording_x", "recording_y"], recording)?,
+            origin: None,
+        };
+        ensure!(
+            [antenna.position.is_some(), antenna.itrf.is_some(), antenna.geodetic.is_some()]
+                .map(u8::from)
+                .iter()
+                .sum::<u8>()
+                == 1,
+            "give its place once: as east, north and up; as x, y and z; or as latitude, longitude and height"
+        );
+        if self.has_any(&["sender", "listeners", "station"]) {
+            ensure!(antenna.input.is_none(), "it has both a recording and a sender");
+            let listeners: Vec<_> =
+                self.cells.get("listeners").iter().flat_map(|cell| cell.split_whitespace()).collect();
+            let (sender, station) = (self.cells.get("sender"), self.cells.get("station"));
+            antenna.input =
+                Some(json!({ "kind": "live", "sender": sender, "listeners": listeners, "station": station }));
+        }
+        Ok(antenna)
+    }
+}

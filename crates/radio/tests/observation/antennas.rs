@@ -1,0 +1,86 @@
+//! Antennas' names, coordinates and cables, in the array file and in tables.
+
+use kahn_process::Result;
+use kahn_radio::{Manifest, Observation};
+
+const SITE: &str = "latitude = '26:42:00 S'\nlongitude = '116°40′12″'\nheight = 377\n";
+const TABLE: &str = "name,number,east,north,up,delay_ns\nÅs 1,11,0,0,0,10.5\n\"B, 2\",7,90.5,-4,0.25,0\n";
+
+fn manifest(site: &str, antennas: &str, table: &[u8]) -> Result<Manifest> {
+    let directory = tempfile::tempdir()?;
+    let text =
+        format!("{site}start = 2025-01-05T14:00:00Z\nbeams = [{{ ra = 1, dec = 2 }}]\nantennas = {antennas}");
+    std::fs::write(directory.path().join("array.toml"), text)?;
+    std::fs::write(directory.path().join("a.csv"), table)?;
+    Ok(Observation { array: Some(directory.path().join("array.toml")), ..Observation::default() }
+        .truth()?
+        .manifest)
+}
+
+#[test]
+fn a_table_means_the_same_however_it_was_saved() {
+    let listed = "[{ name = 'Ås 1', number = 11, position = [0, 0, 0], delay_ns = 10.5 }, \
+                  { name = 'B, 2', number = 7, position = [90.5, -4, 0.25] }]";
+    let expected = manifest(SITE, listed, b"").unwrap();
+    assert_eq!(
+        (&expected.labels.numbers[..], &expected.labels.delays[..]),
+        (&[11, 7][..], &[10.5e-9, 0.0][..])
+    );
+    for table in [
+        TABLE,
+        &format!("\u{feff}{}", TABLE.replace('\n', "\r\n")),
+        &TABLE.replace('\n', "\r"),
+        &format!("# From the survey, 2024\n\n{},,,,\n\n", TABLE.replace('\n', ",,\n")),
+        "Antenna Name;Number;East (m);North [m];Up;Cable delay (ns);Notes\nÅs 1;11;0;0;0;10,5;new\nB, 2;7;90,5;−4;0,25;;",
+        "E\tN\tU\tname\tnumber\tdelay_ns\n0\t0\t0\t Ås 1 \t11\t1.05E+01\n90.5\t-4\t.25\tB, 2\t7",
+    ] {
+        let found = manifest(SITE, "'a.csv'", table.as_bytes()).unwrap();
+        assert_eq!((&found.labels, &found.positions), (&expected.labels, &expected.positions), "{table}");
+    }
+}
+
+/// The coordinates are astropy's.
+#[test]
+fn earth_centred_and_geodetic_places_are_found_from_the_site() {
+    let places = "[{ itrf = [-2560180.2079, 5094993.4122, -2849086.9257] }, { geodetic = [-26.7036096417, 116.6790434348, 380.0761] }]";
+    for position in manifest(SITE, places, b"").unwrap().positions {
+        assert!(
+            position.iter().zip([900.0, -400.0, 3.0]).all(|(found, right)| (found - right).abs() < 1e-3),
+            "{position:?}"
+        );
+    }
+    let site = manifest("", places, b"").unwrap().site.unwrap();
+    assert!((site.latitude + 26.703609642).abs() < 1e-8 && (site.height - 380.0761).abs() < 1e-3, "{site:?}");
+}
+
+#[test]
+fn a_bad_table_is_refused_by_line_and_cause() {
+    for (from, to, cause) in [
+        ("delay_ns", "delay", "a.csv: line 1: the column \"delay\" is none of name, number"),
+        ("up", "east", "\"east\" is there twice"),
+        ("90.5", "90,5", "line 3: \"0\" is in no named column"),
+        ("90.5", "\"1,090\"", "line 3: `east` is \"1,090\""),
+        ("-4", "", "line 3: it has no `north`"),
+        (",7,", ",11,", "a.csv line 2 and a.csv line 3 both have the number 11"),
+        (",7,", ",7.5,", "not a whole number"),
+        ("east,north,up", "x,y,z", "a.csv line 2: ITRF coordinates"),
+        ("east,north,up", "lat,lon,height", "a.csv line 2: it is over 100 km from the site"),
+        ("10.5", "1e8", "`delay_ns` is in nanoseconds"),
+        ("Å", "\0", "save it as \"CSV UTF-8\""),
+        (TABLE, "name,x,y,z\n", "a line for each antenna"),
+    ] {
+        let table = TABLE.replace(from, to).replace('\n', "\r\n");
+        let message = format!("{:#}", manifest(SITE, "'a.csv'", table.as_bytes()).unwrap_err());
+        assert!(message.contains(cause), "{message}");
+    }
+    for (site, antenna, cause) in [
+        ("", "position = [0, 0, 0]", "give the site's `latitude` and `longitude`"),
+        (SITE, "position = [0, 0, 0], itrf = [1, 2, 3]", "antenna 0: give one of"),
+        (SITE, "geodetic = [-26.7, 116.67, 377, 1]", "antennas"),
+        (SITE, "position = [0, 0, 0], delay_ns = [1, 2]", "but `polarisations` is 1"),
+        (SITE, "postion = [0, 0, 0]", "unknown field `postion`"),
+    ] {
+        let message = format!("{:#}", manifest(site, &format!("[{{ {antenna} }}]"), b"").unwrap_err());
+        assert!(message.contains(cause), "{message}");
+    }
+}
