@@ -7,8 +7,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
-use kahn_recordings::Sample;
-use kahn_recordings::vdif::{FrameHeader, Framer, unix_second};
+use kahn_vdif::Sample;
+use kahn_vdif::{FrameHeader, Framer, unix_second};
 use nix::sys::socket::setsockopt;
 use nix::sys::socket::sockopt::SndBufForce;
 use socket2::SockRef;

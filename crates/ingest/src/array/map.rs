@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use kahn_journal::assembler::Rate;
 use kahn_journal::{Block, Plan, Station};
 use kahn_protocol::control::Listening;
-use kahn_recordings::Sideband;
+use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
 use crate::Refused;
@@ -219,7 +219,7 @@ impl Array {
     pub fn plan(&self) -> Plan {
         let routes = self.map.iter().flat_map(|map| &map.routes);
         Plan {
-            rate: Rate(self.map.as_ref().map_or(kahn_recordings::SAMPLE_RATE, |map| map.sample_rate)),
+            rate: Rate(self.map.as_ref().map_or(kahn_vdif::SAMPLE_RATE, |map| map.sample_rate)),
             listeners: routes.map(|(&station, route)| (station, route.listeners.clone())).collect(),
             machines: self.map.iter().flat_map(|map| map.machines()).collect(),
             keep: self.keep(),

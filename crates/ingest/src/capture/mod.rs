@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{pending, try_join_all};
 use kahn_journal::assembler::Rate;
-use kahn_recordings::Sideband;
 use kahn_transport::Listener;
+use kahn_vdif::Sideband;
 use tokio::time::sleep;
 
 use self::inbox::Inbox;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::BytesMut;
 use kahn_journal::assembler::{Frame, Rate};
-use kahn_recordings::vdif::{FrameHeader, strip_vtp, unix_second_near};
-use kahn_recordings::{REAL_MARGIN, Sample, Sideband, real_to_complex};
+use kahn_vdif::{FrameHeader, strip_vtp, unix_second_near};
+use kahn_vdif::{REAL_MARGIN, Sample, Sideband, real_to_complex};
 
 /// Shorter frames would cost more to hold than their samples do.
 const FEWEST_SAMPLES: usize = 64;
@@ -71,7 +71,7 @@ pub fn parse(
 
 #[cfg(test)]
 mod tests {
-    use kahn_recordings::vdif::Framer;
+    use kahn_vdif::Framer;
 
     use super::*;
 

@@ -53,7 +53,12 @@ def _system() -> list[str]:
     python = f"{platform.python_implementation()} {sys.version_info.major}.{sys.version_info.minor}"
     # Its `sin` and `exp` change between versions.
     libc = os.confstr("CS_GNU_LIBC_VERSION") if "CS_GNU_LIBC_VERSION" in os.confstr_names else None
-    return [f"kahn's Python stages {STAGES_VERSION}", f"{python} on {platform.machine()}", libc or "libc"]
+    # A job's cause names the first that is missing, in alphabetical order.
+    return [
+        f"$KAHN_PYTHON with kahn's package (stages {STAGES_VERSION})",
+        f"{python} on {platform.machine()}",
+        libc or "libc",
+    ]
 
 
 def _features() -> list[str]:

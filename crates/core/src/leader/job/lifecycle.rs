@@ -30,6 +30,8 @@ pub(super) enum Wait {
     /// Other jobs hold the leader's memory.
     LeaderFull,
     NoWorker,
+    /// Too few workers have what its kinds need, and the others lack this.
+    Unlike(String),
     /// It needs more workers than this, for this reason.
     TooFewWorkers(usize, String),
     /// Other jobs hold the memory that it needs, as this says.
@@ -69,6 +71,7 @@ impl fmt::Display for Wait {
                 write!(f, "other jobs hold the memory that the leading worker needs for its network")
             }
             Self::NoWorker => write!(f, "no worker that has the job's kinds can be reached"),
+            Self::Unlike(lacks) => write!(f, "too few workers have what it was submitted with: {lacks}"),
             Self::TooFewWorkers(workers, why) => {
                 write!(f, "it does not fit on the {workers} workers that are left: {why}")
             }

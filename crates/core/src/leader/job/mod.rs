@@ -23,6 +23,7 @@ mod speeds;
 mod spreading;
 mod store_waits;
 mod trial;
+mod unlike;
 mod warm_up;
 
 use std::collections::BTreeSet;
@@ -399,6 +400,9 @@ impl Job {
         let light = processes.and_then(|placement| Whole::find(scope, placement.graph().processes.len()));
         if let Some(wait) = wait.or(self.manifests.advance(scope.io).filter(|_| light.is_none())) {
             return self.wait(scope, wait, since);
+        }
+        if let Some(lacks) = unlike::what_workers_lack(scope) {
+            return self.lifecycle.wait(scope, Wait::Unlike(lacks));
         }
         let Some(placement) = &mut self.placement else { return };
         if light.is_none()
