@@ -12,8 +12,10 @@ use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, NEVER, SECOND, Time};
 use kahn_retry::Backoff;
-use kahn_shard::{Order, Report, ShardSeed};
+use kahn_shard::{Order, Report, Saving, ShardSeed};
 use serde::{Deserialize, Serialize};
+
+pub use crate::worker::Split;
 
 /// A quiet journal is an answer too, so that any request which lasts is the store's doing.
 pub const QUIET_AFTER: Time = SECOND;
@@ -177,6 +179,10 @@ pub enum Action {
     StartShard(RunId, ShardSeed),
     /// Give an order to a run's shard on this thread, after any given before.
     Order(RunId, u32, Order),
+    /// Call [`Saving::save`] on a thread of its own, and give the run's shard on this thread an [`Order::Saved`].
+    Save(RunId, u32, Box<Saving>),
+    /// Call [`Split::split`] on a thread of its own, and answer with [`Input::Split`].
+    Split(RunId, Box<Split>),
     /// Drop a run's shards, and any message for it from now on.
     StopRun(RunId),
     /// The worker is drained: end it.
@@ -199,6 +205,8 @@ pub enum Input {
     },
     /// A run's shard on this thread has reported.
     Report(RunId, u32, Report),
+    /// A large state has been split.
+    Split(RunId, Box<Split>),
     /// Messages of a run to the worker with this index may have been lost.
     PeerLost(RunId, u32),
     /// This process has kept its shard for seconds without returning.

@@ -6,6 +6,8 @@ mod heaps;
 mod isolation;
 #[path = "own_kinds/mistakes.rs"]
 mod mistakes;
+#[path = "own_kinds/retries.rs"]
+mod retries;
 #[path = "commands/scene.rs"]
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod scene;
@@ -220,14 +222,27 @@ fn no_command_outlives_a_thread() {
 
 fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
-    if ["run", "cancel", "submit", "reference", "worker", "wait", "status", "cat", "events", "workers"]
-        .contains(&command.as_str())
+    if [
+        "run",
+        "cancel",
+        "submit",
+        "reference",
+        "worker",
+        "wait",
+        "status",
+        "cat",
+        "events",
+        "workers",
+        "export",
+    ]
+    .contains(&command.as_str())
     {
         let mut registry = kahn::registry();
         isolation::register(&mut registry);
         registry.add::<Faulty>();
         registry.add::<Timetable>();
         heaps::register(&mut registry);
+        retries::register(&mut registry);
         mistakes::register(&mut registry);
         if std::env::var_os(DOOMED).is_some() {
             start_doomed_thread();
@@ -266,6 +281,17 @@ fn main() -> ExitCode {
         test(
             "a_large_state_is_saved_and_restored_under_the_cap",
             heaps::a_large_state_is_saved_and_restored_under_the_cap,
+        ),
+        test("a_temporary_error_is_a_stall", retries::a_temporary_error_is_a_stall_and_any_other_fails),
+        test("a_paused_workers_lock_is_waited_for", retries::a_lock_that_a_paused_worker_holds_is_waited_for),
+        test("only_changes_of_a_large_state_are_written", heaps::only_changes_of_a_large_state_are_written),
+        test(
+            "a_state_grows_while_there_is_room",
+            heaps::a_state_grows_while_there_is_room_and_resumes_on_more,
+        ),
+        test(
+            "a_state_being_saved_holds_up_no_other_process",
+            heaps::a_state_being_saved_holds_up_no_other_process,
         ),
         test("a_move_does_not_stop_a_job_that_fits", heaps::a_move_does_not_stop_a_job_that_fits),
         test("scratch_space_is_no_mistake", mistakes::scratch_space_is_no_mistake),

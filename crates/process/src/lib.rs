@@ -48,6 +48,7 @@ mod firing;
 mod kind;
 mod port;
 mod registry;
+mod temporary;
 mod token;
 pub mod view;
 
@@ -59,6 +60,7 @@ pub use firing::{Halt, Read, Reads, Writes};
 pub use kind::{Kind, Start, is_defined};
 pub use port::{FED, In, Out, SAVED};
 pub use registry::{Environment, KindEntry, Params, Registry, Yardstick};
+pub use temporary::Temporary;
 pub use token::{Element, Token};
 
 /// Everything that a kind's source file usually needs.
@@ -67,5 +69,7 @@ pub mod prelude {
     pub use schemars::JsonSchema;
     pub use serde::{Deserialize, Serialize};
 
-    pub use crate::{Codec, Declaration, Element, In, Kind, Out, Read, Reads, Size, Start, Token, Writes};
+    pub use crate::{
+        Codec, Declaration, Element, In, Kind, Out, Read, Reads, Size, Start, Temporary, Token, Writes,
+    };
 }

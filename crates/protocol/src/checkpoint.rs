@@ -136,7 +136,7 @@ pub struct TokenSpan {
 pub struct PieceEntry {
     /// The process that it is restored with.
     pub process: ProcessId,
-    /// `None` for the process's snapshot.
+    /// `None` for the process's snapshot. A large one has several lines, whose bytes follow each other.
     pub tokens: Option<TokenSpan>,
     /// Where it is. A backlog that has not moved stays where an earlier checkpoint put it.
     pub extent: Extent,

@@ -69,6 +69,8 @@ pub struct Prediction {
 pub enum Notice {
     /// A process failed, which fails the job.
     Failed(ProcessId, String),
+    /// A process failed with an error that it has marked as temporary.
+    FailedForNow(ProcessId, String),
     /// The run overdrew its worker's memory, which has now come to its cap. The shard has stopped.
     OutOfMemory,
     /// The shard has lost the tokens that it had on its worker's disk, for this reason. It has stopped.

@@ -97,6 +97,8 @@ impl Driver {
                 self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
             }
             Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
+            Action::Save(run, thread, saving) => self.lanes.save(run, thread, saving),
+            Action::Split(run, split) => self.lanes.split(run, split),
             Action::Exit => {}
             Action::StopRun(run) => {
                 self.runs.send_modify(|runs| drop(runs.remove(&run)));

@@ -17,7 +17,7 @@
 //! | `detection` | the deadlock detector, and its view of the rest |
 //!
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
-//! and its own thread's work in `run`.
+//! and its own thread's work in `run` and `saving`.
 
 #![forbid(unsafe_code)]
 
@@ -36,6 +36,7 @@ mod processes;
 mod restore;
 mod route;
 mod run;
+mod saving;
 mod snapshots;
 mod spill;
 mod staging;
@@ -46,8 +47,8 @@ use std::time::Duration;
 
 use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
-use kahn_process::Registry;
 use kahn_process::engine::{Ending, Queue};
+use kahn_process::{Registry, Temporary};
 use kahn_protocol::budget::Account;
 use kahn_protocol::directive::{Directive, Notice, Survey};
 use kahn_protocol::light::Home;
@@ -65,7 +66,7 @@ use self::index::ProcessIndex;
 pub use self::inspect::{ProcessView, QueueView, WaitView};
 pub use self::message::*;
 pub use self::outbox::Outbox;
-pub use self::processes::Firing;
+pub use self::processes::{Firing, Saving};
 use self::processes::{Limit, Processes, Wait};
 use self::restore::Restore;
 pub use self::run::Turn;
@@ -111,6 +112,8 @@ pub struct Shard {
     processes: Processes,
     /// Processes that will never fire again, and that the shard's own thread has yet to sync.
     closing: Vec<(ProcessIndex, Ending)>,
+    /// Those that are away to be saved.
+    closing_later: Vec<(ProcessIndex, Ending)>,
     agenda: Agenda,
     channels: Channels,
     capacity: Capacity,
@@ -140,6 +143,7 @@ impl Shard {
             is_auditing: plan.audit,
             is_consumed_due: false,
             closing: vec![],
+            closing_later: vec![],
             agenda: Agenda::new(processes.len()),
             staging: Staging::new(budget.clone()),
             older: Older::new(&processes, &channels, budget.clone()),
@@ -191,6 +195,7 @@ impl Shard {
                 assert!(matches!(phase, Phase::Failed), "a shard is restored once")
             }
             (Order::Disk(reply), _) => self.take_disk_reply(reply),
+            (Order::Saved(saving), _) => self.end_saving(*saving),
             (Order::StagingRoom, _) => self.resume_staging(),
             (Order::Reclaim { squeeze }, _) => {
                 if squeeze && self.capacity.budget().is_short() {
@@ -412,9 +417,10 @@ impl Shard {
         Duration::from_nanos(age + (self.now - since))
     }
 
-    /// Stops the shard for good. The leader then fails the job.
+    /// Stops the shard for good. The leader then fails the job, or starts it again.
     fn fail(&mut self, process: ProcessIndex, error: &anyhow::Error) {
-        self.halt(Notice::Failed(self.processes[process].id, format!("{error:#}")));
+        let notice = if error.is::<Temporary>() { Notice::FailedForNow } else { Notice::Failed };
+        self.halt(notice(self.processes[process].id, format!("{error:#}")));
     }
 
     fn halt(&mut self, why: Notice) {

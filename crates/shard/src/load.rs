@@ -1,6 +1,6 @@
 //! What each process and channel of a shard has cost, which the leader asks for to balance the job.
 
-use kahn_protocol::load::Load;
+use kahn_protocol::load::{Load, ProcessLoad};
 use kahn_protocol::time::{MILLISECOND, Time};
 
 use crate::Shard;
@@ -12,7 +12,11 @@ const LATE: Time = 250 * MILLISECOND;
 
 pub(crate) fn measure(shard: &Shard) -> Load {
     let (now, elapsed) = (shard.now, shard.running_time());
-    let mut processes: Vec<_> = shard.processes.iter().map(|process| (process.id, process.load)).collect();
+    let mut processes: Vec<_> = shard
+        .processes
+        .iter()
+        .map(|process| (process.id, ProcessLoad { queued: process.undeclared_bytes(), ..process.load }))
+        .collect();
     if let Some(firing) = shard.processes.firing() {
         processes[firing.index()].1.nanoseconds += now - shard.processes[firing].since;
     }

@@ -12,6 +12,8 @@ use kahn_protocol::light::Home;
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
 
+use crate::Saving;
+
 /// A message from one shard of a run to another. Those between two shards must arrive in order, and none
 /// may be lost: a broken connection ends the run.
 #[derive(Debug, Serialize, Deserialize)]
@@ -117,6 +119,8 @@ pub enum Order {
     Directive(Directive),
     /// An answer from the worker's disk.
     Disk(crate::DiskReply),
+    /// The answer to [`Report::Save`].
+    Saved(Box<Saving>),
     /// There is room again for bytes going to the store.
     StagingRoom,
     /// Give back unused grants; with `squeeze`, also let full queues drain to their starting size.
@@ -150,6 +154,8 @@ pub enum Report {
         /// Its charge.
         staged: Staged,
     },
+    /// Call [`Saving::save`] on another thread.
+    Save(Box<Saving>),
     /// This checkpoint keeps the last one's pieces of a channel, from a token index on.
     Keep {
         /// The checkpoint.

@@ -136,6 +136,7 @@ impl Shard {
 
     /// Serves those who waited for staging room, longest first.
     pub(crate) fn resume_staging(&mut self) {
+        self.snapshots.of(Home::Durable).resume_copies();
         while let Some(waiter) = self.staging.next_admitted() {
             match waiter {
                 Waiter::Output(queue) => {
@@ -181,7 +182,7 @@ impl Shard {
         result
     }
 
-    fn release(&mut self, process: ProcessIndex) {
+    pub(crate) fn release(&mut self, process: ProcessIndex) {
         if self.processes[process].wait == Wait::Saving {
             self.wake_later(process);
         }

@@ -9,7 +9,6 @@ use kahn_network::ProcessId;
 use kahn_process::Start;
 use kahn_process::engine::{Blocked, Ending, Quantum};
 use kahn_protocol::directive::Notice;
-use kahn_protocol::light::Home;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, Time};
 
 use crate::alarms::Alarm;
@@ -156,7 +155,9 @@ impl Shard {
 
     fn close_processes(&mut self, entering: impl Fn(ProcessId)) {
         while !self.closing.is_empty() {
-            let closing = std::mem::take(&mut self.closing);
+            let mut closing = std::mem::take(&mut self.closing);
+            self.closing_later
+                .extend(closing.extract_if(.., |(process, _)| self.processes[*process].is_away));
             for &(process, _) in &closing {
                 entering(self.processes[process].id);
                 if let Err(error) = self.processes.close(process) {
@@ -165,35 +166,6 @@ impl Shard {
             }
             // The first ending that a process was given is the one that counts.
             self.end_processes(closing.into_iter().rev().collect());
-        }
-    }
-
-    fn take_older_snapshots(&mut self, entering: impl Fn(ProcessId)) {
-        for index in self.older.review(self.now, &self.processes, &self.channels, &mut self.outbox) {
-            entering(self.processes[index].id);
-            let state = match self.processes.save(index) {
-                Ok(state) => state,
-                Err(error) => return self.fail(index, &error),
-            };
-            self.older.add(self.now, index, &self.processes[index], &self.channels, state.into());
-        }
-    }
-
-    fn take_snapshots(&mut self, home: Home, entering: impl Fn(ProcessId)) {
-        while let Some((process, may_wait)) =
-            self.with_snapshots(home, |snapshots, cx| snapshots.next_due(cx))
-        {
-            entering(self.processes[process].id);
-            if (may_wait && !self.processes.is_cheap_to_save(process))
-                || !self.with_snapshots(home, |snapshots, cx| snapshots.admit(cx, process))
-            {
-                continue;
-            }
-            let older = self.with_snapshots(home, |snapshots, cx| snapshots.ready_state(cx, process));
-            match older.map_or_else(|| self.processes.save(process).map(Into::into), Ok) {
-                Ok(state) => self.with_snapshots(home, |snapshots, cx| snapshots.record(cx, process, state)),
-                Err(error) => return self.fail(process, &error),
-            }
         }
     }
 
@@ -209,10 +181,12 @@ impl Shard {
                 Limit::End(_) => self.closing.push((index, Ending::Ended)),
                 _ => self.block(index, Wait::Timer),
             }
-        } else if HOMES.into_iter().any(|home| {
-            self.snapshots.of(home).is_active()
-                && self.with_snapshots(home, |snapshots, cx| snapshots.holds_process(cx, index))
-        }) {
+        } else if process.is_away
+            || HOMES.into_iter().any(|home| {
+                self.snapshots.of(home).is_active()
+                    && self.with_snapshots(home, |snapshots, cx| snapshots.holds_process(cx, index))
+            })
+        {
             self.block(index, Wait::Saving);
         } else if self.is_auditing
             && let Err(error) = self.processes.audit(index, self.channels.queues_mut())

@@ -54,6 +54,10 @@ impl Staging {
         self.budget.stage_light(bytes + BATCH_BYTES)
     }
 
+    pub fn charge_copy(&self) -> Option<Staged> {
+        self.budget.stage_copy()
+    }
+
     pub fn charge(&self, bytes: u64) -> Staged {
         self.budget.stage(bytes + BATCH_BYTES)
     }

@@ -7,6 +7,7 @@ mod outbox;
 mod pacing;
 mod pack;
 mod restore;
+mod states;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use self::light::{Parts, Restoring, Taking};
 use self::outbox::Outbox;
 pub(crate) use self::outbox::awaits_commit;
 use self::restore::{Fetch, Restore};
+pub use self::states::Split;
 use self::upload::{Sent, Uploads};
 use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
 
@@ -43,6 +45,7 @@ const LIGHT_GRACE: Time = SECOND;
 enum Purpose {
     Fetch(Fetch),
     Upload(Sent),
+    State(states::Sent),
     Journal(u32, JournalRead),
 }
 
@@ -210,8 +213,9 @@ impl Worker {
                 run.light.add_piece(number, (process, thread), tokens, &piece, staged)
             }
             Report::Piece { home: Home::Durable, number, process, tokens, piece, staged } => {
-                run.uploads.add_piece(number, process, tokens, &piece, staged)
+                run.uploads.add_piece(io, number, process, tokens, piece, staged)
             }
+            Report::Save(saving) => io.act(Action::Save(id, thread, saving)),
             Report::Keep { number, process, channel, first } => {
                 run.uploads.keep(number, process, channel, first)
             }
@@ -244,6 +248,12 @@ impl Worker {
         }
     }
 
+    pub fn take_split(&mut self, id: RunId, split: Split) {
+        if let Some(run) = self.runs.get_mut(&id) {
+            run.uploads.take_split(split);
+        }
+    }
+
     /// Gives back the memory of light checkpoints, as something else needs it.
     pub fn drop_light(&mut self, io: &mut Io) {
         if self.budget.light() > 0 {
@@ -271,6 +281,7 @@ impl Worker {
         }
         let Some(run) = self.runs.get_mut(&id) else { return };
         match (purpose, reply, &mut run.phase) {
+            (Purpose::State(sent), ..) => run.uploads.states.confirm(&sent),
             (Purpose::Upload(sent), reply, _) => run.uploads.confirm(&sent, reply),
             (Purpose::Fetch(fetch), reply, Phase::Restoring(restore)) => {
                 if let Err(error) = restore.deliver(io, id, &self.budget, fetch, reply) {

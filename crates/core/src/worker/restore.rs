@@ -1,12 +1,14 @@
 //! Reading a worker's pieces of a checkpoint, a few at a time.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_protocol::checkpoint::{Piece, PieceEntry};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::ledger::{Extent, RunId};
 use kahn_shard::Order;
 
 use super::{Purpose, RunRequests};
@@ -17,40 +19,46 @@ const LARGEST_FETCH: u64 = 8 << 20;
 const BRIDGED_GAP: u64 = 64 << 10;
 const MOST_IN_FLIGHT: usize = 16;
 
-/// One read, and the thread and process that each piece in it is for.
+/// A process's thread, and its index there.
+type Place = (u32, u32);
+
+/// Where some stored bytes go.
+enum Target {
+    /// They are a whole piece.
+    Piece(Place),
+    /// They are at this offset in the snapshot that is being put together.
+    Chunk(usize),
+}
+
+/// One read.
 pub(super) struct Fetch {
     range: Range<u64>,
-    pieces: Vec<(u32, u32, PieceEntry)>,
+    extents: Vec<(Extent, Target)>,
     _charge: Option<Staged>,
 }
 
 pub(super) struct Restore {
     unasked: Vec<Fetch>,
     in_flight: usize,
+    largest_fetch: u64,
+    /// Snapshots that are stored in chunks. There is memory for a copy of only one, so they take turns.
+    large: VecDeque<(Place, Vec<Extent>)>,
+    assembling: Option<(Place, Vec<u8>)>,
 }
 
 impl Restore {
-    pub fn new(mut pieces: Vec<(u32, u32, PieceEntry)>, staging_limit: u64) -> Self {
-        pieces.sort_by(|(.., a), (.., b)| {
-            (&a.extent.object, a.extent.range.start).cmp(&(&b.extent.object, b.extent.range.start))
-        });
-        let largest = (staging_limit / 4).min(LARGEST_FETCH);
-        let mut unasked: Vec<Fetch> = vec![];
-        for piece in pieces {
-            let (object, range) = (&piece.2.extent.object, piece.2.extent.range.clone());
-            match unasked.last_mut() {
-                Some(last)
-                    if last.pieces[0].2.extent.object == *object
-                        && range.start <= last.range.end + BRIDGED_GAP
-                        && range.end - last.range.start <= largest =>
-                {
-                    last.range.end = range.end;
-                    last.pieces.push(piece);
-                }
-                _ => unasked.push(Fetch { range, pieces: vec![piece], _charge: None }),
+    pub fn new(pieces: Vec<(u32, u32, PieceEntry)>, staging_limit: u64) -> Self {
+        let (mut snapshots, mut whole) = (BTreeMap::<Place, Vec<Extent>>::new(), vec![]);
+        for (thread, index, PieceEntry { tokens, extent, .. }) in pieces {
+            match tokens {
+                Some(_) => whole.push((extent, Target::Piece((thread, index)))),
+                None => snapshots.entry((thread, index)).or_default().push(extent),
             }
         }
-        Self { unasked, in_flight: 0 }
+        let large = snapshots.extract_if(.., |_, extents| extents.len() > 1).collect();
+        whole.extend(snapshots.into_iter().map(|(place, mut only)| (only.remove(0), Target::Piece(place))));
+        let largest_fetch = (staging_limit / 4).min(LARGEST_FETCH);
+        Self { unasked: fetches(whole, largest_fetch), in_flight: 0, largest_fetch, large, assembling: None }
     }
 
     /// Asks for as much as there is room for. Returns whether everything has been delivered.
@@ -61,16 +69,31 @@ impl Restore {
         budget: &Arc<Budget>,
         requests: &mut RunRequests,
     ) -> bool {
+        if self.is_idle()
+            && let Some((place, extents)) = self.large.pop_front_if(|_| budget.may_fetch())
+        {
+            let mut size = 0;
+            let chunks = extents.into_iter().map(|extent| {
+                let offset = size;
+                size += (extent.range.end - extent.range.start) as usize;
+                (extent, Target::Chunk(offset))
+            });
+            self.unasked = fetches(chunks.collect(), self.largest_fetch);
+            self.assembling = Some((place, vec![0; size]));
+        }
         while self.in_flight < MOST_IN_FLIGHT
             && let Some(mut fetch) = self.unasked.pop_if(|_| budget.may_fetch())
         {
             // Once as read, and once decoded.
             fetch._charge = Some(budget.stage_fetched(2 * (fetch.range.end - fetch.range.start)));
-            let request =
-                Request::Get { name: fetch.pieces[0].2.extent.object.clone(), range: fetch.range.clone() };
+            let request = Request::Get { name: fetch.object().to_owned(), range: fetch.range.clone() };
             requests.ask(io, request, (run, Purpose::Fetch(fetch)));
             self.in_flight += 1;
         }
+        self.is_idle() && self.large.is_empty()
+    }
+
+    fn is_idle(&self) -> bool {
         self.unasked.is_empty() && self.in_flight == 0
     }
 
@@ -84,17 +107,60 @@ impl Restore {
     ) -> Result<()> {
         let bytes = match reply {
             Reply::Bytes(bytes) if bytes.len() as u64 == fetch.range.end - fetch.range.start => bytes,
-            _ => bail!("the object {} is missing or cut short", fetch.pieces[0].2.extent.object),
+            _ => bail!("the object {} is missing or cut short", fetch.object()),
         };
-        for (thread, index, PieceEntry { extent, .. }) in fetch.pieces {
-            let within = |offset: u64| (offset - fetch.range.start) as usize;
-            let bytes = bytes.slice(within(extent.range.start)..within(extent.range.end));
-            extent.verify(&bytes)?;
+        let mut give = |(thread, index): Place, bytes: Bytes| -> Result<()> {
             let order =
                 Order::Restore(index, Piece::decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
             io.act(Action::Order(run, thread, order));
+            Ok(())
+        };
+        for (extent, target) in fetch.extents {
+            let within = |offset: u64| (offset - fetch.range.start) as usize;
+            let bytes = bytes.slice(within(extent.range.start)..within(extent.range.end));
+            extent.verify(&bytes)?;
+            match (target, &mut self.assembling) {
+                (Target::Piece(place), _) => give(place, bytes)?,
+                (Target::Chunk(offset), Some((_, whole))) => {
+                    whole[offset..][..bytes.len()].copy_from_slice(&bytes)
+                }
+                (Target::Chunk(_), None) => unreachable!("chunks are read only for the snapshot at hand"),
+            }
+        }
+        if self.unasked.is_empty()
+            && self.in_flight == 1
+            && let Some((place, whole)) = self.assembling.take()
+        {
+            give(place, whole.into())?;
         }
         self.in_flight -= 1;
         Ok(())
     }
+}
+
+impl Fetch {
+    fn object(&self) -> &str {
+        &self.extents[0].0.object
+    }
+}
+
+/// Joins extents that lie near each other.
+fn fetches(mut extents: Vec<(Extent, Target)>, largest: u64) -> Vec<Fetch> {
+    extents.sort_by(|(a, _), (b, _)| (&a.object, a.range.start).cmp(&(&b.object, b.range.start)));
+    let mut fetches: Vec<Fetch> = vec![];
+    for (extent, target) in extents {
+        let range = extent.range.clone();
+        match fetches.last_mut() {
+            Some(last)
+                if last.object() == extent.object
+                    && range.start <= last.range.end + BRIDGED_GAP
+                    && range.end - last.range.start <= largest =>
+            {
+                last.range.end = range.end;
+                last.extents.push((extent, target));
+            }
+            _ => fetches.push(Fetch { range, extents: vec![(extent, target)], _charge: None }),
+        }
+    }
+    fetches
 }

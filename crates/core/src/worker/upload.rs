@@ -20,6 +20,7 @@ use kahn_shard::Output;
 
 use super::pacing::Pacing;
 use super::pack::Pack;
+use super::states::{LargeStates, Split};
 use super::{Purpose, RunRequests};
 use crate::io::{Io, Reply, Request, Stored};
 
@@ -66,6 +67,7 @@ pub(super) struct Uploads {
     output_charged: u64,
     ended: Vec<(ProcessId, SinkPosition, Ending)>,
     open: Option<OpenPart>,
+    pub states: LargeStates,
     /// The saved tokens of the last part that was finished, and of the last that was committed.
     finished: (u64, Vec<PieceEntry>),
     /// In order of queue.
@@ -87,6 +89,7 @@ impl Uploads {
             output_charged: 0,
             ended: vec![],
             open: None,
+            states: LargeStates::default(),
             finished: (0, vec![]),
             committed: vec![],
             in_order: VecDeque::new(),
@@ -120,11 +123,19 @@ impl Uploads {
             self.committed = std::mem::take(&mut self.finished).1;
             self.committed.sort_by_key(queue_of);
         }
+        self.states.begin(number, committed, format!("{}-{}", self.group(number), self.worker));
         self.open = Some(OpenPart { number, unfinished_shards: self.shards, ..OpenPart::default() });
     }
 
     pub fn abandon_part(&mut self, number: u64) {
-        self.open.take_if(|open| open.number == number);
+        if self.open.take_if(|open| open.number == number).is_some() {
+            self.states.abandon();
+        }
+    }
+
+    /// How the names of a checkpoint's objects start.
+    fn group(&self, number: u64) -> String {
+        format!("{}/checkpoints/{}-{number}", self.folder, self.run)
     }
 
     fn open_part(&mut self, number: u64) -> Option<&mut OpenPart> {
@@ -133,16 +144,33 @@ impl Uploads {
 
     pub fn add_piece(
         &mut self,
+        io: &mut Io,
         number: u64,
         process: ProcessId,
         tokens: Option<TokenSpan>,
-        piece: &Piece,
+        mut piece: Piece,
         staged: Staged,
     ) {
-        if let Some(open) = self.open_part(number) {
-            let extent = open.write(piece.encode());
-            open.pack.charge(staged);
-            open.entries.push(PieceEntry { process, tokens, extent });
+        let Some(open) = self.open.as_mut().filter(|open| open.number == number) else { return };
+        match &mut piece {
+            Piece::Snapshot(snapshot) if staged.is_copy() => {
+                self.states.add(io, self.run, process, std::mem::take(&mut snapshot.state), staged)
+            }
+            _ => open.pack.charge(staged),
+        }
+        let extent = open.write(piece.encode());
+        open.entries.push(PieceEntry { process, tokens, extent });
+    }
+
+    pub fn take_split(&mut self, split: Split) {
+        if let Some((open, (process, extents, bytes))) = self.open.as_mut().zip(self.states.take_split(split))
+        {
+            open.entries.extend(extents.into_iter().map(|extent| PieceEntry {
+                process,
+                tokens: None,
+                extent,
+            }));
+            open.bytes += bytes;
         }
     }
 
@@ -212,7 +240,9 @@ impl Uploads {
         let in_flight = self.in_order.iter().filter(|upload| !upload.is_durable).count();
         let is_full =
             |charged: u64| charged >= self.object_bytes || (is_pressed && charged > 0 && in_flight == 0);
-        let is_part_done = self.open.as_ref().is_some_and(|open| open.unfinished_shards == 0);
+        self.states.send(io, run, requests);
+        let is_part_done =
+            self.open.as_ref().is_some_and(|open| open.unfinished_shards == 0) && self.states.are_durable();
         let is_part_due = is_part_done || self.open.as_ref().is_some_and(|open| is_full(open.pack.charged));
         let has_output = !self.output.is_empty() || !self.ended.is_empty();
         let is_output =
@@ -280,7 +310,7 @@ impl Uploads {
         };
         pack.push(list);
         pack.append(open.pack);
-        let group = format!("{}/checkpoints/{}-{}", self.folder, self.run, open.number);
+        let group = self.group(open.number);
         let name = format!("{group}-{}-{}", self.worker, open.objects);
         let gathering = self.pacing.gather_part(group, pack.len);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: true, gathering };

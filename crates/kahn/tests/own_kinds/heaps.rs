@@ -53,7 +53,11 @@ impl Kind for Hungry {
             Habit::Keys(each) => {
                 (0..each).for_each(|key| _ = keys.insert(token[0] * each + key, vec![1; 16]))
             }
-            Habit::Cube(mib) => cube.resize(mib * MIB / 4, 0.5),
+            Habit::Cube(mib) => {
+                cube.reserve_exact(mib * MIB / 4 - cube.len());
+                cube.extend((cube.len()..mib * MIB / 4).map(|index| index as f32));
+                cube[token[0] as usize % 100] += 1.0;
+            }
             Habit::HandsOver => {
                 let helper = self.helper.get_or_insert_with(|| {
                     let (sender, receiver) = sync_channel(1);
@@ -68,8 +72,48 @@ impl Kind for Hungry {
     }
 }
 
+/// Passes its tokens on. Serializing its large state lasts for as long as there is a file `saving`, which it makes.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct SlowToSave {}
+
+#[derive(Default, Deserialize)]
+struct SlowState(Vec<u8>);
+
+impl Serialize for SlowState {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !self.0.is_empty() && fs::create_dir("has-saved").is_ok() {
+            fs::write("saving", "").unwrap();
+            eventually("leave to go on", || (!fs::exists("saving").unwrap()).then_some(()));
+        }
+        self.0.serialize(serializer)
+    }
+}
+
+impl Kind for SlowToSave {
+    const NAME: &str = "slow_to_save";
+    type State = SlowState;
+    type Input = Token<u64>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(IN);
+        declare.output(OUT, Size::Exactly(8));
+        declare.state_bytes = 10 * MIB;
+        Ok(())
+    }
+
+    fn read(&self, _: &SlowState, reads: &mut Reads) -> Read<Token<u64>> {
+        reads.read(IN)
+    }
+
+    fn fire(&mut self, state: &mut SlowState, token: Token<u64>, writes: &mut Writes) -> Result<()> {
+        state.0.resize(10 * MIB, 1);
+        writes.write(OUT, token);
+        Ok(())
+    }
+}
+
 pub fn register(registry: &mut Registry) {
-    registry.add::<Hungry>();
+    registry.add::<Hungry>().add::<SlowToSave>();
 }
 
 /// A job on one worker of 128 MiB.
@@ -141,6 +185,52 @@ pub fn a_large_state_is_saved_and_restored_under_the_cap() {
     scene.await_saved("job", "out", saved + 8 * 800);
     assert!(counter(&worker, "io", "rchar") > Some(50 * MIB), "it restored the state");
     assert_under_cap(&worker);
+}
+
+pub fn only_changes_of_a_large_state_are_written() {
+    let (scene, worker) = submitted("rate = 100", "{ Cube = 8 }", 8);
+    let has_reached = |number: u64| {
+        let manifests = walkdir::WalkDir::new(scene.path("kahn-store/objects/jobs")).into_iter().flatten();
+        let numbers = manifests
+            .filter(|file| file.path().parent().is_some_and(|folder| folder.ends_with("checkpoints")));
+        numbers
+            .filter_map(|file| file.file_name().to_str()?.split('-').nth(1)?.parse::<u64>().ok())
+            .any(|found| found >= number)
+    };
+    eventually("six checkpoints", || has_reached(6).then_some(()));
+    let written = counter(&worker, "io", "wchar").unwrap();
+    assert!((8 * MIB..16 * MIB).contains(&written), "it wrote {written} bytes");
+}
+
+pub fn a_state_grows_while_there_is_room_and_resumes_on_more() {
+    let (scene, worker) = submitted("tokens = 600, rate = 150", "{ Keys = 1000 }", 0);
+    scene.expect(1, "wait job").complains_of(&["`culprit`", "--memory"]);
+    assert!(scene.status("job")["sinks"]["out"]["saved_bytes"].as_u64() > Some(8 * 100));
+    assert_under_cap(&worker);
+    drop(worker);
+    let _worker = scene.start("worker --threads 1 --memory 1GiB");
+    scene.expect(0, "submit network.toml --workers 1");
+    scene.expect(0, "wait job");
+    scene.expect(0, "reference network.toml right");
+    scene.assert_right("job");
+}
+
+pub fn a_state_being_saved_holds_up_no_other_process() {
+    let network = r#"name = "job"
+        channels = [{ from = "numbers", to = "large" }, { from = "large", to = "out" }, { from = "more", to = "other" }]
+        [processes]
+        numbers = { kind = "count", rate = 100 }
+        large = { kind = "slow_to_save" }
+        out = { kind = "sink" }
+        more = { kind = "count", rate = 100 }
+        other = { kind = "sink" }"#;
+    let scene = Scene::new(env::current_exe().unwrap(), network);
+    let _worker = start_worker(&scene);
+    scene.expect(0, "submit network.toml --workers 1");
+    eventually("a checkpoint", || scene.path("saving").exists().then_some(()));
+    let saved = scene.await_saved("job", "other", scene.await_saved("job", "other", 0) + 8 * 100);
+    fs::remove_file(scene.path("saving")).unwrap();
+    scene.await_saved("job", "out", saved);
 }
 
 /// The declared states take over half of the budget, and the only two busy branches begin on one thread.

@@ -114,8 +114,8 @@ impl Process for Checked {
         Ok(())
     }
 
-    fn save_within(&mut self, declared: u64) -> Result<Vec<u8>> {
-        let saved = self.process.save_within(declared)?;
+    fn save_within(&mut self, most: u64) -> Result<Vec<u8>> {
+        let saved = self.process.save_within(most)?;
         if saved.len() <= SMALL_STATE_BYTES {
             self.process.can_restore(&saved).context(UNRESTORABLE)?;
         } else if !std::mem::replace(&mut self.has_restored_large, true) {

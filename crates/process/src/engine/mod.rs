@@ -14,7 +14,7 @@ pub use batch::{Batch, Run};
 pub use ports::{InputPort, OutputPort, Ports};
 pub use prefetch::prefetch;
 pub(crate) use process::Instance;
-pub use process::{Blocked, Burst, Process, Quantum, guarded, is_guarded};
+pub use process::{Blocked, Burst, Oversized, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes, checksum};
 pub use scope::{Scope, ScopeOwner};
 

@@ -43,6 +43,16 @@ pub struct Burst {
     pub blocked: Option<Blocked>,
 }
 
+/// The error of a state that takes so many bytes, which is more than was allowed.
+#[derive(Debug)]
+pub struct Oversized(pub u64);
+
+impl std::fmt::Display for Oversized {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "its state takes {} bytes", self.0)
+    }
+}
+
 /// A process of any kind. Its methods run the kind's code, so call them through [`guarded`].
 pub trait Process: Send {
     /// Calls [`Kind::open`].
@@ -84,8 +94,8 @@ pub trait Process: Send {
         self.save_within(u64::MAX)
     }
 
-    /// As [`Process::save`], but a state that is larger than was `declared` fails before it is copied.
-    fn save_within(&mut self, declared: u64) -> Result<Vec<u8>>;
+    /// As [`Process::save`], but a state of more than `most` bytes is an [`Oversized`] error, and is not copied.
+    fn save_within(&mut self, most: u64) -> Result<Vec<u8>>;
 
     /// Checks that a saved state can be read back, which briefly takes the memory of another state.
     fn can_restore(&self, saved: &[u8]) -> Result<()>;
@@ -248,10 +258,10 @@ impl<K: Kind> Process for Instance<K> {
         self.kind.sync(&self.state)
     }
 
-    fn save_within(&mut self, declared: u64) -> Result<Vec<u8>> {
+    fn save_within(&mut self, most: u64) -> Result<Vec<u8>> {
         // Sized first: a vector that doubles would briefly take three times a large state.
         let size = postcard::serialize_with_flavor(&self.state, postcard::ser_flavors::Size::default())?;
-        anyhow::ensure!(size as u64 <= declared, "its state takes {size} bytes, but it declared {declared}");
+        anyhow::ensure!(size as u64 <= most, Oversized(size as u64));
         Ok(postcard::to_extend(&self.state, Vec::with_capacity(size))?)
     }
 

@@ -35,6 +35,16 @@ impl Excess {
         self.declared
     }
 
+    /// What it is charged.
+    pub fn charged(&self) -> u64 {
+        self.charged
+    }
+
+    /// The size of a copy of its state that the charge pays for, if the process is far past its declaration.
+    pub fn copy(&self) -> u64 {
+        if self.charged > Self::limit(self.declared) { self.charged / 3 } else { 0 }
+    }
+
     /// Whether the count has risen enough for a review.
     #[inline]
     pub fn has_grown(&self, count: u64) -> bool {

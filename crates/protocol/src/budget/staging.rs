@@ -16,6 +16,9 @@ pub(super) struct Staging {
     /// Bytes of light checkpoints, which are paid for from the budget too.
     light: AtomicU64,
     is_awaited: AtomicBool,
+    /// 1 while a large state has a copy, for which each shard has memory of its own.
+    copies: AtomicU64,
+    is_copy_awaited: AtomicBool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +27,7 @@ enum Pool {
     Incoming,
     Borrowed,
     Light,
+    Copy,
 }
 
 impl Staging {
@@ -37,6 +41,7 @@ impl Staging {
             Pool::Incoming => &self.incoming,
             Pool::Borrowed => &self.borrowed,
             Pool::Light => &self.light,
+            Pool::Copy => &self.copies,
         }
     }
 
@@ -47,6 +52,24 @@ impl Staging {
 }
 
 impl Budget {
+    /// Serializing a larger state would hold other processes up.
+    pub const LARGE_STATE: u64 = 8 << 20;
+
+    /// A state of more than this is saved on a thread of its own, and takes no staging room.
+    pub fn large_state(&self) -> u64 {
+        Self::LARGE_STATE.min(self.staging.limit / 2)
+    }
+
+    /// Gives leave to copy a large state for the store, unless there is such a copy. After a no, the worker tells
+    /// its shards when that has gone.
+    pub fn stage_copy(self: &Arc<Self>) -> Option<Staged> {
+        if self.staging.copies.compare_exchange(0, 1, SeqCst, SeqCst).is_ok() {
+            return Some(Staged { account: Account::new(self), bytes: 1, pool: Pool::Copy });
+        }
+        self.staging.is_copy_awaited.store(true, SeqCst);
+        None
+    }
+
     /// How many bytes are set aside for what is on its way to or from the store. Each thread may pass that by one
     /// piece, and a restore beside another job by half.
     pub fn staging_limit(&self) -> u64 {
@@ -68,7 +91,9 @@ impl Budget {
 
     /// Whether room has come back since somebody was refused it.
     pub fn take_staging_awaited(&self) -> bool {
-        self.staging.outgoing_room() > 0 && self.staging.is_awaited.swap(false, SeqCst)
+        let Staging { is_awaited, copies, is_copy_awaited, .. } = &self.staging;
+        (self.staging.outgoing_room() > 0 && is_awaited.swap(false, SeqCst))
+            | (copies.load(SeqCst) == 0 && is_copy_awaited.swap(false, SeqCst))
     }
 
     /// Charges bytes that go to the store. What would use up the room that is set aside is borrowed from the
@@ -107,9 +132,15 @@ impl Budget {
         self.staging.light.load(SeqCst)
     }
 
-    /// Whether a restore may read more.
+    /// Whether a restore may read more. A copy of a large state may be that of a run whose memory has been given
+    /// to this one.
     pub fn may_fetch(&self) -> bool {
-        self.staged() < self.staging.limit
+        self.staged() < self.staging.limit && !self.has_copy()
+    }
+
+    /// Whether a large state has a copy on its way to the store.
+    pub fn has_copy(&self) -> bool {
+        self.staging.copies.load(SeqCst) > 0
     }
 
     /// Charges bytes that come from the store.
@@ -130,6 +161,17 @@ impl Staged {
     fn new(account: Account, bytes: u64, pool: Pool) -> Self {
         account.budget().staging.count(pool).fetch_add(bytes, SeqCst);
         Self { account, bytes, pool }
+    }
+
+    /// Whether it stands for the copy of a large state.
+    pub fn is_copy(&self) -> bool {
+        matches!(self.pool, Pool::Copy)
+    }
+
+    /// Takes more from the budget for as long as it lasts, if that is there.
+    #[must_use]
+    pub fn reserve_more(&mut self, bytes: u64) -> bool {
+        self.account.try_reserve(bytes)
     }
 
     /// How many.

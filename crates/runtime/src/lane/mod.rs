@@ -4,6 +4,7 @@
 //! jobs share, and `watch` looks after a lane whose thread is held up.
 
 mod hosted;
+mod saving;
 mod schedule;
 mod side;
 mod watch;

@@ -1,7 +1,8 @@
 //! The shard's processes: their instances, what each waits for, and what they have cost.
 //!
-//! `stage` has every call of a kind's code, and `sources` the limits that end a stopped job.
+//! `stage` and `saving` have every call of a kind's code, and `sources` the limits that end a stopped job.
 
+mod saving;
 mod sources;
 mod stage;
 
@@ -16,6 +17,7 @@ use kahn_protocol::plan::{Beyond, ShardPlan};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::StageId;
 
+pub use self::saving::Saving;
 pub(crate) use self::sources::Limit;
 pub use self::stage::Firing;
 use crate::index::{ProcessIndex, QueueIndex};
@@ -63,8 +65,11 @@ pub(crate) struct Process {
     pub firing_time: Time,
     /// `None` during a long firing, and once it has been closed.
     instance: Option<Box<dyn engine::Process>>,
-    /// The most that its serialized state may take.
+    /// Its instance is with another thread, which saves it.
+    pub is_away: bool,
+    /// The size of its serialized state: as declared, and when that was last large.
     pub state_bytes: u64,
+    pub saved_bytes: u64,
     /// For a user's kind, while it is open.
     excess: Option<Box<Excess>>,
     /// Outputs that its last firing overfilled, the first on top.
@@ -98,7 +103,7 @@ impl Process {
 
     /// Whether its kind's code has yet to be synced and dropped.
     pub fn is_open(&self) -> bool {
-        self.instance.is_some() || self.wait == Wait::Firing
+        self.instance.is_some() || self.is_away || self.wait == Wait::Firing
     }
 }
 
@@ -166,7 +171,9 @@ impl Processes {
                 limit: Limit::None,
                 firing_time,
                 instance: None,
+                is_away: false,
                 state_bytes: plan.state_bytes,
+                saved_bytes: 0,
                 excess: None,
                 overfull: vec![],
                 open_outputs: plan.outputs.len(),

@@ -81,8 +81,8 @@ impl Processes {
         let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
         excess.review(count).map_err(|held| {
             anyhow!(
-                "it holds {:.1} MiB of memory, but declared {:.1} MiB, and its worker has no room for more. Raise \
-                 its `state_bytes` or `table_bytes`",
+                "it holds {:.1} MiB of memory, but declared {:.1} MiB, and its worker has no room for more. Give \
+                 the workers more `--memory`, and submit it again. A larger `state_bytes` or `table_bytes` also helps",
                 mib(held),
                 mib(excess.declared())
             )
@@ -90,6 +90,7 @@ impl Processes {
     }
 
     pub fn restore(&mut self, index: ProcessIndex, state: &[u8]) -> Result<()> {
+        self.all[index].saved_bytes = state.len() as u64;
         self.call(index, |instance, _| instance.restore(state))
     }
 
@@ -162,15 +163,6 @@ impl Processes {
             || self.call(index, |instance, _| Ok(instance.is_cheap_to_save())).unwrap_or(true)
     }
 
-    /// Syncs a process and serializes its state. One that has been closed has none.
-    pub fn save(&mut self, index: ProcessIndex) -> Result<Vec<u8>> {
-        if !self.all[index].is_open() {
-            return Ok(vec![]);
-        }
-        let declared = self.all[index].state_bytes;
-        self.call(index, |instance, _| instance.sync().and_then(|()| instance.save_within(declared)))
-    }
-
     /// Syncs a process that will never fire again, and drops it.
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
         self.all[index].excess = None;
@@ -188,7 +180,7 @@ impl Processes {
     }
 
     #[inline]
-    fn call<T>(
+    pub(super) fn call<T>(
         &mut self,
         index: ProcessIndex,
         call: impl FnOnce(&mut dyn Process, &mut Ports) -> Result<T>,

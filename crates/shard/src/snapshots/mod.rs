@@ -20,6 +20,7 @@ use std::collections::VecDeque;
 use index_vec::IndexVec;
 use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
+use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::light::Home;
@@ -29,6 +30,7 @@ use self::allowance::Allowance;
 pub(crate) use self::homes::{HOMES, Homes};
 pub(crate) use self::older::Older;
 use self::process::ProcessState;
+pub(crate) use self::rewindable::LARGEST_OLDER_STATE;
 use self::tokens::{Pending, QueueState};
 use crate::alarms::{Alarm, Alarms};
 use crate::capacity::Capacity;
@@ -95,6 +97,8 @@ struct Checkpoint {
     has_rewound: bool,
     /// It is light, and a piece got no memory.
     lacks_piece: bool,
+    /// A large state waits until another's copy has gone.
+    awaits_copy: bool,
     /// Snapshots still to take, and queues with tokens still to save.
     unfinished: usize,
     fed: Vec<(ProcessId, u64)>,
@@ -126,6 +130,10 @@ impl Snapshots {
     #[inline]
     pub fn is_active(&self) -> bool {
         self.checkpoint.is_active
+    }
+
+    pub fn number(&self) -> u64 {
+        self.checkpoint.number
     }
 
     pub fn pop_effect(&mut self) -> Option<Effect> {
@@ -266,7 +274,8 @@ impl Snapshots {
         self.queues[queue].until = Some(position);
         self.save_tokens(cx, queue);
         let reader = cx.channels[queue].reader.expect("markers go to readers");
-        if self.processes[reader].is_pending {
+        // An older snapshot has no checksum to compare the sum with.
+        if self.processes[reader].is_pending && !self.queues[queue].is_rewound {
             self.effects.push_back(Effect::SumReadsFrom(queue, position));
         }
         self.effects.push_back(Effect::ReleaseProcess(reader));
@@ -305,20 +314,26 @@ impl Snapshots {
         process: ProcessIndex,
         tokens: Option<TokenSpan>,
         piece: Piece,
-        bytes: u64,
+        (bytes, copy): (u64, Option<Staged>),
     ) {
         let (home, number, process) = (self.home, self.checkpoint.number, cx.processes[process].id);
         let staged = match home {
-            Home::Durable => Some(cx.staging.charge(bytes)),
+            Home::Durable => copy.or_else(|| Some(cx.staging.charge(bytes))),
             Home::Light if self.checkpoint.lacks_piece => return,
             Home::Light => cx.staging.charge_light(bytes),
         };
         let Some(staged) = staged else {
-            self.checkpoint.lacks_piece = true;
-            return self.report_spoiled(cx);
+            return self.lack_piece(cx);
         };
         self.checkpoint.allowance.spend(tokens.as_ref().map_or(0, |tokens| tokens.weight));
         cx.outbox.reports.push(Report::Piece { home, number, process, tokens, piece, staged });
+    }
+
+    /// Gives a light checkpoint up, for lack of memory.
+    fn lack_piece(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.checkpoint.lacks_piece, true) {
+            self.report_spoiled(cx);
+        }
     }
 
     fn report_spoiled(&self, cx: &mut Context) {

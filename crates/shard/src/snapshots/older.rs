@@ -194,7 +194,7 @@ impl Older {
         due.extend(self.rewindable.order().iter().filter(|index| self.histories.contains_key(index)));
         due.sort();
         due.dedup();
-        due.retain(|&index| processes[index].is_open());
+        due.retain(|&index| processes[index].is_open() && !processes[index].is_away);
         due
     }
 

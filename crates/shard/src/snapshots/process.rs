@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, PortSnapshot, Snapshot};
 use kahn_protocol::light::Home;
 
@@ -74,6 +75,7 @@ impl Snapshots {
                 || self.checkpoint.committed.is_none()
                 || state.awaits_staging
                 || !state.is_pending
+                || cx.processes[index].is_away
             {
                 continue;
             }
@@ -152,21 +154,53 @@ impl Snapshots {
 
     /// The state that a process gives, if it need not be serialized: an older one, or none for a light checkpoint
     /// that is given up.
-    pub fn ready_state(&mut self, cx: &mut Context, index: ProcessIndex) -> Option<Bytes> {
+    pub fn ready_state(&self, index: ProcessIndex) -> Option<Bytes> {
         if let Some(older) = &self.processes[index].older {
             return Some(older.state.clone());
         }
-        // Memory is reserved for one copy of a state, and a durable checkpoint's may still be on its way.
-        let budget = cx.capacity.budget();
-        let lacks_room =
-            budget.staged() > budget.staging_limit() && cx.processes[index].state_bytes > budget.room();
-        if self.home == Home::Light
-            && lacks_room
-            && !std::mem::replace(&mut self.checkpoint.lacks_piece, true)
-        {
-            self.report_spoiled(cx);
-        }
         (self.home == Home::Light && self.checkpoint.lacks_piece).then(Bytes::new)
+    }
+
+    /// The charge for a copy of a large state, and the bytes that it covers. Without one, the process goes on, and
+    /// is tried again.
+    pub fn room_for_copy(&mut self, cx: &mut Context, index: ProcessIndex) -> Option<(Staged, u64)> {
+        let process = &cx.processes[index];
+        if self.home == Home::Durable {
+            let charge = cx.staging.charge_copy();
+            self.checkpoint.awaits_copy |= charge.is_none();
+            return charge.map(|charge| (charge, process.reserved_copy()));
+        }
+        // The memory that is set aside for a copy may be a durable checkpoint's.
+        let bytes = if process.saved_bytes > 0 { process.saved_bytes } else { process.reserved_copy() };
+        let charge = cx.staging.charge_light(bytes);
+        if charge.is_none() {
+            self.lack_piece(cx);
+            self.consider(index);
+        }
+        charge.map(|charge| (charge, bytes))
+    }
+
+    pub fn resume_copies(&mut self) {
+        if std::mem::take(&mut self.checkpoint.awaits_copy) {
+            self.consider_all();
+        }
+    }
+
+    /// Records a state that another thread has serialized for the checkpoint with this number.
+    pub fn record_large(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        index: ProcessIndex,
+        state: Bytes,
+        charge: Staged,
+    ) {
+        if self.is_active() && self.checkpoint.number == number {
+            self.processes[index].older = None;
+            let copy = Some(charge)
+                .filter(|charge| charge.is_copy() && state.len() as u64 > cx.staging.budget().large_state());
+            self.record(cx, index, state, copy);
+        }
     }
 
     /// Whether there is room for a snapshot that is due. If not, the process waits for [`Snapshots::resume`].
@@ -191,6 +225,10 @@ impl Snapshots {
             if self.processes[index].older.is_some() {
                 return false;
             }
+        }
+        // It would be synced again with every try.
+        if process.saved_bytes > cx.staging.budget().large_state() && self.checkpoint.awaits_copy {
+            return false;
         }
         let has_room = !has_output && cx.staging.admit(Waiter::Snapshot(index));
         self.processes[index].awaits_staging = !has_room;
@@ -218,7 +256,7 @@ impl Snapshots {
     }
 
     /// Reports a process's snapshot, sends its markers, and begins to save its inputs.
-    pub fn record(&mut self, cx: &mut Context, index: ProcessIndex, state: Bytes) {
+    pub fn record(&mut self, cx: &mut Context, index: ProcessIndex, state: Bytes, copy: Option<Staged>) {
         assert!(std::mem::take(&mut self.processes[index].is_pending), "a process is saved once");
         let older = self.processes[index].older.take();
         if self.home == Home::Durable {
@@ -258,7 +296,7 @@ impl Snapshots {
             .map(|ports| ports.iter().map(|port| port.position).collect::<Vec<_>>());
         let bytes = snapshot.state.len()
             + size_of::<PortSnapshot>() * (snapshot.inputs.len() + snapshot.outputs.len());
-        self.report_piece(cx, index, None, Piece::Snapshot(snapshot), bytes as u64);
+        self.report_piece(cx, index, None, Piece::Snapshot(snapshot), (bytes as u64, copy));
 
         for (queue, marker) in process.outputs().zip(written) {
             match channels[queue].far {

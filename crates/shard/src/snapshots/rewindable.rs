@@ -11,7 +11,7 @@ use crate::message::ChannelMessage;
 use crate::outbox::Outbox;
 use crate::processes::{Process, Processes};
 
-const LARGEST_STATE: u64 = 64 << 10;
+pub(crate) const LARGEST_OLDER_STATE: u64 = 64 << 10;
 
 /// What is known of a process and all that is upstream of it.
 #[derive(Clone, Copy, Default)]
@@ -34,7 +34,7 @@ pub(super) struct Rewindable {
 
 /// Whether a process could be rewound, as far as it alone is concerned.
 pub(super) fn is_small(process: &Process) -> bool {
-    !process.is_sink && process.state_bytes <= LARGEST_STATE
+    !process.is_sink && process.state_bytes <= LARGEST_OLDER_STATE
 }
 
 impl Rewindable {

@@ -131,7 +131,7 @@ impl Snapshots {
                 batch.runs().map(|run| run.shape()).map(|(len, count)| queue.weigh(len) * count as u64).sum();
             let span = TokenSpan { channel: end.channel, indexes, weight };
             let piece = Piece::Tokens { channel: end.channel, first, batch };
-            self.report_piece(cx, end.owner(), Some(span), piece, end.footprint.staged(weight));
+            self.report_piece(cx, end.owner(), Some(span), piece, (end.footprint.staged(weight), None));
         }
         let state = &mut self.queues[index];
         let Some(until) = state.until else { return };

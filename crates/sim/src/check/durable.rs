@@ -192,17 +192,27 @@ impl Checker<'_> {
     /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
     fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
         self.read_to.extend(checkpoint.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX));
-        let mut pieces = vec![];
+        let (mut pieces, mut stored) = (vec![], BTreeMap::<ProcessId, Vec<u8>>::new());
         let manifests = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
         let needed_before = std::mem::replace(&mut self.needed, manifests);
         for entry in checkpoint.manifests.iter().flat_map(|manifest| read_manifest(objects, manifest)) {
-            let piece = Piece::decode(&read(objects, &entry.extent)).expect("a piece can be read");
-            if let Piece::Tokens { channel, first, batch } = &piece {
-                let span = entry.tokens.expect("the manifest lists the tokens");
-                assert_eq!((span.channel, span.indexes), (*channel, *first..first + batch.len()));
-            }
-            pieces.push((entry.process, piece));
+            let bytes = read(objects, &entry.extent);
             self.needed.insert(entry.extent.object);
+            let Some(span) = entry.tokens else {
+                stored.entry(entry.process).or_default().extend(bytes);
+                continue;
+            };
+            let piece = Piece::decode(&bytes).expect("a piece can be read");
+            let Piece::Tokens { channel, first, batch } = &piece else {
+                panic!("the manifest lists no snapshot here")
+            };
+            assert_eq!((span.channel, span.indexes), (*channel, *first..first + batch.len()));
+            pieces.push((entry.process, piece));
+        }
+        for (process, bytes) in stored {
+            let piece = Piece::decode(&bytes.into()).expect("a piece can be read");
+            assert!(matches!(piece, Piece::Snapshot(_)), "the manifest lists all tokens");
+            pieces.push((process, piece));
         }
         self.restores.durable = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
         let (count, snapshots) = (pieces.len(), self.check_pieces(pieces));

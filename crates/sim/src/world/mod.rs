@@ -64,6 +64,7 @@ enum Event {
         worker: usize,
         input: Box<Input>,
     },
+    /// Another thread has something for a lane.
     Post {
         worker: usize,
         thread: u32,

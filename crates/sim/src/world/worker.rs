@@ -190,6 +190,20 @@ impl World<'_> {
                 }
                 self.post(index, thread, Mail::Order(run, order));
             }
+            Action::Save(run, thread, mut saving) => {
+                saving.save();
+                self.tally.add("large states saved", 1);
+                let (time, mail) = (
+                    self.now + self.random.u64(..2000 * MICROSECOND),
+                    Mail::Order(run, Order::Saved(saving)),
+                );
+                self.schedule(time, Event::Post { worker: index, thread, mail: mail.into() });
+            }
+            Action::Split(run, mut split) => {
+                split.split();
+                let time = self.now + self.random.u64(..2000 * MICROSECOND);
+                self.schedule(time, Event::Give { worker: index, input: Input::Split(run, split).into() });
+            }
             Action::Exit => {
                 let Worker { machine, absence, .. } = *self.worker(index);
                 let until = self.now + absence.expect("only a worker that was asked to leave exits");

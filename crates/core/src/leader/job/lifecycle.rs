@@ -40,6 +40,8 @@ pub(super) enum Wait {
     Probation,
     /// Workers are dying one after another.
     Calm,
+    /// A process has failed in this way, which may pass.
+    Retry(String),
     /// It is on its workers, and this keeps it from saving.
     HeldUp(String),
     /// It is on its workers, and no longer held up.
@@ -80,6 +82,7 @@ impl fmt::Display for Wait {
                 write!(f, "its workers keep dying, and another job that they ran is being tried alone")
             }
             Self::Calm => write!(f, "workers keep dying, so it waits a moment for that to end"),
+            Self::Retry(cause) => write!(f, "it will be tried again: {cause}"),
             Self::HeldUp(cause) => write!(f, "it is held up: {cause}"),
             Self::Starting => write!(f, "its workers are starting it"),
         }
@@ -102,6 +105,14 @@ impl Interruption {
     pub fn dead(&self) -> Vec<Contact> {
         let Self::Lost(lost) = self else { return vec![] };
         lost.iter().filter(|(_, loss)| *loss == Loss::Died).map(|&(worker, _)| worker).collect()
+    }
+
+    /// Whether some of the run's processes may live on, out of the leader's reach.
+    pub fn may_leave_zombie(&self) -> bool {
+        match self {
+            Self::Lost(lost) => lost.iter().any(|(_, loss)| *loss != Loss::Died),
+            other => matches!(other, Self::NewLeader),
+        }
     }
 }
 

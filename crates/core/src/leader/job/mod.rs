@@ -17,6 +17,7 @@ mod manifests;
 mod moves;
 mod placement;
 mod reads;
+mod retries;
 mod roster;
 mod run;
 mod speeds;
@@ -51,6 +52,7 @@ use self::loading::Loader;
 use self::manifests::Manifests;
 use self::moves::Move;
 use self::placement::{Placement, Refusal, Shortage};
+use self::retries::Retries;
 use self::run::{Outcome, Run};
 use super::log::OnCommit;
 use super::scope::Scope;
@@ -94,6 +96,7 @@ pub(super) struct Job {
     placement: Option<Placement>,
     manifests: Manifests,
     cleanup: Cleanup,
+    retries: Retries,
     /// Between runs, what the last one has left for balancing.
     moves: History,
     audit: Option<Audit>,
@@ -117,6 +120,7 @@ impl Job {
             placement: None,
             manifests: Manifests::default(),
             cleanup: Cleanup::default(),
+            retries: Retries::default(),
             moves: History::default(),
             audit: None,
             deadlocks: BTreeSet::new(),
@@ -418,6 +422,9 @@ impl Job {
         if scope.io.now < self.deaths.next_try_at(scope.job.deaths) {
             return self.lifecycle.wait(scope, Wait::Calm);
         }
+        if let Some(cause) = self.retries.awaited(scope.io.now) {
+            return self.lifecycle.wait(scope, Wait::Retry(cause));
+        }
         let is_on_probation = scope.job.deaths >= PROBATION_DEATHS;
         if is_on_probation && scope.health.probation.is_some() {
             return self.lifecycle.wait(scope, Wait::Probation);
@@ -552,7 +559,13 @@ impl Job {
             }
             Outcome::Unreadable(error) => self.lose_checkpoint(scope, &error),
             Outcome::LightLost(why) => self.lose_light(scope, &why),
-            Outcome::Failed(cause) => {
+            Outcome::Failed { cause, is_temporary, is_sink }
+                if self.audit.is_none() && (is_temporary || is_sink && self.retries.may_have_zombie(now)) =>
+            {
+                self.retries.note_error(now, cause.clone());
+                self.restart(scope, Interruption::Failure(cause));
+            }
+            Outcome::Failed { cause, .. } => {
                 let found =
                     self.audit.as_ref().map_or(String::new(), |audit| format!("{}; ", audit.divergence));
                 self.fail(scope, format!("{found}{cause}"));
@@ -621,6 +634,9 @@ impl Job {
         let layout = self.placed().map(|run| &run.roster.layout).filter(|_| !dead.is_empty());
         let is_hit = layout.map_or(vec![], |layout| layout.is_on(&dead));
         let counts = !dead.is_empty() && self.deaths.note(scope.job.deaths, &is_hit);
+        if interruption.may_leave_zombie() {
+            self.retries.note_zombie(scope.io.now);
+        }
         self.begin(scope);
         self.lifecycle.interrupt(scope, interruption);
         if counts {

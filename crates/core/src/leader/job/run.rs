@@ -47,7 +47,12 @@ pub(super) enum Outcome {
     OutOfMemory(Vec<Contact>),
     Unreadable(String),
     LightLost(String),
-    Failed(String),
+    /// A process has failed, for this cause.
+    Failed {
+        cause: String,
+        is_temporary: bool,
+        is_sink: bool,
+    },
     Diverged(String),
 }
 
@@ -208,8 +213,12 @@ impl Run {
         let (now, graph) = (scope.io.now, placement.graph());
         let name = |process: ProcessId| graph.process(process).name.clone();
         match notice {
-            Notice::Failed(process, error) => {
-                return Some(Outcome::Failed(format!("process `{}` failed: {error}", name(process))));
+            Notice::Failed(process, ref error) | Notice::FailedForNow(process, ref error) => {
+                return Some(Outcome::Failed {
+                    cause: format!("process `{}` failed: {error}", name(process)),
+                    is_temporary: matches!(notice, Notice::FailedForNow(..)),
+                    is_sink: graph.process(process).role == kahn_process::Role::Sink,
+                });
             }
             Notice::Diverged(process) => {
                 let cause = match (graph.process(process).role, name(process)) {

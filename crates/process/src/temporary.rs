@@ -1,0 +1,14 @@
+//! Errors that are expected to pass.
+
+/// Marks an error as one that waiting may mend, such as a locked database or a server that is down:
+/// `connect().context(Temporary)?`.
+///
+/// The job then reports a `stall`, waits a little, and starts again from its checkpoint, for as long as it takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Temporary;
+
+impl std::fmt::Display for Temporary {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a temporary error")
+    }
+}

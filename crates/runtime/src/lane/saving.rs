@@ -1,0 +1,38 @@
+//! Threads for the work on a large state, which would hold up a lane or the node.
+
+use std::sync::Arc;
+
+use kahn_core::io::{Input, Split};
+use kahn_protocol::ledger::RunId;
+use kahn_shard::{Order, Saving};
+
+use super::{Lanes, Mail, lower_priority};
+use crate::{crash, memory};
+
+impl Lanes {
+    pub fn save(self: &Arc<Self>, run: RunId, thread: u32, mut saving: Box<Saving>) {
+        self.beside(move |lanes| {
+            crash::enter(Some((run, saving.process_id())));
+            saving.save();
+            crash::enter(None);
+            lanes.post(thread, [Mail::Order(run, Order::Saved(saving))]);
+        });
+    }
+
+    pub fn split(self: &Arc<Self>, run: RunId, mut split: Box<Split>) {
+        self.beside(move |lanes| {
+            split.split();
+            lanes.inputs.give(Input::Split(run, split));
+        });
+    }
+
+    fn beside(self: &Arc<Self>, work: impl FnOnce(&Self) + Send + 'static) {
+        let lanes = self.clone();
+        let thread = std::thread::Builder::new().name("saving".into()).spawn(move || {
+            lower_priority();
+            work(&lanes);
+            memory::tidy();
+        });
+        thread.expect("a thread can be started");
+    }
+}

@@ -1,0 +1,126 @@
+//! Serializing a state. A large one leaves the shard for that, so that no other process waits for it.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use kahn_network::ProcessId;
+use kahn_process::engine::{Oversized, Process, guarded};
+use kahn_protocol::budget::{Budget, Staged};
+use kahn_protocol::light::Home;
+
+use super::Processes;
+use crate::index::ProcessIndex;
+
+/// A process on its way to a thread that serializes its state, or back.
+pub struct Saving {
+    pub(crate) process: ProcessIndex,
+    /// The checkpoint that it is for.
+    pub(crate) checkpoint: (Home, u64),
+    id: ProcessId,
+    instance: Option<Box<dyn Process>>,
+    /// A copy of this size is paid for.
+    covered: u64,
+    charge: Option<Staged>,
+    state: Result<Vec<u8>>,
+}
+
+impl Saving {
+    /// Whose state it is.
+    pub fn process_id(&self) -> ProcessId {
+        self.id
+    }
+
+    /// Runs the kind's code.
+    pub fn save(&mut self) {
+        let Self { instance: Some(instance), charge: Some(charge), .. } = self else { return };
+        self.state = guarded(|| instance.save_within(self.covered)).or_else(|error| {
+            let Oversized(size) = error.downcast()?;
+            ensure!(
+                charge.reserve_more(size - self.covered),
+                "its state has grown to {}, and its worker has no room for a copy of that. Give the workers more \
+                 `--memory`, and submit it again",
+                ByteSize(size)
+            );
+            guarded(|| instance.save_within(size))
+        });
+    }
+}
+
+impl Drop for Saving {
+    /// Its run may have stopped, and a kind may panic as it is dropped.
+    fn drop(&mut self) {
+        _ = guarded(|| {
+            self.instance = None;
+            Ok(())
+        });
+    }
+}
+
+impl fmt::Debug for Saving {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Saving({})", self.id)
+    }
+}
+
+impl Processes {
+    /// Syncs a process, and serializes its state if that takes at most so many bytes. One that has been closed
+    /// has none.
+    pub fn save_small(&mut self, index: ProcessIndex, most: u64) -> Result<Option<Vec<u8>>> {
+        let process = &self.all[index];
+        if !process.is_open() {
+            return Ok(Some(vec![]));
+        }
+        // Even finding the size of a large state takes long.
+        let is_large = process.saved_bytes > most || process.heap_bytes() > Budget::LARGE_STATE;
+        self.call(index, |instance, _| instance.sync())?;
+        if is_large {
+            return Ok(None);
+        }
+        match self.call(index, |instance, _| instance.save_within(most)) {
+            Ok(state) => Ok(Some(state)),
+            Err(error) => {
+                Oversized(self.all[index].saved_bytes) = error.downcast()?;
+                Ok(None)
+            }
+        }
+    }
+
+    /// Takes a process out of the shard. `charge` pays for a copy of `covered` bytes.
+    pub fn begin_saving(
+        &mut self,
+        index: ProcessIndex,
+        checkpoint: (Home, u64),
+        (charge, covered): (Staged, u64),
+    ) -> Saving {
+        let process = &mut self.all[index];
+        process.is_away = true;
+        let (id, instance) = (process.id, process.instance.take());
+        Saving { process: index, checkpoint, id, instance, covered, charge: Some(charge), state: Ok(vec![]) }
+    }
+
+    /// Takes a process back. Returns its state, and the charge for that.
+    pub fn end_saving(&mut self, mut saving: Saving) -> Result<(Vec<u8>, Staged)> {
+        let process = &mut self.all[saving.process];
+        (process.instance, process.is_away) = (saving.instance.take(), false);
+        let state = std::mem::replace(&mut saving.state, Ok(vec![]))?;
+        process.saved_bytes = state.len() as u64;
+        Ok((state, saving.charge.take().expect("it returns once")))
+    }
+}
+
+impl super::Process {
+    fn heap_bytes(&self) -> u64 {
+        self.instance.as_ref().map_or(0, |instance| instance.heap_bytes())
+    }
+
+    /// The size of the copy that memory is set aside for.
+    pub fn reserved_copy(&self) -> u64 {
+        self.state_bytes.max(self.excess.as_ref().map_or(0, |excess| excess.copy()))
+    }
+
+    /// What it holds beyond its declaration, as it is charged.
+    pub fn undeclared_bytes(&self) -> u64 {
+        self.excess.as_ref().map_or(0, |excess| excess.charged())
+    }
+}
