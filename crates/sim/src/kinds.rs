@@ -34,6 +34,8 @@ pub struct Meter {
     pub is_slow: bool,
     /// The next process to finish a read phase panics there.
     pub has_mishap: bool,
+    /// Whether a thread other than the lane's may be the one that is calling the shard.
+    pub is_foreign_thread: bool,
 }
 
 /// What such a panic says.
@@ -70,8 +72,13 @@ struct Timed<K> {
     kind: K,
 }
 
+fn check_thread() {
+    assert!(!METER.with_borrow(|meter| meter.is_foreign_thread), "a kind's code runs on a foreign thread");
+}
+
 impl<K> Timed<K> {
     fn take_time(&self) {
+        check_thread();
         METER.with_borrow_mut(|meter| {
             meter.spent += meter.paces[self.id[0]][self.id[1]].fire() * if meter.is_slow { 4 } else { 1 }
         });
@@ -90,10 +97,12 @@ impl<K: Kind> Kind for Timed<K> {
     }
 
     fn open(&mut self) -> Result<()> {
+        check_thread();
         self.kind.open()
     }
 
     fn read(&self, state: &K::State, reads: &mut Reads) -> Read<K::Input> {
+        check_thread();
         let input = self.kind.read(state, reads)?;
         if METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) {
             std::panic::resume_unwind(Box::new(MISHAP));
@@ -112,11 +121,18 @@ impl<K: Kind> Kind for Timed<K> {
     }
 
     fn due(&self, state: &K::State) -> Option<Duration> {
+        check_thread();
         self.kind.due(state)
     }
 
     fn is_cheap_to_save(&self, state: &K::State) -> bool {
+        check_thread();
         self.kind.is_cheap_to_save(state)
+    }
+
+    fn sync(&mut self, state: &K::State) -> Result<()> {
+        check_thread();
+        self.kind.sync(state)
     }
 }
 

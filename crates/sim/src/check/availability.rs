@@ -3,6 +3,7 @@
 use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
+use super::Checker;
 use crate::Tally;
 
 /// A fault can still end a run this long after it has healed, by a timeout that it started.
@@ -52,23 +53,26 @@ impl Availability {
         self.has_clock_jumped = true;
     }
 
-    pub fn read_record(&mut self, now: Time, record: &[u8], tally: &mut Tally) {
+    pub fn read_record(&mut self, now: Time, record: &[u8], checkers: &[Checker], tally: &mut Tally) {
         for change in ledger::decode::<Record>(record).expect("a record can be read").changes {
-            let Change::Job(_, JobChange::InRun(_, change)) = change else { continue };
+            let Change::Job(job, JobChange::InRun(_, change)) = change else { continue };
             match change {
                 RunChange::Running { .. } | RunChange::Stop { .. } => {
                     tally.add("leaders replaced within 2 s", self.adoption_due.take().is_some().into())
                 }
-                RunChange::Event(event) => self.read_event(now, event.kind, tally),
+                RunChange::Event(event) => {
+                    let checker = &checkers[job.parse::<usize>().expect("a job is named by its index")];
+                    self.read_event(now, event.kind, checker, tally)
+                }
                 _ => {}
             }
         }
     }
 
-    fn read_event(&mut self, now: Time, event: EventKind, tally: &mut Tally) {
+    fn read_event(&mut self, now: Time, event: EventKind, checker: &Checker, tally: &mut Tally) {
         match event {
             EventKind::Failure { cause, fatal: false } => {
-                let is_for_memory = cause.contains("memory") || cause.contains("fit");
+                let is_for_memory = checker.lacks_memory_for(&cause);
                 let is_excused = now < self.excused_until && self.adoption_due.is_none();
                 assert!(is_for_memory || is_excused, "a run is lost for nothing: {cause}");
                 tally.add("turns given up for memory", cause.contains("its queues need").into());
@@ -85,7 +89,14 @@ impl Availability {
     }
 
     /// Each job comes with whether it is on its workers. After a fault, every machine has a worker again.
-    pub fn audit<'a>(&mut self, now: Time, calm_since: Time, jobs: impl Iterator<Item = (&'a Job, bool)>) {
+    /// While a worker drains, `staying` says how many others there are.
+    pub fn audit<'a>(
+        &mut self,
+        now: Time,
+        calm_since: Time,
+        staying: Option<usize>,
+        jobs: impl Iterator<Item = (&'a Job, bool)>,
+    ) {
         assert!(self.adoption_due.is_none_or(|due| now < due), "no leader has adopted the run");
         let live: Vec<_> = jobs.filter(|(job, _)| !job.state.has_stopped()).collect();
         if now < calm_since + REJOINING_LIMIT
@@ -103,8 +114,13 @@ impl Availability {
         for (job, _) in live.iter().filter(|(job, is_placed)| !is_placed && job.state != JobState::Running) {
             let cause = job.cause.as_deref().unwrap_or_default();
             let lacks_workers = cause.contains("workers that are left: ") || cause.contains("can be reached");
+            // One that drains takes no new run, and stays until its last job has taken a checkpoint.
+            let has_all_that_stay = staying.is_some_and(|staying| match staying {
+                0 => cause.contains("can be reached"),
+                _ => cause.contains(&format!("on the {staying} workers that are left: ")),
+            });
             assert!(
-                !lacks_workers || now < calm_since + REJOINING_LIMIT,
+                !lacks_workers || has_all_that_stay || now < calm_since + REJOINING_LIMIT,
                 "a job lacks workers that are well: {cause}"
             );
         }

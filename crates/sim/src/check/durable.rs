@@ -43,6 +43,10 @@ impl Checker<'_> {
         let is_claim = matches!(changes[..], [Change::Lead(_)]);
         assert!(author == 0 || is_from_leader || is_claim, "a deposed leader has appended");
 
+        if is_claim {
+            // The next leader hears of them again only from a run that it adopts or starts.
+            self.used_up.clear();
+        }
         let mut has_checkpoint = false;
         for change in changes {
             let mut before_stale = None;
@@ -88,7 +92,7 @@ impl Checker<'_> {
             }
             // Once every sink has ended nothing is restored, and the objects may be gone already.
             RunChange::Checkpoint(_) | RunChange::Light(_) if self.has_ended() => {}
-            RunChange::Light(Some(light)) => self.check_light(light),
+            RunChange::Light(Some(light)) => self.check_light(now, light),
             RunChange::Light(None) => self.tally.add("light checkpoints that could not be restored", 1),
             RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
             RunChange::Event(event) => match &event.kind {
@@ -271,8 +275,9 @@ impl Checker<'_> {
         );
     }
 
-    pub fn allow_trimming(&self, source: &str, offset: u64) {
+    pub fn allow_trimming(&mut self, source: &str, offset: u64) {
         let id = self.workload.graph.find(source).expect("it is one of the job's sources");
+        self.used_up.retain(|&source| source != id || offset < u64::MAX);
         let needed = self.read_to.get(&id).copied().unwrap_or(0);
         assert!(
             self.has_ended() && self.right.meaning.is_finished() || offset <= needed,
@@ -286,6 +291,7 @@ impl Checker<'_> {
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
         self.check_deadlock_times();
         assert_eq!(job.state, right, "the job stops in the wrong state");
+        assert!(!meaning.is_finished() || self.used_up.is_empty(), "used input is kept: {:?}", self.used_up);
         for cycle in &meaning.cycles {
             assert!(self.reported.contains(cycle), "the deadlock {cycle:?} is not reported");
         }

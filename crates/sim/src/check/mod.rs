@@ -6,6 +6,7 @@
 //! - `costs`: detection costs in proportion to the graph.
 //! - `outages`: a job that the store holds up says so.
 //! - `availability`: no job is rolled back or left idle without a cause.
+//! - `shortages`: nor for a lack of memory that is not real.
 //! - `durable`: what the log and the store hold is right, and stays so.
 //! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
 //! - `tokens`: which tokens a checkpoint must hold.
@@ -18,6 +19,7 @@ mod outages;
 mod picture;
 mod promptness;
 mod restores;
+mod shortages;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +38,7 @@ pub use self::availability::Availability;
 use self::outages::Outage;
 use self::picture::Picture;
 use self::restores::Restores;
+use self::shortages::Shortages;
 use self::tokens::RightTokens;
 use crate::Tally;
 use crate::scenario::{Right, Scenario, Workload};
@@ -69,6 +72,9 @@ pub struct Checker<'a> {
     found_stalls: BTreeMap<ProcessId, (Time, Time)>,
     outage: Outage,
     restores: Restores,
+    shortages: Shortages,
+    /// The live sources that have been read to their ends, and whose journals are yet to be freed.
+    pub used_up: BTreeSet<ProcessId>,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
@@ -101,6 +107,8 @@ impl<'a> Checker<'a> {
             found_stalls: BTreeMap::new(),
             outage: Outage::default(),
             restores: Restores::default(),
+            shortages: Shortages::default(),
+            used_up: BTreeSet::new(),
             naps: 0..0,
             is_starved_of_memory: false,
             checkpoint_lost_until: 0,

@@ -7,6 +7,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::ledger::{LightCheckpoint, RunId};
 use kahn_protocol::light::Home;
+use kahn_protocol::time::Time;
 
 use super::Checker;
 
@@ -48,10 +49,11 @@ impl Checker<'_> {
         self.restores.restored.entry(run).or_default().push(checksum(piece));
     }
 
-    pub(super) fn check_light(&mut self, light: &LightCheckpoint) {
+    pub(super) fn check_light(&mut self, now: Time, light: &LightCheckpoint) {
         let id = (light.run, light.number);
         let reported = self.restores.reported.remove(&id).expect("a light checkpoint has pieces");
         self.restores.reported.retain(|&other, _| other > id);
+        self.shortages.note_light(now, reported.iter().map(|(_, bytes)| bytes.len() as u64));
         let decode =
             |(process, bytes): &(_, Bytes)| (*process, Piece::decode(bytes).expect("a piece can be read"));
         let pieces: Vec<_> = reported.iter().map(decode).collect();

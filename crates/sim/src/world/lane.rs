@@ -76,6 +76,14 @@ impl Clock for LaneClock {
     }
 }
 
+/// Only these calls are sure to be made by the lane's thread. Any other may be made by one that stands in for it.
+fn on_own_thread<T>(call: impl FnOnce() -> T) -> T {
+    METER.with_borrow_mut(|meter| meter.is_foreign_thread = false);
+    let outcome = call();
+    METER.with_borrow_mut(|meter| meter.is_foreign_thread = true);
+    outcome
+}
+
 impl World<'_> {
     pub(super) fn post(&mut self, worker: usize, thread: u32, mail: Mail) {
         self.worker(worker).lanes[thread as usize].inbox.push(mail);
@@ -110,6 +118,7 @@ impl World<'_> {
         let waiting = lane.inbox.iter().position(|mail| now < free_at && matches!(mail, Mail::Start(..)));
         let inbox: Vec<Mail> = lane.inbox.drain(..waiting.unwrap_or(lane.inbox.len())).collect();
         let (clock, mut has_changed) = (LaneClock(Cell::new(now - born)), !inbox.is_empty());
+        METER.with_borrow_mut(|meter| meter.is_foreign_thread = true);
         for hosted in shards.values_mut() {
             if let Some((firing, span)) = hosted.firing.take_if(|(_, span)| span.end <= now) {
                 hosted.shard.complete(clock.now(), *firing, span.end - span.start);
@@ -135,7 +144,7 @@ impl World<'_> {
                     Turn::Busy => is_busy = true,
                     Turn::Fire(mut firing) => {
                         let began = born + clock.0.get();
-                        firing.fire();
+                        on_own_thread(|| firing.fire());
                         let until = born + LaneClock(clock.0.clone()).now();
                         self.checkers.iter_mut().for_each(|checker| checker.note_firing(now..until));
                         hosted.firing = Some((firing, began..until));
@@ -148,6 +157,7 @@ impl World<'_> {
             let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };
             next = next.min(alarm);
         }
+        METER.with_borrow_mut(|meter| meter.is_foreign_thread = false);
         if now < free_at {
             next = next.checked_next_multiple_of(WATCH_PERIOD).unwrap_or(NEVER).min(free_at);
         }
@@ -165,7 +175,7 @@ impl World<'_> {
             == self.workers[worker].as_ref().map(|worker| worker.machine)
             && self.now < self.mishaps.slow_machine.1;
         METER.with_borrow_mut(|meter| (meter.has_mishap, meter.is_slow) = (is_doomed, is_slow));
-        let turn = shard.run(clock, |_| {});
+        let turn = on_own_thread(|| shard.run(clock, |_| {}));
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
             self.mishaps.doomed = None;
             self.mishaps.disturb(self.now);
@@ -185,7 +195,7 @@ impl World<'_> {
             Mail::Start(run, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
                 self.checker(run).start(run, &seed.plan, budget);
-                let shard = Box::new(Shard::new(*seed, &REGISTRY, |_| {}));
+                let shard = Box::new(on_own_thread(|| Shard::new(*seed, &REGISTRY, |_| {})));
                 shards.insert(run, Hosted { shard, firing: None, workers, connections: BTreeMap::new() });
             }
             Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker(run).halt(run)),
@@ -248,6 +258,7 @@ impl World<'_> {
                     self.occasion(Occasion::Piece, Some(index));
                 }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
+                Report::Notice(Notice::InputUsed(source)) => _ = self.checker(run).used_up.insert(*source),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::LightSpoiled(_)) => self.tally.add("light checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => {

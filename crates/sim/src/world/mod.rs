@@ -183,9 +183,9 @@ impl<'a> World<'a> {
                 let calm_since = self.mishaps.calm_since;
                 let is_placed = |run| self.workers.iter().flatten().any(|worker| worker.has_run(run));
                 let jobs = self.checkers.iter().map(|checker| (checker.job(), is_placed(checker.job().run)));
-                // A drain lasts until the worker's last job has taken a checkpoint.
+                let staying = self.workers.iter().flatten().filter(|worker| worker.absence.is_none()).count();
                 let is_draining = self.workers.iter().flatten().any(|worker| worker.absence.is_some());
-                self.availability.audit(self.now, if is_draining { self.now } else { calm_since }, jobs);
+                self.availability.audit(self.now, calm_since, is_draining.then_some(staying), jobs);
                 for checker in &mut self.checkers {
                     checker.audit(self.now, calm_since);
                     checker.audit_outage(self.now, calm_since);

@@ -227,7 +227,7 @@ impl World<'_> {
             }
         }
         trace!(self.trace, self.now, "LOG {:.2000}", String::from_utf8_lossy(&record));
-        self.availability.read_record(self.now, &record, &mut self.tally);
+        self.availability.read_record(self.now, &record, &self.checkers, &mut self.tally);
         let read = |checker: &mut Checker| checker.read_record(self.now, &record, &self.storage.objects);
         self.checkers.iter_mut().map(read).fold(false, BitOr::bitor)
     }

@@ -11,7 +11,7 @@ use kahn_protocol::control::Timings;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
-use kahn_shard::Order;
+use kahn_shard::{Order, Report};
 
 use super::lane::{Lane, Mail};
 use super::{Event, World};
@@ -147,7 +147,11 @@ impl World<'_> {
         let (machine, born) = (worker.machine, worker.born);
         let (moment, trace) = (self.moment(machine, born), self.trace);
         let worker = self.worker(index);
+        let mut wanted = 0;
         for input in worker.inbox.drain(..) {
+            if let Input::Report(_, _, Report::ShortOfMemory { .. }) = input {
+                wanted = u64::MAX;
+            }
             let is_wanted = match &input {
                 Input::Answer(ticket, _) => worker.tickets.remove(ticket),
                 Input::Received(link, _) => worker.links.contains_key(link),
@@ -160,6 +164,7 @@ impl World<'_> {
             }
         }
         let due = worker.node.advance(moment);
+        self.note_room(index, wanted);
         while let Some(action) = self.worker(index).node.action() {
             trace!(trace, now, "w{index} does {:.300}", format!("{action:?}"));
             self.carry_out(index, action);
@@ -168,6 +173,11 @@ impl World<'_> {
             }
         }
         self.wake_node(index, due.saturating_add(born).max(now + MICROSECOND));
+    }
+
+    fn note_room(&mut self, index: usize, wanted: u64) {
+        let budget = &self.workers[index].as_ref().expect("the worker is alive").budget;
+        self.checkers.iter_mut().for_each(|checker| checker.note_room(self.now, budget, wanted));
     }
 
     fn carry_out(&mut self, index: usize, action: Action) {

@@ -1,5 +1,7 @@
 //! Scenarios that are set up by hand, since a seed would hardly draw them. Every check of a seed applies.
 
+mod detection;
+
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
@@ -68,8 +70,13 @@ fn after(seconds: u64, fault: Fault, length: u64) -> Trap {
 }
 
 fn drill(seed: u64, machines: u32, memory: u64, jobs: &[Pipelines], traps: &[Trap]) -> Tally {
+    let workloads = jobs.iter().enumerate().map(|(job, pipelines)| pipelines.workload(job));
+    run(seed, machines, memory, workloads.collect(), traps)
+}
+
+fn run(seed: u64, machines: u32, memory: u64, workloads: Vec<Workload>, traps: &[Trap]) -> Tally {
     let scenario = Scenario {
-        workloads: jobs.iter().enumerate().map(|(job, pipelines)| pipelines.workload(job)).collect(),
+        workloads,
         machines: vec![
             Hardware { threads: 1, memory, staging: 2 << 20, disk: 0, is_as_timed: true };
             machines as usize

@@ -1,0 +1,52 @@
+//! A run may be ended for lack of memory only if the checker has seen that lack for itself.
+
+use kahn_protocol::budget::Budget;
+use kahn_protocol::time::{SECOND, Time};
+
+use super::Checker;
+use crate::scenario::AMPLE_MEMORY;
+
+/// A worker that has dropped its parts takes no others for this long.
+const ABSTENTION: Time = 10 * SECOND;
+/// More than a worker is charged for a piece of a part, beyond its bytes.
+const PIECE_BYTES: u64 = 256;
+
+#[derive(Default)]
+pub(super) struct Shortages {
+    /// When the last light checkpoint was committed, and the memory for all of its parts.
+    light: (Time, u64),
+    /// When a worker last had too little for them, or for something that they must yield to.
+    short_at: Option<Time>,
+}
+
+impl Shortages {
+    pub fn note_light(&mut self, now: Time, pieces: impl Iterator<Item = u64>) {
+        self.light = (now, pieces.map(|bytes| bytes + PIECE_BYTES).sum());
+    }
+}
+
+impl Checker<'_> {
+    /// `wanted` is what the worker has been refused, or must find to start a run.
+    pub fn note_room(&mut self, now: Time, budget: &Budget, wanted: u64) {
+        if budget.room() < wanted.max(self.shortages.light.1).max(budget.limit() / 16) {
+            self.shortages.short_at = Some(now);
+        }
+    }
+
+    /// Whether this cause of a failure is a lack of memory, and is true.
+    pub fn lacks_memory_for(&self, cause: &str) -> bool {
+        let Shortages { light: (committed_at, _), short_at } = self.shortages;
+        let is_tight = self.least_memory < AMPLE_MEMORY;
+        if cause.contains("its queues") {
+            self.runs.last_key_value().is_some_and(|(_, picture)| picture.was_out_of_memory)
+        } else if cause.contains("other jobs hold the memory of worker") {
+            self.scenario.workloads.len() > 1 && short_at.is_some()
+        } else if cause.contains("no memory for one of its parts") {
+            short_at.is_some_and(|at| committed_at < at + ABSTENTION)
+        } else {
+            is_tight
+                && cause.starts_with("its light checkpoint cannot be restored")
+                && cause.contains("--memory")
+        }
+    }
+}

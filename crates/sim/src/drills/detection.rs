@@ -1,0 +1,103 @@
+//! Networks that cost a detector more than its allowance, or are longer than any one probe describes.
+
+use kahn_network::{ByteSize, Network};
+use kahn_protocol::ledger::JobOptions;
+use kahn_protocol::time::MICROSECOND;
+use serde_json::{Value, json};
+
+use super::run;
+use crate::Tally;
+use crate::scenario::{AMPLE_MEMORY, Workload};
+
+/// Its queues hold one token, and its processes are on two workers in turn, so that most channels cross.
+struct Draft(Network);
+
+impl Draft {
+    fn new() -> Self {
+        let mut network = Network::new("0");
+        network.capacity = Some(ByteSize(1));
+        Self(network)
+    }
+
+    fn add<const INPUTS: usize>(&mut self, kind: &str, params: Value, inputs: [String; INPUTS]) -> String {
+        let (id, Value::Object(mut params)) = (self.0.processes.len(), params) else { unreachable!() };
+        params.insert("id".into(), json!([0, id]));
+        let process = self.0.add_untyped(format!("p{id}"), kind, params);
+        self.0.group(&(id % 2).to_string(), [process]);
+        for (port, writer) in inputs.into_iter().enumerate() {
+            self.0.connect_named(writer, format!("p{id}.{port}"));
+        }
+        format!("p{id}")
+    }
+
+    fn line(&mut self, stream: String, stages: usize) -> String {
+        (0..stages).fold(stream, |stream, _| self.add("add", json!({}), [stream]))
+    }
+
+    fn fork(&mut self, tokens: u64) -> [String; 2] {
+        let source = self.add("count", json!({ "tokens": tokens }), []);
+        let fork = self.add("fork", json!({}), [source]);
+        [0, 1].map(|port| format!("{fork}.{port}"))
+    }
+
+    fn quiet_for(&mut self, seconds: f64) -> String {
+        self.add("count", json!({ "tokens": 2, "rate": 1.0 / seconds }), [])
+    }
+
+    fn run(mut self, last: String) -> Tally {
+        self.add("sink", json!({}), [last]);
+        let options = JobOptions { workers: Some(2), ..JobOptions::default() };
+        run(1, 2, AMPLE_MEMORY, vec![Workload::with_even_pace(self.0, MICROSECOND, options)], &[])
+    }
+}
+
+#[test]
+fn the_last_of_many_deadlocks_in_series_is_as_quick_as_the_first() {
+    let mut draft = Draft::new();
+    let mut stream = draft.add("count", json!({ "tokens": 20 }), []);
+    for _ in 0..300 {
+        let deal = draft.add("deal", json!({ "counts": [10, 10] }), [stream]);
+        stream =
+            draft.add("gather", json!({ "counts": [10, 10] }), [1, 0].map(|port| format!("{deal}.{port}")));
+    }
+    let tally = draft.run(stream);
+    assert!(tally.count("growths: deadlock") >= 300, "{tally}");
+}
+
+#[test]
+fn a_long_cycle_that_no_sink_waits_on_is_broken() {
+    let mut draft = Draft::new();
+    let [late, early] = draft.fork(30);
+    let late = draft.add("slice", json!({ "skip": 20 }), [late]);
+    let late = draft.line(late, 1200);
+    let zip = draft.add("zip", json!({}), [late, early]);
+    let quiet = draft.quiet_for(20.0);
+    let last = draft.add("gather", json!({ "counts": [2, 10] }), [quiet, zip]);
+    let tally = draft.run(last);
+    assert!(tally.count("growths: deadlock") > 0, "{tally}");
+}
+
+#[test]
+fn a_full_queue_far_from_the_sink_that_it_starves_grows() {
+    let mut draft = Draft::new();
+    let [wanted, neglected] = draft.fork(12);
+    let quiet = draft.quiet_for(20.0);
+    let gather = draft.add("gather", json!({ "counts": [2, 12] }), [quiet, neglected]);
+    draft.add("sink", json!({}), [gather]);
+    let last = draft.line(wanted, 600);
+    let tally = draft.run(last);
+    assert!(tally.count("growths: starvation") > 0, "{tally}");
+}
+
+#[test]
+fn many_sinks_on_one_long_chain_share_their_probes() {
+    let mut draft = Draft::new();
+    let mut stream = draft.quiet_for(8.0);
+    for _ in 0..200 {
+        let fork = draft.add("fork", json!({}), [stream]);
+        draft.add("sink", json!({}), [format!("{fork}.1")]);
+        stream = draft.line(format!("{fork}.0"), 4);
+    }
+    let tally = draft.run(stream);
+    assert!(tally.count("stalls on long chains") > 0, "{tally}");
+}
