@@ -43,8 +43,14 @@ impl Checker<'_> {
         let is_claim = matches!(changes[..], [Change::Lead(_)]);
         assert!(author == 0 || is_from_leader || is_claim, "a deposed leader has appended");
 
-        if is_claim {
-            // The next leader hears of them again only from a run that it adopts or starts.
+        if is_claim
+            || self
+                .ledger
+                .jobs
+                .get(&self.workload.network.name)
+                .is_some_and(|job| job.state.has_stopped() && !job.state.is_final())
+        {
+            // Only the leader knows of them, until the job stops. It hears of them again if a run ends them again.
             self.used_up.clear();
         }
         let mut has_checkpoint = false;
@@ -275,9 +281,13 @@ impl Checker<'_> {
         );
     }
 
-    pub fn allow_trimming(&mut self, source: &str, offset: u64) {
+    /// It is enough that the leader asks, since a store that is away doesn't keep a job from its end.
+    pub fn note_trimming(&mut self, needed: &BTreeMap<String, u64>) {
+        self.used_up.retain(|&source| needed[&self.workload.graph.process(source).name] < u64::MAX);
+    }
+
+    pub fn allow_trimming(&self, source: &str, offset: u64) {
         let id = self.workload.graph.find(source).expect("it is one of the job's sources");
-        self.used_up.retain(|&source| source != id || offset < u64::MAX);
         let needed = self.read_to.get(&id).copied().unwrap_or(0);
         assert!(
             self.has_ended() && self.right.meaning.is_finished() || offset <= needed,

@@ -52,7 +52,7 @@ impl Draft {
 }
 
 #[test]
-fn the_last_of_many_deadlocks_in_series_is_as_quick_as_the_first() {
+fn deadlocks_in_series_cost_about_what_one_does() {
     let mut draft = Draft::new();
     let mut stream = draft.add("count", json!({ "tokens": 20 }), []);
     for _ in 0..300 {
@@ -61,7 +61,26 @@ fn the_last_of_many_deadlocks_in_series_is_as_quick_as_the_first() {
             draft.add("gather", json!({ "counts": [10, 10] }), [1, 0].map(|port| format!("{deal}.{port}")));
     }
     let tally = draft.run(stream);
-    assert!(tally.count("growths: deadlock") >= 300, "{tally}");
+    let growths = tally.count("growths: deadlock") + tally.count("growths: predicted");
+    assert!(growths >= 300 && tally.count("virtual seconds") < 5, "{tally}");
+}
+
+/// The sinks' inquiries spend it, and the deadlocks come too far apart to be predicted.
+#[test]
+fn deadlocks_are_broken_at_once_though_the_allowance_is_spent() {
+    let mut draft = Draft::new();
+    let mut last = draft.quiet_for(1.0);
+    for turn in 1..=40 {
+        draft.add("sink", json!({}), [last]);
+        let quiet = draft.quiet_for(3.0 * f64::from(turn));
+        let second = draft.add("slice", json!({ "skip": 1 }), [quiet]);
+        let burst = draft.add("repeat", json!({ "times": 12 }), [second]);
+        let fork = draft.add("fork", json!({}), [burst]);
+        let late = draft.add("slice", json!({ "skip": 10 }), [format!("{fork}.0")]);
+        last = draft.add("zip", json!({}), [late, format!("{fork}.1")]);
+    }
+    let tally = draft.run(last);
+    assert!(tally.count("growths: deadlock") >= 40, "{tally}");
 }
 
 #[test]

@@ -50,6 +50,9 @@ fn job_in(name: &str) -> usize {
 impl World<'_> {
     /// Sends a request on its way. One that fails may take effect before its sender is told, after, or never.
     pub(super) fn request(&mut self, worker: usize, ticket: Ticket, request: Request) {
+        if let Request::TrimJournal { folder, needed } = &request {
+            self.checkers[job_in(folder)].note_trimming(needed);
+        }
         self.worker(worker).tickets.insert(ticket);
         let is_for_log = request.is_for_log();
         let machine = self.worker(worker).machine;

@@ -10,12 +10,15 @@ use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::{Directive, Survey};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
+use kahn_protocol::limits::HEARTBEAT;
 use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
 
 use super::roster::Roster;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
+
+const LAST_SURVEY_TIMEOUT: Time = HEARTBEAT;
 
 type Pending = Vec<(RunChange, Option<OnCommit>)>;
 
@@ -45,6 +48,8 @@ pub(super) struct Changes {
     uncovered: Pending,
     /// The sinks that have ended in this run.
     ended: BTreeSet<ProcessId>,
+    /// Once all have: when their endings wait for no survey any more.
+    finish_at: Option<Time>,
 }
 
 impl Changes {
@@ -78,10 +83,16 @@ impl Changes {
         if !self.uncovered.is_empty()
             && job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || self.ended.contains(id))
         {
+            let is_ending = |(change, _): &(RunChange, _)| matches!(change, RunChange::EndSink { .. });
+            self.covered.retain(is_ending);
+            self.uncovered.retain(is_ending);
+            // A survey's answers come after the news of which live input is used up, which is then freed.
+            let wait = if job.submission.live_sources.is_empty() { 0 } else { LAST_SURVEY_TIMEOUT };
+            self.finish_at.get_or_insert(scope.io.now + wait);
+        }
+        if self.finish_at.is_some_and(|at| scope.io.now >= at) {
             // Nothing is left to stop, and a process that doesn't return must not keep the job from its end.
-            let pending = self.covered.drain(..).chain(self.uncovered.drain(..));
-            let endings = pending.filter(|(change, _)| matches!(change, RunChange::EndSink { .. })).collect();
-            return commit(scope, endings);
+            return commit(scope, self.covered.drain(..).chain(self.uncovered.drain(..)).collect());
         }
         let is_choosing =
             job.stopping.is_some() && matches!(self.progress, Progress::Replaying | Progress::Replayed);
