@@ -10,6 +10,7 @@ import numpy as np
 
 from ..cluster import Cluster
 from ..errors import BadInput, KahnError
+from .dawn import end_night, write_all
 from .filterbank import write_filterbanks
 from .manifest import SOLUTION_DELAY
 from .observation import Observation
@@ -21,7 +22,8 @@ def main() -> int:
     # Being ended must remove partial and temporary files, as Ctrl-C does.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        observation = Observation(Cluster(arguments.store).job(arguments.job))
+        job, is_dawn = Cluster(arguments.store).job(arguments.job), arguments.write is _everything
+        observation = end_night(job, arguments.output) if is_dawn else Observation(job)
         arguments.write(observation, arguments)
         _report_gaps(observation)
     except (KahnError, OSError) as error:
@@ -31,6 +33,7 @@ def main() -> int:
         return 130
     if observation.status.state != "finished":
         print(f"the job is {observation.status.state}: this is what it had saved", file=sys.stderr)
+        return int(is_dawn)
     return 0
 
 
@@ -63,6 +66,8 @@ def _parser() -> argparse.ArgumentParser:
     plot.add_argument("--integration", type=int, metavar="N", help="default: the last whole one")
     plot.add_argument("--candidate", type=int, metavar="N", help="default: the strongest confirmed pulse")
     plot.set_defaults(write=_plot)
+    dawn = command("dawn", "stop the observation, and write all of its products", "DIR", "gets them")
+    dawn.set_defaults(write=_everything)
     return parser
 
 
@@ -82,6 +87,12 @@ def _overlapping(arguments: argparse.Namespace, row_seconds: float) -> tuple[int
     # A time that is meant to be on a boundary must not take in the neighbour by a rounding error.
     start = math.floor(round(arguments.start / row_seconds, 6))
     return start, None if arguments.stop is None else math.ceil(round(arguments.stop / row_seconds, 6))
+
+
+def _everything(observation: Observation, arguments: argparse.Namespace) -> None:
+    for path in write_all(observation, arguments.output):
+        print(path, flush=True)
+    _report_calibration(observation, range(observation.integrations))
 
 
 def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
