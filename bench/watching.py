@@ -20,6 +20,8 @@ from cluster import KAHN, Cluster, cluster, cpu_model, kahn, percentile
 
 JOB = "observation"
 POLL_SECONDS = 2
+# A page asks for its figures less often than this.
+POLLS_PER_FIGURES = 2
 
 
 def arguments() -> argparse.Namespace:
@@ -56,11 +58,14 @@ def view(options: argparse.Namespace) -> list[tuple[float, int]]:
     """Viewers poll as the page does, spread out in time, and one more scrapes the metrics."""
     address, polls = f"http://127.0.0.1:{options.port}", options.viewers * options.seconds // POLL_SECONDS
     with ThreadPoolExecutor(options.viewers + 1) as pool:
-        scrape, answers = pool.submit(fetch, f"{address}/metrics"), []
-        for _ in range(polls):
+        others, answers = [pool.submit(fetch, f"{address}/metrics")], []
+        for poll in range(polls):
             answers.append(pool.submit(fetch, f"{address}/api/view"))
+            if poll % POLLS_PER_FIGURES == 0:
+                others.append(pool.submit(fetch, f"{address}/api/figures?job={JOB}"))
             time.sleep(options.seconds / polls)
-        scrape.result()
+        for other in others:
+            other.result()
         return [answer.result() for answer in answers]
 
 

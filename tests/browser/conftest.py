@@ -1,11 +1,16 @@
-"""A store with its processes, and a browser. Set SCREENSHOTS to a directory to keep a picture of each test."""
+"""A store with its processes, and a browser. Set SCREENSHOTS to a directory to keep a picture of each test.
+
+Tests marked `deployed` run a second time on S3 with etcd, behind a TLS proxy. With DEPLOYED=all, every test of the page does.
+"""
 
 import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 import pytest
@@ -21,11 +26,24 @@ OFFLINE = [
     "--disable-sync",
 ]
 
+TOKEN = "a-token-of-enough-letters"
+
 expect.set_options(timeout=PATIENCE_SECONDS * 1000)
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "deployed: also runs on S3 with etcd, behind a TLS proxy")
+
+
+def pytest_generate_tests(metafunc):
+    is_asked = os.environ.get("DEPLOYED") == "all" and "page" in metafunc.fixturenames
+    if is_asked or metafunc.definition.get_closest_marker("deployed"):
+        metafunc.parametrize("scene", [Scene, DeployedScene], ids=["local", "deployed"], indirect=True)
 
 
 class Scene:
     examples = REPOSITORY / "examples"
+    token = None
 
     def __init__(self, directory):
         self.directory = directory
@@ -81,6 +99,11 @@ class Scene:
         self.children.append(subprocess.Popen(["sh", "-c", producer], stdout=feeder.stdin))
 
     @staticmethod
+    def free_port():
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            return probe.getsockname()[1]
+
+    @staticmethod
     def eventually(look):
         deadline = time.monotonic() + PATIENCE_SECONDS
         while not (found := look()):
@@ -89,9 +112,44 @@ class Scene:
         return found
 
 
+class DeployedScene(Scene):
+    """Its servers need a token, and are reached through nginx, set up as docs/watching.md says."""
+
+    token = TOKEN
+
+    def __init__(self, directory):
+        super().__init__(directory)
+        if "KAHN_TEST_S3" not in os.environ:
+            pytest.skip("it needs the servers of .ci/services")
+        (directory / "token").write_text(TOKEN)
+        store = f"{os.environ['KAHN_TEST_S3']}/browser-{uuid.uuid4()}"
+        self.environment |= {"KAHN_STORE": store, "KAHN_TOKEN_FILE": "token"}
+        assert self.run("init", "--etcd", os.environ["KAHN_TEST_ETCD"]).returncode == 0
+        make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=page"
+        files = ["-keyout", "page.key", "-out", "page.pem"]
+        subprocess.run([*make.split(), *files], cwd=directory, check=True, capture_output=True)
+
+    def address(self, child):
+        port, settings = self.free_port(), self.directory / f"nginx-{len(self.children)}.conf"
+        server = re.search("```nginx\n(.*?)```", (REPOSITORY / "docs/watching.md").read_text(), re.DOTALL)[1]
+        server = server.replace("443", f"127.0.0.1:{port}").replace("/etc/kahn", str(self.directory))
+        server = server.replace("http://127.0.0.1:7700/", super().address(child))
+        rest = "daemon off; master_process off; pid nginx.pid; events {}"
+        settings.write_text(f"{rest} http {{ access_log off; {server} }}")
+        nginx = shutil.which("nginx") or "/usr/sbin/nginx"
+        self.start("-p", self.directory, "-c", settings, "-e", "stderr", program=nginx)
+
+        def listens():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", port)) == 0
+
+        self.eventually(listens)
+        return f"https://127.0.0.1:{port}/kahn/"
+
+
 @pytest.fixture
-def scene(tmp_path):
-    scene = Scene(tmp_path)
+def scene(tmp_path, request):
+    scene = getattr(request, "param", Scene)(tmp_path)
     yield scene
     for child in scene.children:
         child.kill()
@@ -109,7 +167,9 @@ def browser():
 @pytest.fixture
 def page(scene, browser, request):
     """Fails the test if a script throws, or breaks the page's security policy."""
-    page, errors = browser.new_page(viewport={"width": 1440, "height": 900}), []
+    page, errors = browser.new_page(viewport={"width": 1440, "height": 900}, ignore_https_errors=True), []
+    if scene.token:
+        page.add_init_script(f"sessionStorage.token ??= '{scene.token}'")
     page.set_default_timeout(PATIENCE_SECONDS * 1000)
     page.on("pageerror", errors.append)
     page.on(

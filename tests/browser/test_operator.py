@@ -1,8 +1,12 @@
 """The page with many jobs, by keyboard, on a phone and on the next day."""
 
+import os
 import re
+import signal
 import time
+from pathlib import Path
 
+import pytest
 from playwright.sync_api import expect
 
 ENDLESS = ({"clock": {"kind": "count", "rate": 10}, "out": {"kind": "sink"}}, [("clock", "out")])
@@ -27,37 +31,54 @@ def test_the_page_stays_on_its_job_and_tells_of_another_that_fails(scene, page):
 
 
 def test_long_names_are_searched_and_a_new_job_does_not_move_the_focus(scene, page):
-    names = [f"survey-of-the-northern-galactic-plane-at-low-frequency-{field}" for field in "bcd"]
+    names = [f"survey-of-the-northern-galactic-plane-at-low-frequency-{field}" for field in range(60)]
     for name in names:
         scene.submit(name, *ENDLESS)
     page.goto(scene.watch())
     page.locator("#job-name").click()
-    page.get_by_role("button", name=names[1]).focus()
+    page.get_by_role("button", name=f"{names[1]} waiting").focus()
     scene.submit("a-newcomer", *ENDLESS)
-    expect(page.locator("#job-list li")).to_have_count(4)
+    expect(page.locator("#job-list li")).to_have_count(61)
     page.keyboard.press("Enter")
     expect(page.locator("#job-name")).to_have_text(names[1])
 
     page.locator("#job-name").click()
-    page.get_by_label("Find a job").fill("Galactic frequency-d")
-    expect(page.locator("#job-list li")).to_have_text([f"{names[2]} waiting"])
+    page.get_by_label("Find a job").fill("Galactic frequency-42")
+    expect(page.locator("#job-list li")).to_have_text([f"{names[42]} waiting"])
 
 
-def test_tab_reaches_every_stage_and_event(scene, page):
-    open_deadlock(scene, page)
-    buttons = page.locator("main [role=button]")
-    buttons.first.focus()
-    for button in buttons.all():
-        for _ in range(10):
-            if button.evaluate("button => button === document.activeElement"):
-                break
+def open_observation(scene, page):
+    assert scene.run("observe", "--antennas=9", "--seconds=4", "--workers=2", "--threads=2").returncode == 0
+    page.goto(scene.watch())
+    expect(page.locator("figure")).to_have_count(6)
+
+
+def test_tab_goes_through_the_whole_page(scene, page):
+    open_observation(scene, page)
+    page.locator("#job-name").press("Enter")
+    page.locator(".stage").first.press("Enter")
+    page.locator("#episodes li").first.press(" ")
+    expect(page.locator("#waits")).to_be_visible()
+    controls = page.locator("summary, input, select, button, [role=button]").filter(visible=True)
+    assert controls.count() > 40
+    controls.first.focus()
+    for control in controls.all()[1:]:
+        # A box that scrolls is a stop too.
+        for _ in range(2):
             page.keyboard.press("Tab")
-        expect(button).to_be_focused()
+            if control.evaluate("control => control === document.activeElement"):
+                break
+        expect(control).to_be_focused(timeout=1000)
+    # A redraw keeps the focus.
+    updated = page.locator("#updated").inner_text()
+    expect(page.locator("#updated")).not_to_have_text(updated)
+    expect(controls.last).to_be_focused()
 
 
-def test_a_phone_can_read_it(scene, page):
+@pytest.mark.parametrize("open_job", [open_deadlock, open_observation])
+def test_a_phone_can_read_it(scene, page, open_job):
     page.set_viewport_size({"width": 390, "height": 800})
-    open_deadlock(scene, page)
+    open_job(scene, page)
     size = "text => parseFloat(getComputedStyle(text).fontSize) * text.getScreenCTM().a"
     assert min(page.locator("svg text").evaluate_all(f"texts => texts.map({size})")) >= 10
     assert page.evaluate("() => document.documentElement.scrollWidth") <= 390
@@ -91,3 +112,57 @@ def test_a_job_that_is_submitted_again_has_that_in_its_timeline(scene, page):
     scene.submit("night", *ENDLESS)
     page.locator("#episodes .resume").first.click()
     expect(page.locator("#waits-title")).to_contain_text("Resumed")
+
+
+def test_a_failure_and_the_resume_after_its_repair_are_in_the_timeline(scene, page):
+    scene.run("observe", "--antennas=1", "--seconds=1", "--record=sky")
+    recording, processes = scene.directory / "sky/antenna_0.vdif", {"out": {"kind": "sink"}}
+    processes["dish"] = {"kind": "recording", "path": str(recording)}
+    scene.submit("played", processes, [("dish", "out")])
+    recording.rename(scene.directory / "mislaid")
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("failed")
+    (scene.directory / "mislaid").rename(recording)
+    scene.submit("played", processes, [("dish", "out")])
+    expect(page.locator("#verdict")).to_have_text("finished")
+    expect(page.locator("#episodes li:has(.failure)")).to_contain_text("antenna_0.vdif")
+    expect(page.locator("#episodes .resume")).to_have_count(1)
+
+
+def test_run_shows_its_last_state_before_its_server_ends(scene, page):
+    # `split` waits on itself, which stops the job once the clock has ended.
+    processes = {"clock": {"kind": "live", "size": 8}, "split": {"kind": "fork"}}
+    processes |= {"times": {"kind": "sink"}, "starved": {"kind": "sink"}}
+    scene.submit("part", processes, [("clock", "times"), ("split.0", "split"), ("split.1", "starved")])
+    run = scene.start("run", "network.json", "--workers=2", "--threads=1", "--http=0")
+    page.goto(scene.address(run))
+    expect(page.locator("#state")).to_have_text("running")
+    scene.run("stop", "part")
+    assert run.wait() == 3
+    expect(page.locator("#alerts")).to_contain_text("The server has ended")
+    expect(page.locator("#state")).to_have_text("deadlocked")
+    expect(page).to_have_title("stopped · part · kahn")
+    expect(page.locator(".cycle .hop text")).to_have_text(["split"])
+    expect(page.locator("body.stale")).to_have_count(0)
+
+
+def test_the_server_of_a_worker_comes_back(scene, page):
+    scene.submit("night", *ENDLESS)
+    worker = scene.worker("--http=0")
+    page.goto(scene.address(worker))
+    expect(page.locator("#verdict")).to_have_text("healthy")
+    (server,) = "".join(f.read_text() for f in Path(f"/proc/{worker.pid}/task").glob("*/children")).split()
+    os.kill(int(server), signal.SIGKILL)
+    scene.eventually(lambda: "the web server has ended (signal: 9" in worker.log.read_text())
+    scene.run("cancel", "night")
+    expect(page.locator("#state")).to_have_text("cancelled")
+
+
+def test_a_worker_that_cannot_run_the_job_is_named(scene, page):
+    scene.submit("night", *ENDLESS)
+    scene.worker("--only-job=another")
+    page.goto(scene.watch())
+    trouble = re.compile(r"127.0.0.1:\d+ cannot run it: it was started for another job")
+    expect(page.locator("#alerts")).to_contain_text(trouble)
+    assert trouble.search(scene.run("status", "night").stdout)

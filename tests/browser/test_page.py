@@ -4,7 +4,10 @@ import itertools
 import re
 import signal
 
+import pytest
 from playwright.sync_api import expect
+
+from verdicts import metrics
 
 TOKEN = "a-token-of-enough-letters"
 SOME_RATE = re.compile(r"[1-9][\d.]* [kMG]?B/s")
@@ -18,6 +21,7 @@ def stage(page, name):
     return page.locator(".stage").filter(has=page.get_by_text(name, exact=True).and_(page.locator(".name")))
 
 
+@pytest.mark.deployed
 def test_an_observation_and_its_recovery(scene, page):
     network = scene.run(
         "observe", "--print", "--antennas=4", "--seconds=600", "--pace=0.2", "--centre-frequency=408e6"
@@ -101,6 +105,10 @@ def test_a_lack_of_memory_shows_the_queue_that_cannot_grow(scene, page):
     expect(page.locator("#state")).to_have_text("out of memory")
     expect(page.locator(".cycle .hop.full text")).to_have_text("split")
     expect(page.locator(".chain")).to_contain_text("waits for room in split.0->join.0, which is full with")
+    expect(page.locator("#waits-body")).to_contain_text(re.compile(r"such as --memory [3-9]\d\dMiB"))
+    held = re.search(r"queues hold ([\d.]+) MiB", page.locator("#waits-body").inner_text())[1]
+    figures = re.search(r"(\d+) MiB\s+in queues of (\d+) MiB", tile(page, "Queued").inner_text())
+    assert [int(figure) for figure in figures.groups()] == pytest.approx([float(held)] * 2, rel=0.2)
 
     # Submitted again, it waits for a worker, and the old cycle is no longer what stops it.
     worker.kill()
@@ -157,17 +165,21 @@ def test_the_time_that_the_disks_would_last_is_shown(scene, page):
     listeners = re.search(r"\S+,\S+,\S+", scene.run("map").stdout)[0]
     scene.start("antenna-sim", f"--to={listeners}", "--stations=0", "--seconds=60")
     scene.submit("live", {"dish": {"kind": "live", "size": 1000}, "out": {"kind": "sink"}}, [("dish", "out")])
-    address = scene.watch()
-    page.goto(address)
+    page.goto(scene.watch())
     expect(tile(page, "Disk left")).to_contain_text(re.compile(r"3\d s.*3 of 3 up"))
-    assert "kahn_disk_left_seconds 3" in page.request.get(address.rstrip("/") + "/metrics").text()
+    assert "kahn_disk_left_seconds 3" in metrics(scene, page)
 
-    workers[2].kill()
-    expect(page.locator("#alerts")).to_contain_text(re.compile(r"journal don't answer: 127.0.0.1:\d+"))
-    expect(tile(page, "Disk left")).to_contain_text("2 of 3 up")
+    for worker in workers[1:]:
+        worker.kill()
+    trouble = re.compile(r"journal don't answer: 127.0.0.1:\d+, 127.0.0.1:\d+; the others still take input")
+    expect(page.locator("#alerts")).to_contain_text(trouble)
+    assert trouble.search(scene.run("status", "live").stdout)
+    expect(tile(page, "Disk left")).to_contain_text(re.compile(r"left[1-3]?\d s.*1 of 3 up"))
 
 
+@pytest.mark.deployed
 def test_the_token_is_asked_for(scene, page):
+    page.add_init_script("sessionStorage.seen ??= delete sessionStorage.token")
     (scene.directory / "token").write_text(TOKEN + "\n")
     scene.run("submit", scene.examples / "uneven.toml")
     page.goto(scene.watch("--token-file=token"))

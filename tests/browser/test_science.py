@@ -5,6 +5,7 @@ import re
 import struct
 import subprocess
 
+import pytest
 from playwright.sync_api import expect
 
 from verdicts import expect_verdict
@@ -28,6 +29,7 @@ def test_antennas_that_send_zeros_are_named(scene, page):
     expect(figure(page, "Gains")).to_contain_text("unsolved: antennas 1, 2, 5, 7")
 
 
+@pytest.mark.deployed
 def test_the_figures_agree_with_the_saved_bytes(scene, page):
     assert scene.run("observe", "--antennas=12", "--seconds=12", "--workers=2", "--threads=2").returncode == 0
     scene.run("export", "observation", "saved", "--sink=candidates,rfi_log", "--no-sync")
@@ -49,20 +51,23 @@ def test_the_figures_agree_with_the_saved_bytes(scene, page):
 
 
 def test_any_stage_can_show_figures_and_raise_an_alarm(scene, page):
-    processes = {"lines": {"kind": "live", "size": 1}, "kahn_view": {"kind": "sink"}}
+    processes = {"lines": {"kind": "live", "size": 8}, "kahn_view": {"kind": "sink"}}
     scene.submit("own", processes, [("lines", "kahn_view")])
     feeder = scene.start("feed", "own", "lines", stdin=subprocess.PIPE, text=True, bufsize=1)
     scene.worker()
     page.goto(scene.watch())
 
+    def write(line):
+        print(line.ljust(len(line) | 7), file=feeder.stdin)
+
     def say(cell, alarms):
         table = {"title": "<i>Top</i>", "chart": "table", "headings": ["Path"], "rows": [[cell]] * 300}
-        print(json.dumps({"figures": [table], "alarms": alarms}), file=feeder.stdin)
+        write(json.dumps({"figures": [table], "alarms": alarms}))
 
     say("<b>/a</b>", ["too hot"])
     expect(figure(page, "<i>Top</i>").locator("td").first).to_have_text("<b>/a</b>")
     expect(page.locator("#alerts")).to_contain_text("too hot")
-    print("not JSON", file=feeder.stdin)
+    write("not JSON")
     expect(page.locator("#figure-troubles")).to_contain_text("`kahn_view`: its last line cannot be shown")
     say("/b", [])
     expect(figure(page, "<i>Top</i>").locator("td").first).to_have_text("/b")

@@ -2,12 +2,12 @@
 
 import re
 import signal
-import socket
 import subprocess
 
+import pytest
 from playwright.sync_api import expect
 
-from verdicts import expect_verdict
+from verdicts import expect_verdict, metrics
 
 SINK = {"out": {"kind": "sink"}}
 
@@ -56,6 +56,7 @@ def test_a_backlog_that_shrinks_is_catching_up(scene, page):
     expect_verdict(scene, page, "late", "catching_up", r"\d+ s behind, and level in about \d+ s")
 
 
+@pytest.mark.deployed
 def test_gaps_are_shown_by_antenna_and_are_not_input(scene, page):
     processes, channels = {}, []
     for index in range(2):
@@ -65,16 +66,13 @@ def test_gaps_are_shown_by_antenna_and_are_not_input(scene, page):
         channels += [(antenna, shrink), (shrink, out)]
     scene.submit("sky", processes, channels)
     scene.worker()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        listener = f"127.0.0.1:{probe.getsockname()[1]}"
+    listener = f"127.0.0.1:{scene.free_port()}"
     scene.start("capture", "sky", f"--listen={listener}", "--senders=127.0.0.1", "--stations=0-1")
     sender = scene.start("antenna-sim", f"--to={listener}", "--stations=0", "--seconds=600", "--loss=0.01")
     page.goto(scene.watch())
     expect_verdict(scene, page, "sky", "losing_input", r"`antenna_1` is silent, `antenna_0` loses \d")
     expect(page.locator("#losses tr").nth(1)).to_have_text(re.compile(r"antenna_1silent.*100%[\d:]{8}"))
-    assert (
-        'gap_bytes_total{kahn_job="sky",source="antenna_1"}' in page.request.get(page.url + "metrics").text()
-    )
+    assert 'gap_bytes_total{kahn_job="sky",source="antenna_1"}' in metrics(scene, page)
 
     sender.kill()
     expect_verdict(scene, page, "sky", "losing_input", "no input: every source is silent")
@@ -84,3 +82,19 @@ def test_gaps_are_shown_by_antenna_and_are_not_input(scene, page):
     expect_verdict(scene, page, "sky", "finished")
     expect(page.locator("#losses-title")).to_have_text(re.compile(r"\d+% of the input is lost, at 2 of"))
     assert re.search(r"antenna_1 .* 100.00%", scene.run("status", "sky").stdout)
+
+
+def test_a_machine_that_holds_the_others_up_is_named(scene, page):
+    """Groups keep twenty busy chains on one worker, and an idle one on the other."""
+    processes, channels = {}, []
+    for index in range(21):
+        clock, few, out = (f"{name}_{index}" for name in ["clock", "few", "out"])
+        place = {"group": "busy" if index else "idle"}
+        processes[clock] = {"kind": "count", "size": 65536, "rate": 1e9 if index else 1} | place
+        processes[few] = {"kind": "filter", "modulus": 100000, "high": 1} | place
+        processes[out] = {"kind": "sink"} | place
+        channels += [(clock, few), (few, out)]
+    scene.submit("lopsided", processes, channels, "--workers=2")
+    scene.worker(), scene.worker()
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "lopsided", "falling_behind", r"limited by the machine 127.0.0.1:\d+, which")

@@ -6,6 +6,11 @@ import re
 from playwright.sync_api import expect
 
 
+def metrics(scene, page):
+    headers = {"Authorization": f"Bearer {scene.token}"} if scene.token else {}
+    return page.request.get(page.url + "metrics", headers=headers).text()
+
+
 def expect_verdict(scene, page, job, health, reason="^$"):
     words = health.replace("_", " ")
     expect(page.locator("#verdict")).to_have_text(words)
@@ -19,4 +24,4 @@ def expect_verdict(scene, page, job, health, reason="^$"):
     scene.eventually(is_in_status)
     scene.eventually(lambda: f"verdict  {words}" in scene.run("status", job).stdout)
     series = f'kahn_job_verdict{{kahn_job="{job}",verdict="{health}"}} 1'
-    scene.eventually(lambda: series in page.request.get(page.url + "metrics").text())
+    scene.eventually(lambda: series in metrics(scene, page))

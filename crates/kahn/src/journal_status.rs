@@ -21,6 +21,8 @@ pub struct JournalStatus {
     /// The Unix second of the first sample, if the workers listen to the job's antennas.
     #[serde(skip_serializing_if = "Option::is_none")]
     antennas_start: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    disk_trouble: Option<String>,
 }
 
 impl JournalStatus {
@@ -41,6 +43,9 @@ impl JournalStatus {
                 sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
                 Self {
                     live_sources,
+                    disk_trouble: kahn_watch::disk_trouble(&journal, disks.as_ref())
+                        .await
+                        .unwrap_or_default(),
                     antennas_start: binding.map(|binding| binding.start),
                     disks: disks.map(|disks| disks.naming_job(client.ledger())),
                 }
@@ -88,6 +93,6 @@ impl fmt::Display for JournalStatus {
                 up + down
             )?;
         }
-        Ok(())
+        self.disk_trouble.iter().try_for_each(|trouble| writeln!(formatter, "         {trouble}"))
     }
 }

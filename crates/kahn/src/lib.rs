@@ -11,6 +11,7 @@
 #![forbid(unsafe_code)]
 
 mod address;
+mod checks;
 mod commands;
 mod ending;
 mod exit;

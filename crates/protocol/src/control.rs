@@ -192,9 +192,15 @@ pub struct Timings {
 impl Profile {
     /// Whether it is there for the job, and its build has the job's kinds with the same code.
     pub fn can_run(&self, job: &Job) -> bool {
-        self.only_job.as_ref().is_none_or(|folder| *folder == job.submission.folder)
-            && job.submission.kinds.iter().all(|(kind, version)| self.kinds.get(kind) == Some(version))
-            && job.submission.kind_with_other_code(&self.code).is_none()
+        self.why_unfit(job).is_none()
+    }
+
+    /// Why it cannot run the job, if it cannot.
+    pub fn why_unfit(&self, job: &Job) -> Option<String> {
+        if self.only_job.as_ref().is_some_and(|folder| *folder != job.submission.folder) {
+            return Some("it was started for another job".into());
+        }
+        Some(format!("it {}", job.submission.lack(|kind| self.kinds.get(kind).copied(), &self.code)?))
     }
 }
 
@@ -325,6 +331,8 @@ pub struct WorkerView {
     pub counted_nanoseconds: Time,
     /// The jobs that have processes on it.
     pub jobs: Vec<String>,
+    /// The jobs that it cannot run, each with the reason.
+    pub cannot_run: BTreeMap<String, String>,
 }
 
 /// A chain of waits.

@@ -3,6 +3,7 @@
 const PATIENCE_MS = 15000;
 
 export class NeedsToken extends Error {}
+export class Refused extends Error {}
 
 export const hasToken = () => "token" in sessionStorage;
 export const keepToken = (token) => sessionStorage.setItem("token", token.trim());
@@ -14,6 +15,8 @@ export async function ask(path, query) {
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   if (response.status === 401) throw new NeedsToken();
-  if (!response.ok) throw new Error(await response.text());
+  // A proxy answers in its own markup for a server that has gone.
+  if (response.status === 502 || response.status === 504) throw new Error(response.statusText);
+  if (!response.ok) throw new Refused(await response.text());
   return response.json();
 }

@@ -1,6 +1,6 @@
 // Polls the server, keeps what the viewer has chosen, and redraws.
 
-import { NeedsToken, ask, hasToken, keepToken } from "./api.js";
+import { NeedsToken, Refused, ask, hasToken, keepToken } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { showFigures } from "./figures.js";
 import { clock, counted, duration, moment, sum, words } from "./format.js";
@@ -42,12 +42,13 @@ async function poll() {
     const answer = await ask("view", job ? { job } : {});
     if (job !== wantedJob()) return;
     const isOtherJob = answer.job?.name !== view?.job?.name;
+    const hasChanged = isOtherJob || answer.job?.state !== view?.job?.state;
     view = answer;
     if (isOtherJob) {
       chosen = {};
       showFigures(null);
-      pollFigures();
     }
+    if (hasChanged) pollFigures();
     openedAt ??= view.cluster.time;
     firstJob = view.cluster.jobs.some(({ name }) => name === firstJob) ? firstJob : view.job?.name;
     showLogin(false);
@@ -57,10 +58,7 @@ async function poll() {
     openDeadlock();
   } catch (error) {
     if (error instanceof NeedsToken) return showLogin(true);
-    document.body.classList.add("stale");
-    document.title = "no answer · kahn";
-    const age = view ? ` What you see is from ${clock(view.cluster.time)}.` : "";
-    show("alerts", alert("bad", `The server doesn't answer (${error.message}).${age}`));
+    showSilence(error);
   }
   clearTimeout(timer);
   timer = setTimeout(poll, POLL_MS);
@@ -70,15 +68,28 @@ async function poll() {
 async function pollFigures() {
   const wanted = () => JSON.stringify([view.job?.name, byId("choice").value]);
   const asked = wanted();
-  const failed = (error) => ({ figures: [], choices: [], troubles: [`No figures: ${error.message}`] });
-  if (!document.hidden && !document.body.classList.contains("stale")) {
+  // A server that doesn't answer leaves the last figures in place.
+  const failed = (error) =>
+    error instanceof Refused ? { figures: [], choices: [], troubles: [error.message] } : undefined;
+  if (!document.hidden || view.job?.stopped_at != null) {
     const query = { job: view.job?.name, choice: byId("choice").value };
     const sight = view.job?.has_views && (await ask("figures", query).catch(failed));
     if (asked !== wanted()) return;
-    showFigures(sight);
+    if (sight !== undefined) showFigures(sight);
   }
   clearTimeout(figuresTimer);
   figuresTimer = setTimeout(pollFigures, FIGURES_MS);
+}
+
+// The server of `kahn run` ends with its job, whose last state stays true.
+function showSilence(error) {
+  const age = view ? ` What you see is from ${clock(view.cluster.time)}.` : "";
+  if (view?.job?.stopped_at != null && view.cluster.jobs.every((job) => job.stopped_at != null)) {
+    return showAlerts(alert("note", `The server has ended; \`kahn watch\` starts one.${age}`));
+  }
+  document.body.classList.add("stale");
+  document.title = "no answer · kahn";
+  show("alerts", alert("bad", `The server doesn't answer (${error.message}).${age}`));
 }
 
 function showLogin(isNeeded) {
@@ -90,7 +101,7 @@ function showLogin(isNeeded) {
 const alert = (level, text) => html("p", { class: level }, text);
 const level = (job) => LEVELS[job.verdict.health] ?? "bad";
 
-function showAlerts() {
+function showAlerts(last) {
   const { cluster, job, trouble } = view;
   const isLive = job && job.stopped_at == null;
   const hasJustFailed = ({ name, state, stopped_at }) =>
@@ -102,14 +113,15 @@ function showAlerts() {
       ? alert("bad", `There are no counters: ${cluster.leader_trouble}`)
       : null,
     trouble && alert("bad", trouble),
-    cluster.disks_down.length > 0 &&
-      alert("warning", `These holders of the journal don't answer: ${cluster.disks_down.join(", ")}`),
+    cluster.disk_trouble && alert("warning", cluster.disk_trouble),
+    isLive && job.unfit_workers && alert("warning", job.unfit_workers),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
     job?.verdict.reasons.length > 0 &&
       alert(level(job), `${words(job.verdict.health)}: ${job.verdict.reasons.join("; ")}`),
     cluster.jobs
       .filter(hasJustFailed)
       .map(({ name, state }) => alert("bad", `Another job has stopped: ${name} (${words(state)})`)),
+    last,
   );
 }
 

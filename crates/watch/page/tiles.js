@@ -9,14 +9,17 @@ const SHORTEST_TREND_SECONDS = 10;
 export function showTiles(cluster, job) {
   const trend = job?.trend ?? [];
   const isRunning = job?.stages.some((stage) => stage.cores != null);
-  const sources = job?.stages.filter((stage) => stage.is_source) ?? [];
+  const hasEnded = (stage) => isRunning && stage.usage?.ended === stage.processes;
+  const sources = job?.stages.filter((stage) => stage.is_source && !hasEnded(stage)) ?? [];
   const queues = job?.links.flatMap((link) => link.usage ?? []) ?? [];
   const input = isRunning ? trend.at(-1)?.source_rate : null;
   const isSilent = input === 0 && job.fed?.ended === false;
+  // Samples that too few holders confirm reach the disks, but not the job.
+  const isHeld = isSilent && cluster.disks?.down > 0 && cluster.disks.seconds_left != null;
   show(
     "tiles",
     tile("Input", {
-      value: isSilent ? "no input" : rate(input),
+      value: isHeld ? "to disks only" : isSilent ? "no input" : rate(input),
       level: levelOf(isSilent && job.fed.durable > 0, false),
       note:
         sources.length > 0 &&

@@ -19,7 +19,8 @@ use tokio::time::timeout;
 use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
-use crate::{Lag, Loss, Sample, Trend, Verdict, Views};
+use crate::workers::Worker;
+use crate::{Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -35,6 +36,7 @@ pub struct JobView {
     origin: Option<f64>,
     stopped_at: Option<f64>,
     workers: usize,
+    unfit_workers: Option<String>,
     band: Option<serde_json::Value>,
     #[serde(flatten)]
     pub lag: Lag,
@@ -119,6 +121,7 @@ pub struct Reading<'a> {
     /// Set if it has live sources, and their journal could be read.
     pub journal: Option<BTreeMap<String, Progress>>,
     pub views: Option<(Arc<Views>, Arc<Job>)>,
+    pub workers: &'a [Worker],
 }
 
 impl JobWatch {
@@ -163,7 +166,9 @@ impl JobWatch {
         }
     }
 
-    pub fn view(&mut self, Reading { time, job, status, usage, journal, views }: Reading) -> JobView {
+    pub fn view(&mut self, reading: Reading) -> JobView {
+        let Reading { time, job, status, usage, journal, views, workers } = reading;
+        let workers = workers.iter().map(|worker| &worker.view);
         let fed = journal.as_ref().map(|sources| total(sources.values()));
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
             self.usage = Window::default();
@@ -182,7 +187,8 @@ impl JobWatch {
         self.saved.push(time, saved.clone());
 
         let alarms = self.views.as_ref().map(|views| views.known_alarms()).unwrap_or_default();
-        let now = Sample { alarms, ..Sample::new(time, job, usage.cloned(), journal) };
+        let now = Sample { alarms, ..Sample::new(time, job, usage.cloned(), journal) }
+            .with_workers(status.name, workers.clone());
         self.samples.push(time, now.clone());
         let (earlier, lag) = (self.samples.earlier(), now.lag);
         let journal_rate = |bytes| now.rate_since(earlier?, bytes);
@@ -220,6 +226,7 @@ impl JobWatch {
             origin: job.origin,
             stopped_at: job.stopped_at,
             workers: job.workers.len(),
+            unfit_workers: unfit_workers(workers, status.name),
             lag,
             unread_seconds: lag.unread_bytes.zip(intake).map(|(bytes, rate)| bytes as f64 / rate),
             fed,

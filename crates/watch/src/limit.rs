@@ -2,13 +2,19 @@
 
 use kahn_protocol::usage::{StageId, StageUsage, Usage};
 
-use crate::Outline;
+use crate::{Outline, Sample};
 
 /// Threads, or a stage's processes, that fire for this part of the time have little more to give.
 const SATURATED: f64 = 0.8;
+/// A worker that is this much busier than the median, and busy for half of the time, holds the others up.
+const OUTLYING: f64 = 1.5;
+/// With this many processes ready for each thread, threads are short whatever else their time goes on.
+const CROWDED: u64 = 4;
 
-/// Names the store, the workers, a stage or a link, from two readings of a run's counters.
-pub fn limit(outline: &Outline, earlier: &Usage, now: &Usage) -> Option<String> {
+/// Names a stage, a machine, the workers' threads, the store or a link, from two readings of a run's counters.
+pub fn limit(outline: &Outline, earlier: &Sample, now: &Sample) -> Option<String> {
+    let (machine, earlier, now) =
+        (busiest_machine(earlier, now), earlier.usage.as_ref()?, now.usage.as_ref()?);
     let thread_time =
         now.shard_nanoseconds.checked_sub(earlier.shard_nanoseconds).filter(|&time| time > 0)?;
     let elapsed = thread_time as f64 / f64::from(now.shards.max(1));
@@ -22,6 +28,15 @@ pub fn limit(outline: &Outline, earlier: &Usage, now: &Usage) -> Option<String> 
     let most = |measure: &dyn Fn(StageId) -> f64| ids().max_by(|&a, &b| measure(a).total_cmp(&measure(b)));
     let (hardest, costliest) = (most(&duty)?, most(&spent)?);
     let is_saving = |usage: &Usage| usage.stages.values().any(|stage| stage.saving > 0);
+    // A source that waits for its clock or its feed counts as ready.
+    let is_crowded = |usage: &Usage| {
+        let others = usage.stages.iter().filter(|(id, _)| !stage(**id).is_source);
+        let ready = others.map(|(&id, StageUsage { reading, writing, saving, ended, .. })| {
+            (stage(id).processes as u64).saturating_sub((reading + writing + saving + ended).into())
+        });
+        ready.sum::<u64>() > CROWDED * u64::from(usage.shards)
+    };
+    let threads = format!("the workers' threads, which spend the most on `{}`", stage(costliest).name);
     // Full queues spread upstream from the first whose readers have room to write.
     let is_blocked = |usage: &StageUsage| usage.writing > 0;
     let links = now
@@ -32,13 +47,32 @@ pub fn limit(outline: &Outline, earlier: &Usage, now: &Usage) -> Option<String> 
 
     Some(if duty(hardest) > SATURATED {
         format!("the stage `{}`, whose processes never rest", stage(hardest).name)
+    } else if let Some(machine) = machine {
+        machine
     } else if ids().map(spent).sum::<f64>() > SATURATED * thread_time as f64 {
-        format!("the workers' threads, which spend the most on `{}`", stage(costliest).name)
+        threads
     } else if is_saving(earlier) && is_saving(now) {
         "the store".into()
+    } else if is_crowded(earlier) && is_crowded(now) {
+        threads
     } else if let Some((_, from, to)) = jam {
         format!("the link from `{}` to `{}`, whose queues are full", stage(from).name, stage(to).name)
     } else {
         format!("the stage `{}`, which takes the most time", stage(costliest).name)
+    })
+}
+
+fn busiest_machine(earlier: &Sample, now: &Sample) -> Option<String> {
+    let shares = now.workers.iter().filter_map(|(address, &(busy, time))| {
+        let (busy_before, time_before) = earlier.workers.get(address).filter(|(_, before)| time > *before)?;
+        Some((busy.checked_sub(*busy_before)? as f64 / (time - time_before) as f64, address))
+    });
+    let mut shares = Vec::from_iter(shares);
+    shares.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let (most, address) = shares.pop()?;
+    let &(usual, _) = shares.get(shares.len() / 2)?;
+    let [busiest, others] = [most, usual].map(|share| (100.0 * share).min(100.0));
+    (most > 0.5 && most > OUTLYING * usual).then(|| {
+        format!("the machine {address}, which is busy for {busiest:.0}% of the time, and the others for {others:.0}%")
     })
 }

@@ -1,7 +1,6 @@
 //! Looking at the cluster, on behalf of all viewers at once.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -16,6 +15,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::job::{JobView, JobWatch, Reading};
+use crate::troubles::disk_trouble;
 use crate::workers::{Worker, WorkerRates};
 
 /// Counters change once a second, so looking more often would show nothing new.
@@ -39,8 +39,8 @@ pub struct Cluster {
     pub jobs: Vec<JobSummary>,
     pub workers: Vec<Worker>,
     pub disks: Option<DiskStatus>,
-    /// The workers in the map of antennas that don't answer.
-    pub disks_down: Vec<SocketAddr>,
+    /// Names the holders of the journal that don't answer.
+    pub disk_trouble: Option<String>,
     #[serde(skip)]
     pub leader: Option<Contact>,
     #[serde(skip)]
@@ -143,10 +143,7 @@ impl Observer {
             Err(error) => (vec![], BTreeMap::new(), Some(format!("{error:#}"))),
         };
         let disks = disks.ok().flatten();
-        let disks_down = match disks.as_ref().is_some_and(|disks| disks.down > 0) {
-            true => promptly(self.disks_down()).await.unwrap_or_default(),
-            false => vec![],
-        };
+        let disk_trouble = promptly(disk_trouble(&self.journal, disks.as_ref())).await.unwrap_or_default();
         let statuses = self.client.ledger().jobs.keys().filter_map(|name| self.client.status(name).ok());
         let mut jobs = Vec::from_iter(statuses.map(|status| JobSummary {
             name: status.name.into(),
@@ -163,17 +160,10 @@ impl Observer {
             jobs,
             workers: self.worker_rates.update(workers),
             disks: disks.map(|disks| disks.naming_job(self.client.ledger())),
-            disks_down,
+            disk_trouble,
             leader,
             usage,
         }
-    }
-
-    async fn disks_down(&self) -> Result<Vec<SocketAddr>> {
-        let array = self.journal.array();
-        let machines = array.map().await?.context("there is no map")?.machines();
-        let up = array.ask_holders(machines.iter().copied(), 0..0).await;
-        Ok(machines.into_iter().filter(|machine| !up.contains_key(machine)).collect())
     }
 
     async fn job(&mut self, name: &str) -> Result<Arc<JobView>> {
@@ -200,8 +190,16 @@ impl Observer {
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
             _ = timeout(ALARM_PATIENCE, views.read_alarms(&self.archive, job)).await;
         }
-        let view =
-            followed.watch.view(Reading { time: self.cluster.time, job, status, usage, journal, views });
+        let workers = &self.cluster.workers;
+        let view = followed.watch.view(Reading {
+            time: self.cluster.time,
+            job,
+            status,
+            usage,
+            journal,
+            views,
+            workers,
+        });
         Ok(followed.view.insert(Arc::new(view)).clone())
     }
 }

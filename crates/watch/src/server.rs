@@ -1,8 +1,9 @@
 //! The HTTP routes. Each is a GET, and the page's own files are the only ones that are open to all.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::extract::{Query, Request, State};
@@ -55,6 +56,9 @@ const HEADERS: [(HeaderName, &str); 4] = [
 
 const MOST_WAITING_REQUESTS: usize = 256;
 
+/// Time for an open page to ask again, and then for what the answer leads it to.
+const LAST_LOOK: Duration = Duration::from_secs(5);
+
 type Refusal = (StatusCode, String);
 
 #[derive(Clone)]
@@ -65,24 +69,45 @@ struct Server {
     asking: Arc<Semaphore>,
 }
 
-/// Serves the page and the metrics of the cluster at `store`. It returns only if it fails. Of the registry
-/// it uses only the views.
-pub async fn serve(listener: TcpListener, access: Access, store: &str, registry: &Registry) -> Result<()> {
-    let mut observer = open_patiently(store, registry).await?;
+/// Serves the page and the metrics of the cluster at `store`. Of the registry it uses only the views.
+///
+/// It returns after `closing`: at once if no page is open, and otherwise when that has had a last look.
+pub async fn serve(
+    listener: TcpListener,
+    access: Access,
+    store: &str,
+    registry: &Registry,
+    closing: impl Future,
+) -> Result<()> {
+    let (mut closing, viewed_at) = (std::pin::pin!(closing), Cell::new(None));
+    let mut observer = tokio::select! {
+        observer = open_patiently(store, registry) => observer?,
+        _ = &mut closing => return Ok(()),
+    };
     let (sender, mut requests) = mpsc::channel(MOST_WAITING_REQUESTS);
     let server =
         Server { observer: sender, client: observer.archive().clone(), asking: Arc::new(Semaphore::new(1)) };
     let observing = async {
         while let Some((wanted, reply)) = requests.recv().await {
+            if !matches!(wanted, Wanted::NotStopped) {
+                viewed_at.set(Some(Instant::now()));
+            }
             if !reply.is_closed() {
                 _ = reply.send(observer.snapshot(wanted).await);
             }
+        }
+    };
+    let closed = async {
+        closing.await;
+        if viewed_at.get().is_some_and(|at| at.elapsed() < LAST_LOOK) {
+            tokio::time::sleep(LAST_LOOK).await;
         }
     };
     let tasks = LocalSet::new();
     tokio::select! {
         never = connections::accept(listener, routes(server, access)) => match never {},
         () = tasks.run_until(observing) => Ok(()),
+        () = closed => Ok(()),
     }
 }
 
@@ -203,8 +228,8 @@ async fn figures(
     let (_, job) = server.job(query.job).await?;
     let (views, job) = job.views.as_ref().ok_or((StatusCode::NOT_FOUND, "the job has no views".into()))?;
     let sight = views.sight(&server.client, job, query.choice).await;
-    Ok(Json(&*sight.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?)
-        .into_response())
+    let json = sight.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 
 #[derive(Deserialize)]

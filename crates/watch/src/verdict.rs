@@ -5,6 +5,7 @@ use std::fmt;
 
 use kahn_client::Status;
 use kahn_ingest::Progress;
+use kahn_protocol::control::WorkerView;
 use kahn_protocol::ledger::{Job, JobState};
 use kahn_protocol::usage::Usage;
 use serde::Serialize;
@@ -68,6 +69,8 @@ pub struct Sample {
     pub journal: Option<BTreeMap<String, Progress>>,
     /// How far behind it is.
     pub lag: Lag,
+    /// For each worker that runs it, the nanoseconds that its threads have spent in firings, and in all.
+    pub workers: BTreeMap<String, (u64, u64)>,
     /// What its views find wrong with its data.
     pub alarms: Vec<String>,
 }
@@ -89,7 +92,19 @@ impl Sample {
         usage: Option<Usage>,
         journal: Option<BTreeMap<String, Progress>>,
     ) -> Self {
-        Self { time, lag: Lag::of(job, usage.as_ref(), journal.as_ref()), usage, journal, alarms: vec![] }
+        Self { time, lag: Lag::of(job, usage.as_ref(), journal.as_ref()), usage, journal, ..Self::default() }
+    }
+
+    /// Adds the counters of those of these workers that run the job with this name.
+    pub fn with_workers<'a>(self, job: &str, workers: impl IntoIterator<Item = &'a WorkerView>) -> Self {
+        let own = workers.into_iter().filter(|worker| worker.jobs.iter().any(|name| name == job));
+        let counters = |worker: &WorkerView| {
+            (
+                worker.address.clone(),
+                (worker.busy_nanoseconds, worker.counted_nanoseconds * u64::from(worker.threads)),
+            )
+        };
+        Self { workers: own.map(counters).collect(), ..self }
     }
 
     /// Whether a verdict depends on which way the job is going.
@@ -223,7 +238,6 @@ fn lateness(status: &Status, now: &Sample, trend: Option<Trend>) -> Option<Findi
     if gain > 0.0 {
         return Some((Health::CatchingUp, format!("{late}, and level in about {:.0} s", behind / gain)));
     }
-    let counters = earlier.usage.as_ref().zip(now.usage.as_ref());
-    let limit = counters.and_then(|(earlier, now)| limit(outline, earlier, now));
+    let limit = limit(outline, earlier, now);
     Some((Health::FallingBehind, limit.map_or(late.clone(), |limit| format!("{late}, limited by {limit}"))))
 }

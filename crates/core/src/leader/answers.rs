@@ -54,6 +54,9 @@ impl Leader {
         let usages = || self.jobs.values().filter_map(|job| job.usage_on(link));
         let jobs = self.jobs.iter().filter(|(_, job)| member.runs.contains_key(&job.run()));
         let stages = || usages().flat_map(|usage| usage.stages.values());
+        let unfitness = |name: &String| {
+            Some((name.clone(), member.profile.why_unfit(self.log.ledger().jobs.get(name)?)?))
+        };
         WorkerView {
             address: member.profile.contact.address.to_string(),
             is_leader: link == Link::Own,
@@ -69,6 +72,7 @@ impl Leader {
             busy_nanoseconds: stages().map(|stage| stage.nanoseconds).sum(),
             counted_nanoseconds: usages().map(|usage| usage.mean_nanoseconds()).max().unwrap_or(0),
             jobs: jobs.map(|(name, _)| name.clone()).collect(),
+            cannot_run: self.jobs.keys().filter_map(unfitness).collect(),
         }
     }
 }

@@ -4,10 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use clap::Args;
-use kahn_client::ledger::JobState;
 use kahn_client::{Client, NO_WORKER, Status, bad_input};
 use kahn_network::{ByteSize, did_you_mean};
-use kahn_runtime::{Contact, LeaderGone, Usage};
+use kahn_runtime::{Contact, LeaderGone, Overview};
 use kahn_store::Store;
 use tokio::time::timeout;
 
@@ -41,11 +40,10 @@ pub async fn ask_leader<T>(
     }
 }
 
-/// A running job's counters, if the leader gives them promptly.
-pub async fn usage_now(client: &Client, status: &Status<'_>) -> Option<Usage> {
-    let leader = client.leader().filter(|_| status.state == JobState::Running)?;
-    let overview = timeout(STATUS_PATIENCE, kahn_runtime::overview(client.store(), leader)).await;
-    overview.ok()?.ok()?.jobs.remove(status.name)
+/// The workers and the counters, if the job has not stopped and the leader gives them promptly.
+pub async fn overview_now(client: &Client, status: &Status<'_>) -> Option<Overview> {
+    let leader = client.leader().filter(|_| !status.state.has_stopped())?;
+    timeout(STATUS_PATIENCE, kahn_runtime::overview(client.store(), leader)).await.ok()?.ok()
 }
 
 #[derive(Args)]

@@ -9,11 +9,12 @@ use kahn_client::ledger::{Event, JobState};
 use kahn_client::{Client, Cursor};
 use kahn_network::{ByteSize, Network};
 use kahn_process::Registry;
-use kahn_watch::{Lag, Loss, Outline, Sample, Trend, Verdict, Views};
+use kahn_runtime::Overview;
+use kahn_watch::{Lag, Loss, Outline, Sample, Trend, Verdict, Views, unfit_workers};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::ask::usage_now;
+use super::ask::overview_now;
 use super::{JobArgument, StoreArgument};
 use crate::journal_status::JournalStatus;
 use crate::terminal::{Output, local_time, note, print, print_json, sink_table, state_name, table};
@@ -65,7 +66,7 @@ impl std::fmt::Display for Spill {
 impl Status {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
-        let (mut journal, mut now) = sample(&client, name).await?;
+        let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
         let mut before = None;
         let (is_running, needs_trend) =
             (client.status(name)?.state == JobState::Running, now.needs_trend(&client.status(name)?));
@@ -77,7 +78,7 @@ impl Status {
                 later.await;
                 before = Some((now, Outline::of(&network)?));
                 client.refresh().await?;
-                (journal, now) = sample(&client, name).await?;
+                (journal, now, _) = sample(&client, name).await?;
             }
             now.alarms = alarms;
         }
@@ -106,6 +107,7 @@ impl Status {
                 }),
             ),
             ("workers", status.origin.map(|_| status.workers.len().to_string())),
+            ("unfit", unfit_workers),
             ("started", status.origin.map(local_time)),
             ("stopping", status.stop.map(|stop| local_time(stop.asked_at))),
             ("stopped", status.stopped_at.map(local_time)),
@@ -124,12 +126,15 @@ impl Status {
     }
 }
 
-async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample)> {
+/// Also names the workers that cannot run the job.
+async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, Option<String>)> {
     let (job, status) = (client.job(name)?, client.status(name)?);
-    let (journal, usage) = tokio::join!(JournalStatus::of(client, job), usage_now(client, &status));
+    let (journal, overview) = tokio::join!(JournalStatus::of(client, job), overview_now(client, &status));
+    let Overview { workers, mut jobs } = overview.unwrap_or(Overview { workers: vec![], jobs: [].into() });
+    let usage = jobs.remove(name).filter(|_| status.state == JobState::Running);
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-    let sample = Sample::new(time, job, usage, journal.sources().cloned());
-    Ok((journal, sample))
+    let sample = Sample::new(time, job, usage, journal.sources().cloned()).with_workers(name, &workers);
+    Ok((journal, sample, unfit_workers(&workers, name)))
 }
 
 async fn alarms(client: &Client, name: &str, network: &Network, registry: &Registry) -> Result<Vec<String>> {

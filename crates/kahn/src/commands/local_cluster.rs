@@ -14,10 +14,11 @@ use kahn_radio::Observation;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::StoreArgument;
+use super::http::{Http, Server};
 use super::live::{Rehearsal, Sources};
 use super::run::Switches;
-use super::setup::{WorkerSize, cores};
-use super::watch::Http;
+use super::setup::WorkerSize;
+use crate::checks::machine::cores;
 use crate::exit::{self, Exit};
 use crate::local_workers::LocalWorkers;
 use crate::progress::{Progress, Seen};
@@ -99,7 +100,7 @@ impl LocalCluster {
     ) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
-        let _server = self.http.start(&self.store.location)?;
+        let server = self.http.start(&self.store.location)?;
         let (journal, cluster) =
             (Journal::new(client.store().clone()), client.store().cluster_id().to_owned());
         let (rehearsal, job) = match played {
@@ -112,7 +113,7 @@ impl LocalCluster {
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());
         if !job.state.has_stopped() {
-            let (processes, memory) = (graph.processes.len(), ByteSize(self.size.memory));
+            let (processes, memory) = (graph.processes.len(), ByteSize(self.size.memory()));
             let verb = if was_resumed { "resuming" } else { "starting" };
             note(format!(
                 "{verb} `{name}`: {processes} processes on {} of {} and {memory}",
@@ -146,6 +147,7 @@ impl LocalCluster {
         }
         let exit = exit::of_job(&client, name, &seen.reports).await?;
         confirm(summary(&client, name, &effort)?);
+        server.into_iter().for_each(Server::close);
         Ok(Outcome { exit, client, was_resumed })
     }
 }

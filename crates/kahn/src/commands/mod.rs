@@ -1,8 +1,10 @@
 //! The commands, and the arguments that several of them take.
 
 mod ask;
+mod cluster;
 mod describe;
 mod drain;
+mod http;
 mod inspect;
 mod live;
 mod local_cluster;
@@ -54,6 +56,8 @@ pub enum Command {
     /// Run a network on one thread with unbounded queues, which defines its right output
     Reference(reference::Reference),
 
+    /// Run etcd, MinIO and workers on this machine, to rehearse on
+    Cluster(cluster::Cluster),
     /// Set up a store whose log is in etcd
     Init(setup::Init),
     /// Be one worker of a cluster
@@ -121,6 +125,7 @@ impl Command {
             Self::Run(run) => return block_on(run.run(&registry)),
             Self::Observe(observe) => return block_on(observe.run(&registry)),
             Self::Reference(reference) => return reference.run(&registry),
+            Self::Cluster(cluster) => block_on(cluster.run()),
             Self::Init(init) => block_on(init.run()),
             Self::Worker(worker) => worker.run(registry),
             Self::Drain(drain) => block_on(drain.run()),

@@ -14,13 +14,15 @@ use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
 use kahn_store::{Adoption, InitOptions, Store, is_log_cached};
 
-use super::StoreArgument;
-use super::watch::Http;
+use super::http::Http;
+use super::{StoreArgument, block_on};
 use crate::address;
+use crate::checks::{self, machine};
 use crate::local_workers::die_with;
 use crate::terminal::confirm;
 
 const LEAST_MEMORY: ByteSize = ByteSize(64 << 20);
+const USUAL_MEMORY: u64 = 2 << 30;
 
 #[derive(Args)]
 pub struct Init {
@@ -70,9 +72,15 @@ pub struct WorkerSize {
     /// Threads that run processes, in each worker [default: enough to use every core]
     #[arg(long, value_name = "T", value_parser = value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
-    /// The most resident memory of each worker, at least 64MiB
-    #[arg(long, value_name = "SIZE", default_value = "2GiB", value_parser = parse_memory)]
-    pub memory: u64,
+    /// The most resident memory of each worker, at least 64MiB [default: 2GiB, or what a smaller container allows]
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
+    memory: Option<u64>,
+}
+
+impl WorkerSize {
+    pub fn memory(&self) -> u64 {
+        self.memory.unwrap_or_else(|| machine::usable_memory().clamp(LEAST_MEMORY.0, USUAL_MEMORY))
+    }
 }
 
 fn parse_memory(text: &str) -> Result<u64, String> {
@@ -82,11 +90,6 @@ fn parse_memory(text: &str) -> Result<u64, String> {
         }
         ByteSize(bytes) => Ok(bytes),
     }
-}
-
-/// The cores that this process may use.
-pub fn cores() -> u32 {
-    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
 }
 
 #[derive(Args)]
@@ -110,6 +113,12 @@ pub struct Worker {
     /// Take jobs with Python stages, commands or files. Whoever can submit one can then act as this worker's user
     #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
     allow_programs: bool,
+    /// Check this machine for such a worker, say what to change, and exit
+    #[arg(long)]
+    check: bool,
+    /// Only warn if the cluster is out of reach, and exit
+    #[arg(long, hide = true)]
+    check_reach: bool,
     /// Die with this process, which started the worker
     #[arg(long, value_name = "PID", hide = true)]
     parent: Option<i32>,
@@ -129,18 +138,27 @@ impl Worker {
                          use it: make a new store with `kahn init --etcd URLS`, or leave out --listen";
             return Err(bad_input(cause));
         }
-        let _server = self.http.start(&self.store.location)?;
-        let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(cores));
+        let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(machine::cores));
         let config = WorkerConfig {
             store,
             listen: self.listen,
             threads,
-            memory: self.size.memory,
+            memory: self.size.memory(),
             disk: self
                 .disk
                 .map(|directory| DiskSettings { directory, size: self.disk_size.map(|size| size.0) }),
             only_job: self.only_job,
         };
+        if self.check {
+            return block_on(checks::print_all(&config, &registry));
+        } else if self.check_reach {
+            return block_on(checks::warn_of_reach(&config, &registry));
+        }
+        let _server = self.http.start(&config.store)?;
+        // Whoever starts workers of its own has sized them, and would hear the same from each.
+        if self.parent.is_none() {
+            checks::at_start(&config)?;
+        }
         run_worker(config, registry)
             .map_err(|error| error.downcast().map_or_else(|other| other, opening_error))
     }

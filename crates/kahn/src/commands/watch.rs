@@ -1,17 +1,16 @@
-//! `watch`, and the `--http` flag with which other commands start it.
+//! `watch`: the server of the web page and the metrics.
 
 use std::io::{self, Read};
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::process::{Child, Command};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use kahn_client::bad_input;
 use kahn_process::Registry;
 use kahn_watch::Access;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::StoreArgument;
 use crate::address;
@@ -49,15 +48,22 @@ impl Watch {
         };
         let access = Access::new(listener.local_addr()?, token.as_deref())?;
         listener.set_nonblocking(true)?;
-        kahn_watch::serve(listener.try_into()?, access, &self.store.location, registry).await
+        let mut terminations = self.parent.map(|_| signal(SignalKind::terminate())).transpose()?;
+        let closing = async {
+            match &mut terminations {
+                Some(terminations) => terminations.recv().await,
+                None => std::future::pending().await,
+            }
+        };
+        kahn_watch::serve(listener.try_into()?, access, &self.store.location, registry, closing).await
     }
 }
 
 /// How a child gets the token, whose file may be a pipe that can be read only once.
-const HANDED_TOKEN: &str = "KAHN_HANDED_TOKEN";
+pub const HANDED_TOKEN: &str = "KAHN_HANDED_TOKEN";
 
 #[derive(Args)]
-struct TokenFile {
+pub struct TokenFile {
     /// A file with the token that viewers must give. Without one, only you and root can look, and only on loopback
     #[arg(long, value_name = "FILE", env = "KAHN_TOKEN_FILE")]
     token_file: Option<PathBuf>,
@@ -65,7 +71,7 @@ struct TokenFile {
 
 impl TokenFile {
     /// Listens, if the token allows that address. Returns the token too.
-    fn listen(&self, address: SocketAddr) -> Result<(TcpListener, Option<String>)> {
+    pub fn listen(&self, address: SocketAddr) -> Result<(TcpListener, Option<String>)> {
         let token = self.read().map_err(bad_input)?;
         let access = Access::new(address, token.as_deref()).map_err(bad_input)?;
         let listener = TcpListener::bind(address);
@@ -98,46 +104,9 @@ impl TokenFile {
     }
 }
 
-fn parse_address(text: &str) -> Result<SocketAddr, String> {
+pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
     if let Ok(port) = text.parse::<u16>() {
         return Ok(([127, 0, 0, 1], port).into());
     }
     address::socket(text).map_err(|message| format!("{message} or PORT"))
-}
-
-#[derive(Args)]
-pub struct Http {
-    /// Also serve the web page and Prometheus metrics: PORT for this machine only, or HOST:PORT
-    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
-    http: Option<SocketAddr>,
-    #[command(flatten)]
-    token: TokenFile,
-}
-
-impl Http {
-    /// Starts the server, if one is wanted. It is a process of its own, so that no viewer can take a worker's
-    /// memory or hold up its threads.
-    pub fn start(&self, store: &str) -> Result<Option<Server>> {
-        let Some(address) = self.http else { return Ok(None) };
-        let (listener, token) = self.token.listen(address)?;
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args([
-            "watch".into(),
-            format!("--store={store}"),
-            format!("--parent={}", std::process::id()),
-        ]);
-        command.env_remove(HANDED_TOKEN).envs(token.map(|token| (HANDED_TOKEN, token)));
-        let child = command.stdin(OwnedFd::from(listener)).process_group(0).spawn();
-        Ok(Some(Server(child.context("the web server cannot be started")?)))
-    }
-}
-
-/// The server's process, which ends when this is dropped.
-pub struct Server(Child);
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
 }

@@ -181,7 +181,9 @@ impl Job {
             JobChange::Resubmit(options) if !self.state.is_final() && self.archive.is_none() => {
                 (self.options, self.most_workers, self.deaths) = (*options, 0, 0);
                 if !is_live {
-                    (self.paused_at, self.stall) = (self.origin.and(self.stopped_at), None);
+                    // One that was cancelled before it began has nothing to resume.
+                    let has_begun = self.origin.is_some() || self.state != JobState::Cancelled;
+                    (self.paused_at, self.stall) = (self.stopped_at.filter(|_| has_begun), None);
                     (self.state, self.cause, self.stopped_at, self.run) = (JobState::Waiting, None, None, 0);
                 }
             }

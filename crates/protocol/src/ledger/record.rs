@@ -199,6 +199,22 @@ impl Submission {
         (name, bytes)
     }
 
+    /// What keeps a build from running it, given the build's version of each kind and its fingerprints.
+    pub fn lack(
+        &self,
+        version_of: impl Fn(&str) -> Option<u32>,
+        code: &BTreeMap<String, u64>,
+    ) -> Option<String> {
+        let of_kinds = self.kinds.iter().find_map(|(kind, &version)| match version_of(kind) {
+            None => Some(format!("lacks the kind `{kind}`")),
+            Some(own) => {
+                (own != version).then(|| format!("has version {own} of the kind `{kind}`, not {version}"))
+            }
+        });
+        of_kinds
+            .or_else(|| Some(format!("has other code for the kind `{}`", self.kind_with_other_code(code)?)))
+    }
+
     /// One of its kinds that has other code in a build with these fingerprints.
     pub fn kind_with_other_code(&self, code: &BTreeMap<String, u64>) -> Option<&str> {
         self.code.iter().find(|&(kind, own)| code.get(kind) != Some(own)).map(|(kind, _)| kind.as_str())

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use axum::body::Bytes;
 use kahn_client::Client;
 use kahn_network::{Network, stage_of};
 use kahn_process::Registry;
@@ -36,13 +37,13 @@ pub struct Views {
 struct Memory {
     tails: Tails,
     alarms_at: Option<Instant>,
-    /// By choice.
-    sights: BTreeMap<String, (Instant, Arc<Sight>)>,
+    /// Each as JSON, by choice and by whether the job had stopped.
+    sights: BTreeMap<(String, bool), (Instant, Bytes)>,
 }
 
 /// What the page is sent.
 #[derive(Default, Serialize)]
-pub struct Sight {
+struct Sight {
     figures: Vec<Figure>,
     choices: Vec<String>,
     /// The errors of views that drew nothing.
@@ -83,31 +84,35 @@ impl Views {
         .await
     }
 
-    /// A view that doesn't offer the choice draws its first.
+    /// The figures, as JSON. A view that doesn't offer the choice draws its first.
     pub(crate) async fn sight(
         self: &Arc<Self>,
         client: &Arc<Client>,
         job: &Arc<Job>,
         choice: String,
-    ) -> Result<Arc<Sight>> {
+    ) -> Result<Bytes> {
         let (views, client, job) = (self.clone(), client.clone(), job.clone());
         self.in_turn(move |Memory { tails, sights, .. }| {
             let mut sight = Sight::default();
             sight.choices.extend(views.views.iter().flat_map(|(_, view)| view.choices()));
             let choice = if sight.choices.contains(&choice) { choice } else { String::new() };
             sights.retain(|_, (drawn_at, _)| drawn_at.elapsed() < FRESH_FOR);
-            let (_, sight) = sights.entry(choice).or_insert_with_key(|choice| {
-                let draw = |view: &dyn View, saved: &mut dyn Saved| {
-                    view.figures(saved, view.choices().iter().position(|name| name == choice).unwrap_or(0))
-                };
-                for drawn in views.each(tails, &client, &job, draw) {
-                    match drawn {
-                        Ok(figures) => sight.figures.extend(figures),
-                        Err(error) => sight.troubles.push(format!("{error:#}")),
+            let (_, sight) =
+                sights.entry((choice, job.state.has_stopped())).or_insert_with_key(|(choice, _)| {
+                    let draw = |view: &dyn View, saved: &mut dyn Saved| {
+                        view.figures(
+                            saved,
+                            view.choices().iter().position(|name| name == choice).unwrap_or(0),
+                        )
+                    };
+                    for drawn in views.each(tails, &client, &job, draw) {
+                        match drawn {
+                            Ok(figures) => sight.figures.extend(figures),
+                            Err(error) => sight.troubles.push(format!("{error:#}")),
+                        }
                     }
-                }
-                (Instant::now(), Arc::new(sight))
-            });
+                    (Instant::now(), serde_json::to_vec(&sight).expect("figures are JSON").into())
+                });
             sight.clone()
         })
         .await

@@ -11,7 +11,7 @@ use kahn_radio::Observation;
 use kahn_recordings::Sample;
 
 use super::blame;
-use crate::commands::setup::cores;
+use crate::checks::machine::cores;
 use crate::terminal::{counted, note};
 
 /// A thread makes the sky's shared signals once for all its antennas.

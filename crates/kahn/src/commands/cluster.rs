@@ -1,0 +1,250 @@
+//! `cluster`: etcd, MinIO and workers on this machine, to rehearse what a real cluster will do.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, value_parser};
+use kahn_client::bad_input;
+use kahn_network::ByteSize;
+use tokio::io::AsyncWriteExt;
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+
+use super::setup::WorkerSize;
+use crate::checks::machine::cores;
+use crate::local_workers::die_with;
+use crate::terminal::{counted, note, print};
+
+const START_WITHIN: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(200);
+const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
+/// Settings for another cluster, which would be in this one's way.
+const FOREIGN: [&str; 4] = ["AWS_SESSION_TOKEN", "KAHN_ETCD_CA", "KAHN_ETCD_CERT", "KAHN_ETCD_KEY"];
+
+/// Ports, counted from the page's.
+const ETCD: u16 = 1;
+const ETCD_PEERS: u16 = 2;
+const S3: u16 = 3;
+const FIRST_WORKER: u16 = 4;
+
+#[derive(Args)]
+pub struct Cluster {
+    /// Where it keeps its data, its logs and its clients' settings. A cluster that is there goes on
+    #[arg(value_name = "DIR", default_value = "kahn-cluster")]
+    directory: PathBuf,
+    /// How many workers to start, each with a disk
+    #[arg(long, value_name = "N", default_value = "4", value_parser = value_parser!(u16).range(1..=1000))]
+    workers: u16,
+    #[command(flatten)]
+    size: WorkerSize,
+    /// The most that each worker's disk may take
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
+    disk_size: ByteSize,
+    /// The web page's port. The servers and the workers take those that follow it
+    #[arg(long, default_value = "7700", value_parser = value_parser!(u16).range(1..=64_000))]
+    port: u16,
+    /// Become the program after `--`, and die with this process
+    #[arg(long, value_name = "PID", hide = true, requires = "program")]
+    parent: Option<i32>,
+    #[arg(last = true, hide = true, requires = "parent")]
+    program: Vec<OsString>,
+}
+
+impl Cluster {
+    pub async fn run(self) -> Result<()> {
+        if let Some((parent, [program, words @ ..])) = self.parent.zip(Some(&self.program[..])) {
+            die_with(parent)?;
+            let error = std::process::Command::new(program).args(words).exec();
+            bail!("{} cannot be started: {error}", program.display());
+        }
+        let (mut interrupts, mut terminations) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut site = Site::prepare(&self)?;
+        let outcome = tokio::select! {
+            failure = self.serve(&mut site) => failure,
+            _ = interrupts.recv() => Ok(()),
+            _ = terminations.recv() => Ok(()),
+        };
+        for (_, child) in site.workers.iter_mut().chain(&mut site.servers) {
+            _ = child.kill().await;
+        }
+        outcome
+    }
+
+    async fn serve(&self, site: &mut Site) -> Result<()> {
+        let (kahn, address) = (site.kahn.clone(), |offset| format!("127.0.0.1:{}", self.port + offset));
+        let (etcd, peers) = (format!("http://{}", address(ETCD)), format!("http://{}", address(ETCD_PEERS)));
+        let line = format!(
+            "--data-dir=etcd --listen-client-urls={etcd} --advertise-client-urls={etcd} --listen-peer-urls={peers} \
+             --initial-advertise-peer-urls={peers} --initial-cluster=default={peers} --logger=zap"
+        );
+        site.servers.push(site.start("etcd", "etcd", &line)?);
+        let line = format!("server --address={} --certs-dir=certificates minio", address(S3));
+        site.servers.push(site.start("minio", "minio", &line)?);
+        site.require_password(&etcd).await?;
+        site.until_done(&kahn, &format!("init --etcd={etcd}"), "").await?;
+
+        let threads = self.size.threads.unwrap_or((cores() / u32::from(self.workers)).max(1));
+        let size =
+            format!("--threads={threads} --memory={} --disk-size={}", self.size.memory(), self.disk_size.0);
+        for number in 0..self.workers {
+            let line = format!(
+                "worker --listen={} --disk=disk-{number} --allow-programs {size}",
+                address(FIRST_WORKER + number)
+            );
+            site.workers.push(site.start(&format!("worker-{number}"), &kahn, &line)?);
+        }
+        site.servers.push(site.start("watch", &kahn, &format!("watch --http={}", self.port))?);
+        // The heading comes first.
+        while site.until_done(&kahn, "workers", "").await?.lines().count() <= site.workers.len() {
+            site.tend().await?;
+            ensure!(!site.workers.is_empty(), "no worker could start");
+        }
+        let (workers, settings) =
+            (counted(site.workers.len() as u64, "worker"), site.directory.join("environment"));
+        print(format!(
+            "etcd, MinIO and {workers} are up, until Ctrl-C\nwatch at http://{}/\nin another terminal: . {}",
+            address(0),
+            shlex::try_quote(&settings.to_string_lossy())?
+        ))?;
+        loop {
+            site.tend().await?;
+        }
+    }
+}
+
+/// The cluster's directory and its processes, each with its name.
+struct Site {
+    directory: PathBuf,
+    kahn: String,
+    /// What clients need.
+    settings: BTreeMap<&'static str, String>,
+    servers: Vec<(String, Child)>,
+    workers: Vec<(String, Child)>,
+    _lock: File,
+}
+
+impl Site {
+    fn prepare(cluster: &Cluster) -> Result<Self> {
+        for program in ["etcd", "etcdctl", "minio"] {
+            let advice = "conda-forge has it: install `etcd` and `minio-server`";
+            which::which(program)
+                .map_err(|_| bad_input(format!("`{program}` is not on the PATH; {advice}")))?;
+        }
+        let (directory, shown) = (std::path::absolute(&cluster.directory)?, cluster.directory.display());
+        // On a single drive, a directory is a bucket.
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(directory.join("minio/kahn"));
+        made.map_err(|error| bad_input(format!("cannot make a cluster in {shown}: {error}")))?;
+        let lock = File::open(&directory)?;
+        lock.try_lock().map_err(|_| bad_input(format!("the cluster in {shown} is already running")))?;
+        for port in cluster.port..cluster.port + FIRST_WORKER + cluster.workers {
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map_err(|error| {
+                bad_input(format!("cannot use port {port}: {error}; choose another --port"))
+            })?;
+        }
+
+        let file = directory.join("environment");
+        let earlier = fs::read_to_string(&file).unwrap_or_default();
+        let secret = match earlier.lines().find_map(|line| line.strip_prefix(&format!("export {SECRET}="))) {
+            Some(secret) => secret.to_owned(),
+            None => format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?),
+        };
+        let settings = BTreeMap::from([
+            ("KAHN_STORE", "s3://kahn/cluster".into()),
+            ("KAHN_ETCD_USER", "root".into()),
+            ("KAHN_ETCD_PASSWORD", secret.clone()),
+            ("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", cluster.port + S3)),
+            ("AWS_ACCESS_KEY_ID", "kahn".into()),
+            (SECRET, secret),
+        ]);
+        let lines =
+            String::from_iter(settings.iter().map(|(name, value)| format!("export {name}={value}\n")));
+        let text = format!("unset {}\n{lines}", FOREIGN.join(" "));
+        if text != earlier {
+            let draft = file.with_extension("new");
+            let mut output =
+                File::options().create(true).write(true).truncate(true).mode(0o600).open(&draft)?;
+            output.write_all(text.as_bytes())?;
+            output.sync_all()?;
+            fs::rename(draft, file)?;
+        }
+        let kahn = std::env::current_exe()?.to_str().context("this program's path is not UTF-8")?.into();
+        Ok(Self { directory, kahn, settings, servers: vec![], workers: vec![], _lock: lock })
+    }
+
+    /// No word of `line` has a space, since its paths start at the directory.
+    fn command(&self, program: &str, line: &str) -> Command {
+        let mut command = Command::new(&self.kahn);
+        command.args(["cluster", &format!("--parent={}", std::process::id()), "--", program]);
+        command.args(line.split(' ')).current_dir(&self.directory).process_group(0).kill_on_drop(true);
+        FOREIGN.iter().for_each(|name| _ = command.env_remove(name));
+        command.envs(&self.settings).envs([
+            ("ETCDCTL_API", "3"),
+            ("MINIO_ROOT_USER", "kahn"),
+            ("MINIO_ROOT_PASSWORD", &self.settings[SECRET]),
+            ("MINIO_UPDATE", "off"),
+            ("MINIO_CALLHOME_ENABLE", "off"),
+            ("MINIO_BROWSER", "off"),
+        ]);
+        command
+    }
+
+    fn start(&self, name: &str, program: &str, line: &str) -> Result<(String, Child)> {
+        let log =
+            File::options().create(true).append(true).open(self.directory.join(format!("{name}.log")))?;
+        let child =
+            self.command(program, line).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+        Ok((name.into(), child?))
+    }
+
+    /// Without one, any user of the machine could rewrite the log.
+    async fn require_password(&mut self, etcd: &str) -> Result<()> {
+        let (done, password) = (self.directory.join("etcd/has-password"), self.settings[SECRET].clone());
+        if !done.exists() {
+            for step in ["user add root --interactive=false", "auth enable"] {
+                self.until_done("etcdctl", &format!("--endpoints={etcd} {step}"), &password).await?;
+            }
+            File::create(done)?;
+        }
+        Ok(())
+    }
+
+    /// Repeats a command while the servers start, and returns its output.
+    async fn until_done(&mut self, program: &str, line: &str, input: &str) -> Result<String> {
+        let began = Instant::now();
+        loop {
+            let mut command = self.command(program, line);
+            let mut child =
+                command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+            _ = child.stdin.take().expect("it is piped").write_all(format!("{input}\n").as_bytes()).await;
+            let output = child.wait_with_output().await?;
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            if output.status.success() || complaint.contains("user name already exists") {
+                return Ok(String::from_utf8_lossy(&output.stdout).into());
+            }
+            self.tend().await?;
+            ensure!(began.elapsed() < START_WITHIN, "`{program} {line}` fails: {}", complaint.trim());
+        }
+    }
+
+    /// Waits a moment, and tells of processes that have ended. A rehearsal may kill workers.
+    async fn tend(&mut self) -> Result<()> {
+        sleep(POLL).await;
+        let fate = |(name, child): &mut (String, Child)| {
+            let (status, log) = (child.try_wait().ok()??, self.directory.join(format!("{name}.log")));
+            Some(format!("{name} has ended ({status}); its log is {}", log.display()))
+        };
+        self.workers.retain_mut(|worker| fate(worker).inspect(|fate| note(fate)).is_none());
+        self.servers.iter_mut().find_map(fate).map_or(Ok(()), |fate| bail!(fate))
+    }
+}
