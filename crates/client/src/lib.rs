@@ -21,6 +21,7 @@ mod history;
 mod jobs;
 mod output;
 mod removal;
+mod settings;
 mod status;
 mod stopping;
 #[cfg(test)]

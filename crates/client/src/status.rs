@@ -39,6 +39,8 @@ pub struct Status<'a> {
     pub stopped_at: Option<f64>,
     /// Set once it has been asked to stop.
     pub stop: Option<StopStatus<'a>>,
+    /// The changes of settings that have been asked for, in order.
+    pub changes: &'a [kahn_network::changes::SettingChange],
     /// By name.
     pub sinks: BTreeMap<&'a str, SinkStatus>,
     /// Its last run's counters, once it has stopped.
@@ -146,6 +148,7 @@ impl Client {
                 .as_ref()
                 .map(|stop| StopStatus { asked_at: stop.asked_at, positions: stop.positions.as_ref() }),
             sinks: sinks.collect(),
+            changes: &job.settings,
             usage: job.usage.as_ref(),
         })
     }

@@ -106,6 +106,7 @@ fn submit(folder: &str) -> Change {
         live_sources: vec![],
         lockstep: false,
         can_stop: true,
+        can_set: true,
     };
     Change::Submit(JOB.into(), submission, JobOptions::default())
 }

@@ -37,6 +37,7 @@ impl Map {
 
 impl Kind for Map {
     const NAME: &str = "map";
+    const SETTINGS: Settings = Settings::named(&["mul", "add"]);
     type State = ();
     type Input = u64;
 
@@ -83,6 +84,7 @@ impl Add {
 
 impl Kind for Add {
     const NAME: &str = "add";
+    const SETTINGS: Settings = Settings::named(&["amount"]);
     const EDITS_IN_PLACE: bool = true;
     type State = ();
     type Input = Token<u64>;

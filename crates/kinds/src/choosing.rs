@@ -26,6 +26,7 @@ impl Filter {
 
 impl Kind for Filter {
     const NAME: &str = "filter";
+    const SETTINGS: Settings = Settings::named(&["modulus", "low", "high"]);
     type State = ();
     type Input = Token<u64>;
 

@@ -23,6 +23,7 @@
 
 mod builder;
 pub mod catalog;
+pub mod changes;
 mod checked;
 mod error;
 mod file;

@@ -10,8 +10,9 @@ use anyhow::{Context, ensure};
 use kahn_process::engine::{
     Blocked, Ending, InputPort, OutputPort, Ports, Process, Quantum, Queue, TokenSizes, guarded,
 };
-use kahn_process::{Registry, Result, Role, Start, Token};
+use kahn_process::{KindEntry, Registry, Result, Role, Schedule, Start, Token};
 
+use crate::changes::{SettingChange, schedule};
 use crate::{Graph, ProcessId};
 
 /// How far a process runs past the token that is wanted of it.
@@ -83,10 +84,29 @@ pub fn stream_until(
     feeds: &BTreeMap<String, Vec<u8>>,
     stops: &BTreeMap<String, u64>,
     most_firings: Option<u64>,
+    save: impl FnMut(ProcessId, &[u8]) -> Result<()>,
+) -> Result<Meaning> {
+    stream_changed(graph, registry, feeds, (stops, &[]), most_firings, save)
+}
+
+/// As [`stream_until`], for a job whose settings were changed too.
+pub fn stream_changed(
+    graph: &Graph,
+    registry: &Registry,
+    feeds: &BTreeMap<String, Vec<u8>>,
+    (stops, changes): (&BTreeMap<String, u64>, &[SettingChange]),
+    most_firings: Option<u64>,
     mut save: impl FnMut(ProcessId, &[u8]) -> Result<()>,
 ) -> Result<Meaning> {
     let (owner, firings) = (kahn_process::engine::ScopeOwner::default(), most_firings.unwrap_or(u64::MAX));
     let mut executor = owner.scope().enter(|| Executor::new(graph, registry, feeds, firings))?;
+    for (number, change) in changes.iter().enumerate() {
+        change.check(graph, registry, &changes[..number])?;
+    }
+    for (node, process) in executor.nodes.iter_mut().zip(&graph.processes) {
+        node.changes =
+            schedule(process, registry, changes).zip(registry.get(&process.kind).copied()).map(Box::new);
+    }
     for (name, &position) in stops {
         let source = graph.find(name).filter(|&id| graph.process(id).inputs.is_empty());
         let source =
@@ -121,6 +141,7 @@ struct Node<'a> {
     readers: usize,
     /// For a source: the position at which it ends.
     stop: Option<u64>,
+    changes: Option<Box<(Schedule, KindEntry)>>,
     is_wanted: bool,
     /// For a source: the last round in which it ran, and its bursts in that round.
     bursts: (u64, u32),
@@ -192,6 +213,7 @@ impl<'a> Executor<'a> {
                 ports,
                 feed,
                 stop: None,
+                changes: None,
                 is_wanted: false,
                 bursts: (0, 0),
                 ending: None,
@@ -246,11 +268,23 @@ impl<'a> Executor<'a> {
 
     /// Runs a process for a while. Returns the input on whose channel it then waits, if any.
     fn burst(&mut self, id: ProcessId) -> Result<Option<usize>> {
-        let Node { process, ports, feed, stop, .. } = &mut self.nodes[id as usize];
+        let Node { process, ports, feed, stop, changes, .. } = &mut self.nodes[id as usize];
         let process = process.as_mut().expect("a stopped process is not run");
-        let allowed = stop.map_or(u64::MAX, |position| ports.firings_to_reach(position, &self.queues));
+        let mut allowed = stop.map_or(u64::MAX, |position| ports.firings_to_reach(position, &self.queues));
         if allowed == 0 {
             return self.stop(id, Ending::Ended).map(|()| None);
+        }
+        if let Some((schedule, kind)) = changes.as_deref_mut() {
+            let (position, _) = schedule.position(ports, &self.queues);
+            if schedule.next().is_some_and(|next| next <= position) {
+                let make = |params| (kind.instantiate)(&params);
+                guarded(|| schedule.catch_up(process, (position, Start::Reference), make))?;
+            }
+            allowed = allowed.min(schedule.firings_to_reach(
+                schedule.next().unwrap_or(u64::MAX),
+                ports,
+                &self.queues,
+            ));
         }
         let quantum =
             Quantum { firings: self.firings_left.min(allowed).min(QUANTUM.firings.into()) as u32, ..QUANTUM };

@@ -55,6 +55,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// plain size. Raise [`Kind::VERSION`] when a code changes.
     const CODECS: &'static [Codec] = &[];
 
+    /// The parameters that `kahn set` may change while the job runs. The process is then opened afresh with its new
+    /// parameters and its present state, as after a restore. So the state must suit any values.
+    const SETTINGS: crate::Settings = crate::Settings::NONE;
+
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;
 

@@ -48,6 +48,7 @@ mod firing;
 mod kind;
 mod port;
 mod registry;
+mod settings;
 mod temporary;
 mod token;
 pub mod view;
@@ -60,6 +61,7 @@ pub use firing::{Halt, Read, Reads, Writes};
 pub use kind::{Kind, Start, is_defined};
 pub use port::{FED, In, Out, SAVED};
 pub use registry::{Environment, KindEntry, Params, Registry, Yardstick};
+pub use settings::{Schedule, Settings};
 pub use temporary::Temporary;
 pub use token::{Element, Token};
 
@@ -70,6 +72,7 @@ pub mod prelude {
     pub use serde::{Deserialize, Serialize};
 
     pub use crate::{
-        Codec, Declaration, Element, In, Kind, Out, Read, Reads, Size, Start, Temporary, Token, Writes,
+        Codec, Declaration, Element, In, Kind, Out, Read, Reads, Settings, Size, Start, Temporary, Token,
+        Writes,
     };
 }

@@ -23,6 +23,8 @@ pub struct KindEntry {
     pub is_trusted: bool,
     /// Its [`Kind::CODECS`].
     pub codecs: &'static [Codec],
+    /// Its [`Kind::SETTINGS`].
+    pub settings: crate::Settings,
     /// Parses and checks parameters, without starting the process.
     pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
     /// Makes a process in its first state.
@@ -96,6 +98,7 @@ impl Registry {
             version: K::VERSION,
             is_trusted: false,
             codecs: K::CODECS,
+            settings: K::SETTINGS,
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;

@@ -42,7 +42,11 @@ pub enum Directive {
     Survey {
         /// Whether they then wait there, to be told where they end.
         holds: bool,
+        /// Whether to report the processes that have settings too.
+        with_settings: bool,
     },
+    /// A step towards the change of settings with this number.
+    Setting(u32, SettingOrder),
     /// These sources end at these positions, and the others go on.
     EndSourcesAt(BTreeMap<ProcessId, u64>),
     /// Report what each process and channel has cost.
@@ -95,6 +99,8 @@ pub enum Notice {
     Load(Load),
     /// The detector found something.
     Finding(Finding),
+    /// This shard's answer to [`Directive::Setting`].
+    Setting(u32, kahn_network::placement::Slot, SettingAnswer),
     /// The answer to [`Directive::Survey`].
     Surveyed(Survey),
 }
@@ -104,6 +110,33 @@ pub enum Notice {
 pub struct Survey {
     /// A position that each has not passed.
     pub reached: Vec<(ProcessId, u64)>,
+    /// The same for processes that have settings, by the positions at which those change.
+    pub settings_reached: Vec<(ProcessId, u64)>,
     /// Whether a sink has yet to write again bytes that it saved in an earlier run.
     pub is_replaying: bool,
+}
+
+/// The steps of a change of settings. Any may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SettingOrder {
+    /// Say whether anything is still being replayed.
+    AskAboutReplay,
+    /// Hold these processes a firing ahead, and say where.
+    Hold(Vec<ProcessId>),
+    /// The change is in the log.
+    Make {
+        /// As a JSON object.
+        values: String,
+        /// The processes, each with the position at which it takes effect, if it does.
+        positions: Vec<(ProcessId, Option<u64>)>,
+    },
+}
+
+/// A shard's answer to a [`SettingOrder`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SettingAnswer {
+    /// Whether it is.
+    Replaying(bool),
+    /// Where its own are held. One that is over has `u64::MAX`.
+    Held(Vec<(ProcessId, u64)>),
 }

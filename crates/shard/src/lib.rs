@@ -37,6 +37,7 @@ mod restore;
 mod route;
 mod run;
 mod saving;
+mod settings;
 mod snapshots;
 mod spill;
 mod staging;
@@ -109,6 +110,8 @@ pub struct Shard {
     is_auditing: bool,
     /// [`Alarm::Consumed`] is set.
     is_consumed_due: bool,
+    /// How many changes of settings are known to be in the log.
+    settled_changes: u32,
     processes: Processes,
     /// Processes that will never fire again, and that the shard's own thread has yet to sync.
     closing: Vec<(ProcessIndex, Ending)>,
@@ -142,6 +145,7 @@ impl Shard {
             now: 0,
             is_auditing: plan.audit,
             is_consumed_due: false,
+            settled_changes: 0,
             closing: vec![],
             closing_later: vec![],
             agenda: Agenda::new(processes.len()),
@@ -235,7 +239,8 @@ impl Shard {
                 let stuck = ids.iter().filter_map(|&id| Some((self.processes.find(id)?, Ending::Stuck)));
                 self.end_processes(stuck.collect());
             }
-            Directive::Survey { holds } => self.survey(holds),
+            Directive::Survey { holds, with_settings } => self.survey(holds, with_settings),
+            Directive::Setting(number, order) => self.obey_setting(number, order),
             Directive::EndSourcesAt(positions) => self.end_sources_at(&positions),
             Directive::Predict(prediction) => self.detection.detector.predict(prediction),
             Directive::Why(process, number) => {
@@ -381,7 +386,7 @@ impl Shard {
         self.processes.indexes().filter(is_source).collect()
     }
 
-    fn survey(&mut self, holds: bool) {
+    fn survey(&mut self, holds: bool, with_settings: bool) {
         let mut reached = vec![];
         for source in self.sources() {
             let position = self.processes[source].source_position(self.channels.queues());
@@ -392,6 +397,7 @@ impl Shard {
         }
         self.outbox.notify(Notice::Surveyed(Survey {
             reached,
+            settings_reached: if with_settings { self.setting_positions() } else { vec![] },
             is_replaying: self.replaying_sink().is_some() || self.channels.is_input_replaying(),
         }));
     }

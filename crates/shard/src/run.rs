@@ -172,7 +172,10 @@ impl Shard {
     /// If a ready process may not fire, this also sets what it waits for.
     #[inline]
     fn may_fire(&mut self, index: ProcessIndex) -> bool {
-        if self.block_if_overfull(index) {
+        if self.block_if_overfull(index)
+            || self.processes[index].firings_before_setting(self.channels.queues()) == 0
+                && !self.pass_setting(index)
+        {
             return false;
         }
         let process = &self.processes[index];
@@ -210,7 +213,8 @@ impl Shard {
         let most = if self.snapshots.is_saving_inputs(index) || self.is_auditing {
             1
         } else {
-            QUANTUM_FIRINGS.min(process.firings_allowed(self.channels.queues()))
+            let queues = self.channels.queues();
+            QUANTUM_FIRINGS.min(process.firings_allowed(queues)).min(process.firings_before_setting(queues))
         };
         let bytes = match process.outputs().next() {
             _ if !process.ports.inputs.is_empty() => STAGE_BURST_BYTES,

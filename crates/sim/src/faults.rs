@@ -75,6 +75,8 @@ pub enum Fault {
     Panic,
     /// A user cancels the job, and submits it again.
     Cancel,
+    /// A user changes a process's settings.
+    Set,
     /// A user ends the job's sources.
     Stop,
 }
@@ -122,7 +124,20 @@ impl Trap {
                 &[
                     &deaths[..],
                     &network,
-                    &[LogCutOff, StoreCutOff, FlakyStore, Panic, Stop, Stop, LeaderCrash, rare, rare],
+                    &[
+                        LogCutOff,
+                        StoreCutOff,
+                        FlakyStore,
+                        Panic,
+                        Stop,
+                        Stop,
+                        Set,
+                        Set,
+                        Set,
+                        LeaderCrash,
+                        rare,
+                        rare,
+                    ],
                 ]
                 .concat(),
             ),
@@ -141,7 +156,10 @@ impl Trap {
 impl Fault {
     /// Whether it may cost time, but never a run.
     pub fn is_harmless(self) -> bool {
-        matches!(self, Self::SlowMachine | Self::SlowPaths | Self::SlowKeys | Self::ClockJump | Self::Stop)
+        matches!(
+            self,
+            Self::SlowMachine | Self::SlowPaths | Self::SlowKeys | Self::ClockJump | Self::Stop | Self::Set
+        )
     }
 
     pub fn name(self) -> &'static str {
@@ -163,6 +181,7 @@ impl Fault {
             Self::BadDisk => "faults: a disk fails",
             Self::ClockJump => "faults: clock jump",
             Self::Panic => "faults: a process panics",
+            Self::Set => "faults: asked to change a setting",
             Self::Stop => "faults: asked to stop",
             Self::Cancel => "faults: cancelled and resumed",
         }

@@ -89,6 +89,7 @@ impl<K: Kind> Kind for Timed<K> {
     const NAME: &str = K::NAME;
     const EDITS_IN_PLACE: bool = K::EDITS_IN_PLACE;
     const CODECS: &[Codec] = K::CODECS;
+    const SETTINGS: Settings = K::SETTINGS;
     type State = K::State;
     type Input = K::Input;
 

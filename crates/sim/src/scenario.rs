@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use fastrand::Rng;
+use kahn_network::changes::SettingChange;
 use kahn_network::reference::{self, Meaning};
 use kahn_network::{Graph, GraphProcess, Network};
 use kahn_protocol::ledger::JobOptions;
@@ -52,13 +53,13 @@ impl Right {
     fn of(
         graph: &Graph,
         feeds: &BTreeMap<String, Feed>,
-        stops: &BTreeMap<String, u64>,
+        logged: (&BTreeMap<String, u64>, &[SettingChange]),
         most_firings: u64,
     ) -> Option<Self> {
         let fed = feeds.iter().map(|(name, feed)| (name.clone(), feed.bytes.clone())).collect();
         let mut outputs = vec![vec![]; graph.processes.len()];
         let meaning =
-            reference::stream_until(graph, &REGISTRY, &fed, stops, Some(most_firings), |sink, bytes| {
+            reference::stream_changed(graph, &REGISTRY, &fed, logged, Some(most_firings), |sink, bytes| {
                 outputs[sink as usize].extend_from_slice(bytes);
                 Ok(())
             });
@@ -136,7 +137,7 @@ impl Workload {
             paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1],
             ..Meter::default()
         });
-        let right = Right::of(&graph, &feeds, &BTreeMap::new(), MOST_FIRINGS)?;
+        let right = Right::of(&graph, &feeds, (&BTreeMap::new(), &[]), MOST_FIRINGS)?;
         // Only quick firings come in bursts of whole pages.
         let longest_quick = pick(random, &[2, 120, 120]) * MICROSECOND;
         let pace = |(counted, process): (&Pace, &GraphProcess)| {
@@ -158,16 +159,25 @@ impl Workload {
             paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1],
             ..Meter::default()
         });
-        let right = Right::of(&graph, &feeds, &BTreeMap::new(), u64::MAX).expect("it ends");
+        let right = Right::of(&graph, &feeds, (&BTreeMap::new(), &[]), u64::MAX).expect("it ends");
         let pace = |counted: &Pace| Pace { firing_time, needed: counted.fired, ..Pace::default() };
         let paces = METER.take().paces[job].iter().map(pace).collect();
         Self { network, graph, feeds, right, paces, options }
     }
 
-    /// What it saves if its sources end at these positions. That can leave a loop running for ever.
-    pub fn right_if_stopped(&self, stops: &BTreeMap<String, u64>) -> Option<Right> {
+    /// What it saves if its sources end at these positions, and its settings change so. That can leave a loop running for ever.
+    pub fn right_if_changed(
+        &self,
+        stops: &BTreeMap<String, u64>,
+        settings: &[SettingChange],
+    ) -> Option<Right> {
         let meter = METER.with_borrow(Meter::clone);
-        let right = Right::of(&self.graph, &self.feeds, stops, 2 * MOST_FIRINGS);
+        let right = Right::of(
+            &self.graph,
+            &self.feeds,
+            (stops, settings),
+            2 * MOST_FIRINGS.max(self.right.meaning.firings),
+        );
         METER.set(meter);
         right
     }

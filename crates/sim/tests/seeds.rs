@@ -42,6 +42,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "looks at a job that the store holds up",
         "log compactions",
         "spills",
+        "settings that changed output",
         "spilled chunks lost",
         "writes that a disk refused",
         "moves to spread a backlog",

@@ -207,6 +207,7 @@ async fn episode(
         | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
         EventKind::Stall { chain, .. } | EventKind::Gap { sources: chain, .. } => chain,
         EventKind::Failure { .. }
+        | EventKind::Change { .. }
         | EventKind::Resume { .. }
         | EventKind::Recovery { .. }
         | EventKind::Move { .. } => &[],

@@ -1,7 +1,7 @@
 """One job: its state, its events, its input and its output."""
 
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -59,6 +59,23 @@ class Job:
             if status.stopped_at is None:
                 raise
             raise JobStopped(str(error), status) from None
+
+    def set(self, processes: str, /, **values: object) -> None:
+        """Changes the settings of a process, or of a stage such as `scale_*`. Returns once that is in the log."""
+        self._call("set", processes, *(f"{key}={json.dumps(value)}" for key, value in values.items()))
+
+    def steer(
+        self,
+        *,
+        point: Mapping[int, tuple[float, float]] | None = None,
+        flag: Iterable[int] = (),
+        unflag: Iterable[int] = (),
+        threshold: float | None = None,
+    ) -> None:
+        """Changes an observation: points beams at `(ra, dec)` in degrees, flags antennas, or sets the threshold."""
+        flagged, unflagged = (",".join(map(str, antennas)) or None for antennas in (flag, unflag))
+        places = " ".join(f"{beam}={float(ra)},{float(dec)}" for beam, (ra, dec) in (point or {}).items())
+        self._call("set", point=places or None, flag=flagged, unflag=unflagged, threshold=threshold)
 
     def stop(self, *, fill_gaps: bool = False, end_short: bool = False) -> None:
         """Ends the job's sources, so that it saves what it has and finishes. The flags are `kahn stop`'s."""

@@ -43,6 +43,7 @@ fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
         live_sources: vec![],
         lockstep: false,
         can_stop: true,
+        can_set: true,
     };
     let mut ledger = Ledger::default();
     let changes = vec![Change::Submit(graph.name.clone(), submission, JobOptions::default())];

@@ -23,7 +23,9 @@ fn keep(news: &News) -> Keep {
         News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
         News::Notice(Notice::Consumed(_)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
-        News::Notice(Notice::Load(_) | Notice::Surveyed(_) | Notice::Replaying(..)) => Keep::Not,
+        News::Notice(Notice::Load(_) | Notice::Setting(..) | Notice::Surveyed(_) | Notice::Replaying(..)) => {
+            Keep::Not
+        }
         News::Notice(Notice::Finding(Finding::Deadlock(_) | Finding::Parked { .. })) => Keep::Not,
         News::Notice(Notice::Finding(Finding::Held { .. } | Finding::Why(..))) => Keep::Not,
         News::Notice(Notice::Finding(_)) => Keep::UntilCommitted,

@@ -12,6 +12,7 @@ mod observe;
 mod output;
 mod reference;
 mod run;
+mod set;
 mod setup;
 mod stop;
 mod watch;
@@ -68,6 +69,8 @@ pub enum Command {
     Submit(run::Submit),
     /// Wait until a job has stopped, and exit as `run` does
     Wait(JobArgument),
+    /// Change settings of a running job: point a beam, flag an antenna
+    Set(set::Set),
     /// End a job's sources, so that it saves what it has and finishes
     Stop(stop::Stop),
     /// Halt a job where it is; running or submitting it again resumes it
@@ -131,6 +134,7 @@ impl Command {
             Self::Drain(drain) => block_on(drain.run()),
             Self::Submit(submit) => block_on(submit.run(&registry)),
             Self::Wait(job) => return block_on(job.wait()),
+            Self::Set(set) => block_on(set.run(&registry)),
             Self::Stop(stop) => return block_on(stop.run()),
             Self::Cancel(job) => block_on(async { job.open().await?.cancel(&job.name).await }),
             Self::Rm(job) => block_on(async { job.open().await?.remove(&job.name).await }),

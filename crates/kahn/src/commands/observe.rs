@@ -57,6 +57,8 @@ pub struct Observe {
     /// Use the one-thread reference executor, and write each sink's bytes to DIR/NAME.bin
     #[arg(long, value_name = "DIR", group = "instead", help_heading = INSTEAD)]
     reference: Option<PathBuf>,
+    #[command(flatten)]
+    changes: super::set::LoggedChanges,
 }
 
 impl Observe {
@@ -65,6 +67,9 @@ impl Observe {
             let from = address::host(host).map_err(|why| bad_input(format!("--send {host}: {why}")))?;
             live::send(&mut self.cluster.store.open().await?, &self.observation, &from).await?;
             return Ok(Exit::Success);
+        }
+        if self.reference.is_none() && !self.changes.load()?.is_empty() {
+            return Err(bad_input("--changes is for --reference; `kahn set` changes a running job"));
         }
         // The reference executor needs no antennas to say what they would give.
         self.observation.live &= self.reference.is_none();
@@ -87,7 +92,13 @@ impl Observe {
         } else if let Some(directory) = &self.record {
             self.observation.record(directory, self.format)?;
         } else if let Some(directory) = &self.reference {
-            return export_meaning(&graph, registry, &BTreeMap::new(), &BTreeMap::new(), directory);
+            return export_meaning(
+                &graph,
+                registry,
+                &BTreeMap::new(),
+                (&BTreeMap::new(), &self.changes.load()?),
+                directory,
+            );
         } else {
             let played = self.observation.live.then_some((&self.observation, self.disks.as_path()));
             if played.is_some() {

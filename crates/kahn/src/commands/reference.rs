@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::Args;
 use kahn_client::{Durability, SinkFiles, bad_input};
+use kahn_network::changes::SettingChange;
 use kahn_network::{Graph, reference};
 use kahn_process::{Registry, Role};
 
@@ -26,6 +27,8 @@ pub struct Reference {
     /// End a source after N tokens, as `kahn stop` did; without a name, every source
     #[arg(long = "stop", value_name = "[SOURCE=]N")]
     stops: Vec<String>,
+    #[command(flatten)]
+    changes: super::set::LoggedChanges,
 }
 
 impl Reference {
@@ -50,7 +53,7 @@ impl Reference {
             &graph,
             registry,
             &self.feeds.iter().map(read).collect::<Result<_>>()?,
-            &stops,
+            (&stops, &self.changes.load()?),
             &self.directory,
         )
     }
@@ -60,7 +63,7 @@ pub fn export_meaning(
     graph: &Graph,
     registry: &Registry,
     feeds: &BTreeMap<String, Vec<u8>>,
-    stops: &BTreeMap<String, u64>,
+    logged: (&BTreeMap<String, u64>, &[SettingChange]),
     directory: &Path,
 ) -> Result<Exit> {
     let mut live = graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }));
@@ -71,7 +74,7 @@ pub fn export_meaning(
     }
     let mut files =
         SinkFiles::create(directory, graph.sinks().map(|id| (id, graph.process(id).name.as_str())))?;
-    let meaning = reference::stream_until(graph, registry, feeds, stops, None, |sink, bytes| {
+    let meaning = reference::stream_changed(graph, registry, feeds, logged, None, |sink, bytes| {
         files.append(sink, bytes)
     })?;
     files.finish(Durability::Scratch)?;

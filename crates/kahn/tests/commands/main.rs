@@ -17,6 +17,7 @@ mod rehearsal;
 mod scale;
 mod scene;
 mod servers;
+mod settings;
 mod stalls;
 mod stopping;
 mod stored;

@@ -157,6 +157,15 @@ impl Ports {
         self.due
     }
 
+    /// The tokens that have been read from an input, or with no such input written to the first output; and the most
+    /// by which one firing can add to that.
+    pub(crate) fn position_by(&self, input: usize, queues: &[Queue]) -> (u64, u64) {
+        match self.inputs.get(input) {
+            Some(port) => (queues[port.queue].head(), port.quota.most.into()),
+            None => (queues[self.outputs[0].queue].pushed(), self.outputs[0].quota.most.into()),
+        }
+    }
+
     /// How far a source has come: the tokens in all of its outputs so far, or those that it has taken from
     /// the journal if it is live. That is the same at the same firing in every run.
     pub fn source_position(&self, queues: &[Queue]) -> u64 {

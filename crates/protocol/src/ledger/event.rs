@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytesize::ByteSize;
+use kahn_network::changes::{Positions, SettingChange};
 use serde::{Deserialize, Serialize};
 
 /// Something that happened to a job.
@@ -37,6 +38,8 @@ pub enum EventKind {
     Grow { channel: String, from: u64, to: u64, reason: GrowthReason, stalled_ms: f64, cycle: Vec<String> },
     /// A queue that had to grow past the memory cap went on to disk.
     Spill { channel: String, cycle: Vec<String> },
+    /// Some processes' settings change at these positions.
+    Change { processes: String, values: kahn_process::Params, at: Positions },
     /// A true deadlock.
     Deadlock { cycle: Vec<String>, waits: Vec<WaitReport> },
     /// No full queue on a cycle has the memory to grow.
@@ -145,6 +148,10 @@ impl fmt::Display for EventKind {
                     GrowthReason::Starvation => write!(f, "as it was starving {}", cycle[0]),
                     GrowthReason::Predicted => write!(f, "as like queues needed to"),
                 }
+            }
+            Self::Change { processes, values, at } => {
+                SettingChange { processes: processes.clone(), values: values.clone(), at: Some(at.clone()) }
+                    .fmt(f)
             }
             Self::Spill { channel, .. } => write!(f, "{channel} has no more memory, and goes on to disk"),
             Self::Deadlock { waits, .. } => {

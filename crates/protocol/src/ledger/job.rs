@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
+use kahn_network::changes::SettingChange;
 use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,12 @@ pub struct Job {
     /// Its checkpoint and its ended sinks depend on no source beyond these positions.
     #[serde(default)]
     pub reached: BTreeMap<ProcessId, u64>,
+    /// What has ended depends on no process that has settings beyond these positions.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub settings_reached: BTreeMap<ProcessId, u64>,
+    /// The changes of settings that users have asked for, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub settings: Vec<SettingChange>,
     /// Set once a user has asked for its sources to end.
     #[serde(default)]
     pub stopping: Option<Stopping>,
@@ -150,6 +157,8 @@ impl Job {
             light: None,
             is_paced: false,
             reached: BTreeMap::new(),
+            settings_reached: BTreeMap::new(),
+            settings: vec![],
             stopping: None,
             journal_trouble: None,
             recent: Chapter::default(),
@@ -196,6 +205,9 @@ impl Job {
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
                 self.stopping.get_or_insert(Stopping { asked_at: time, fed: fed.clone(), positions: None });
+            }
+            JobChange::AskToSet(changes) if !self.state.is_final() => {
+                self.settings.extend_from_slice(changes)
             }
             JobChange::Begin(run) if is_live => {
                 (self.run, self.stall) = (*run, None);
@@ -289,10 +301,13 @@ impl Job {
                 (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
                 self.set_light(self.light.clone());
             }
-            RunChange::Reached(reached) => {
-                for &(source, position) in reached {
-                    let furthest = self.reached.entry(source).or_default();
-                    *furthest = position.max(*furthest);
+            RunChange::Reached(reached) => raise(&mut self.reached, reached),
+            RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
+            RunChange::SettingAt(number, at) => {
+                // This run may not have restored it, and so may be behind it.
+                self.light.take_if(|light| light.run != self.run);
+                if let Some(change) = self.settings.get_mut(*number) {
+                    change.at.get_or_insert_with(|| at.clone());
                 }
             }
             RunChange::EndSourcesAt(positions) => {
@@ -305,9 +320,16 @@ impl Job {
                 (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
                 (self.usage, self.light) = (Some(usage.clone()), None);
                 if state.is_final() {
-                    (self.checkpoint, self.reached) = (None, BTreeMap::new());
+                    (self.checkpoint, self.reached, self.settings_reached) = Default::default();
                 }
             }
         }
+    }
+}
+
+fn raise(furthest: &mut BTreeMap<ProcessId, u64>, reached: &[(ProcessId, u64)]) {
+    for &(process, position) in reached {
+        let known = furthest.entry(process).or_default();
+        *known = position.max(*known);
     }
 }

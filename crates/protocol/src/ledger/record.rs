@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
@@ -65,6 +66,8 @@ pub enum JobChange {
         /// As in [`Stopping`].
         fed: BTreeMap<ProcessId, u64>,
     },
+    /// A user asks for these changes of settings.
+    AskToSet(Vec<SettingChange>),
     /// A new run begins, and the last can commit no more.
     Begin(RunId),
     /// Something that counts only if this run is the latest.
@@ -127,6 +130,10 @@ pub enum RunChange {
     Paced,
     /// Nothing that is about to be committed depends on these sources beyond these positions.
     Reached(Vec<(ProcessId, u64)>),
+    /// The same for processes that have settings, by the positions at which those change.
+    SettingsReached(Vec<(ProcessId, u64)>),
+    /// The change of settings with this number takes effect here.
+    SettingAt(usize, Positions),
     /// The sources with these names end here.
     EndSourcesAt(BTreeMap<String, StopPosition>),
     /// Something happened.
@@ -167,6 +174,9 @@ pub struct Submission {
     /// Whether the log has known from the start how far its sources have come, which a stop needs.
     #[serde(default)]
     pub can_stop: bool,
+    /// The same for the processes that have settings.
+    #[serde(default)]
+    pub can_set: bool,
 }
 
 impl Submission {
@@ -188,6 +198,7 @@ impl Submission {
             live_sources: having(|role| matches!(role, Role::Live { .. })),
             lockstep: network.lockstep,
             can_stop: true,
+            can_set: true,
         }
     }
 

@@ -32,6 +32,9 @@ pub struct Weigher {
     /// Its cable and the phase centre, if there is either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub phasing: Option<Phasing>,
+    /// Whether an operator has flagged the whole antenna.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub flagged: bool,
 }
 
 pub const LEVELS: In<f32> = In::new(0, "levels");
@@ -47,6 +50,7 @@ pub struct Applied {
 
 impl Kind for Weigher {
     const NAME: &str = "weigher";
+    const SETTINGS: Settings = Settings::named(&["flagged"]);
     type State = Applied;
     type Input = (Token<f32>, Option<Token<Solution>>);
 
@@ -85,7 +89,7 @@ impl Kind for Weigher {
         let (mut block, mut weights) =
             (vec![Factor::zeroed(); self.band.channels], vec![0; self.band.channels]);
         for (channel, (solution, &level)) in state.solutions.iter().zip(levels.iter()).enumerate() {
-            if level > 0.0 {
+            if level > 0.0 && !self.flagged {
                 let power = solution.gain.norm_sqr();
                 let is_saturated = level > MOST_POWER * NOISE_LEVEL * power;
                 block[channel] = Factor {

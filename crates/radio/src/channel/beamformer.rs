@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kahn_dsp::beamform::{POWERS, form_beams, form_stokes, quantize_weight, scratch_bytes};
@@ -8,7 +9,7 @@ use super::antenna_rows;
 use crate::band::Band;
 use crate::elements::{Quality, Sample};
 use crate::saturation::SaturatedRows;
-use crate::sky::{Field, Layout, steady_blocks, steering};
+use crate::sky::{Direction, Field, Layout, steady_blocks, steering};
 use crate::units::PACKET_ANTENNAS;
 use crate::{check_integration, selected_isa, takes_solution};
 
@@ -32,6 +33,9 @@ pub struct Beamformer {
     pub field: Field,
     /// Blocks in an integration.
     pub integration: u64,
+    /// By number, the beams that an operator has pointed elsewhere. As in the field, a direction is that at the start.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub pointings: BTreeMap<usize, Direction>,
     /// The weights as `[polarisation][beam][antenna]`, and the blocks that they are for.
     #[serde(skip)]
     pub steered: Option<(Range<u64>, Vec<Ci8>)>,
@@ -69,8 +73,8 @@ impl Beamformer {
             let full = Quality::FULL_BEAM_WEIGHT;
             let (count, each) = (self.band.polarisations, catalogue.beams.len() * positions.len());
             let mut weights = vec![Ci8::default(); count * each];
-            for (beam, &direction) in catalogue.beams.iter().enumerate() {
-                let offset = catalogue.offset(direction, seconds);
+            for (beam, direction) in catalogue.beams.iter().enumerate() {
+                let offset = catalogue.offset(*self.pointings.get(&beam).unwrap_or(direction), seconds);
                 for (antenna, &position) in positions.iter().enumerate() {
                     let phase = steering(position, offset, frequency);
                     for polarisation in 0..count {
@@ -89,6 +93,7 @@ impl Beamformer {
 
 impl Kind for Beamformer {
     const NAME: &str = "beamformer";
+    const SETTINGS: Settings = Settings { names: &["pointings"], input: 1 };
     const VERSION: u32 = 2;
     type State = Forming;
     type Input = (Vec<Token<Sample>>, Option<Token<u16>>);
@@ -98,6 +103,13 @@ impl Kind for Beamformer {
         let inputs = crate::count_inputs(self.band, self.layout.antennas(), beams)?;
         crate::check_channel(self.band, self.channel)?;
         check_integration(self.integration)?;
+        for (&beam, direction) in &self.pointings {
+            let length: f64 = direction.iter().map(|part| part * part).sum();
+            ensure!(
+                beam < self.field.beams() && (length - 1.0).abs() < 1e-6,
+                "pointing {beam} must be a beam's, and a unit vector"
+            );
+        }
         let packers = inputs.div_ceil(PACKET_ANTENNAS);
         let (row_bytes, power_bytes) = (SPECTRA * size_of::<Sample>(), self.values() * size_of::<f32>());
         declare.input(WEIGHTS);

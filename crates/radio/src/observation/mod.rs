@@ -11,6 +11,7 @@ mod live;
 mod manifest;
 mod recordings;
 mod site;
+mod steering;
 mod truth;
 mod tuning;
 mod wiring;

@@ -133,7 +133,9 @@ impl Wiring<'_> {
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
         let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band });
-        let weigher = self.network.add(format!("weigher_{number}"), Weigher { band, integration, phasing });
+        let weigher = self
+            .network
+            .add(format!("weigher_{number}"), Weigher { band, integration, phasing, flagged: false });
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
@@ -163,7 +165,15 @@ impl Wiring<'_> {
         let network = &mut self.network;
         let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration };
         let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
-        let beamformer = Beamformer { band, channel, layout, field, integration, steered: None };
+        let beamformer = Beamformer {
+            band,
+            channel,
+            layout,
+            field,
+            integration,
+            pointings: Default::default(),
+            steered: None,
+        };
         let beamformer = network.add(format!("beamformer_{channel}"), beamformer);
         let correlator = network.add(format!("correlator_{channel}"), correlator);
         let solver = network.add(format!("solver_{channel}"), solver);

@@ -71,6 +71,14 @@ impl Channels {
         replay.until = Some(position);
     }
 
+    /// Whether a writer here has yet to write again what its reader has had, or to learn how much that is.
+    pub fn is_any_reader_ahead(&self) -> bool {
+        self.iter().filter(|(end, queue)| !end.closed && queue.ending().is_none()).any(|(end, queue)| {
+            queue.pushed() < queue.head()
+                || matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
+        })
+    }
+
     /// Whether the writer has been found to write other tokens than the reader had.
     #[inline]
     pub fn has_diverged(&mut self, index: QueueIndex) -> bool {

@@ -3,6 +3,7 @@
 //! `stage` and `saving` have every call of a kind's code, and `sources` the limits that end a stopped job.
 
 mod saving;
+mod settings;
 mod sources;
 mod stage;
 
@@ -61,6 +62,9 @@ pub(crate) struct Process {
     pub tally: usize,
     pub load: ProcessLoad,
     pub limit: Limit,
+    /// The position at which its settings next change, or it is held for that.
+    setting_at: Option<u64>,
+    settable: Option<Box<settings::Settable>>,
     /// About the longest that its recent firings took.
     pub firing_time: Time,
     /// `None` during a long firing, and once it has been closed.
@@ -169,6 +173,8 @@ impl Processes {
                 tally,
                 load: ProcessLoad::default(),
                 limit: Limit::None,
+                setting_at: None,
+                settable: None,
                 firing_time,
                 instance: None,
                 is_away: false,

@@ -63,6 +63,7 @@ impl Processes {
             instance.open()?;
             Ok(instance)
         })?);
+        self.all[index].settable = super::settings::Settable::new(kind, plan);
         self.all[index].is_trusted = kind.is_trusted;
         self.all[index].excess = (!kind.is_trusted).then(|| Box::new(Excess::new(budget, plan.heap_bytes)));
         self.review_heap(index, true)

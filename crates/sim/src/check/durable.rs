@@ -14,7 +14,6 @@ use kahn_protocol::time::Time;
 use super::Checker;
 use super::picture::from_least;
 use super::restores::checksum;
-use super::tokens::RightTokens;
 use crate::Tally;
 use crate::kinds::MISHAP;
 
@@ -145,25 +144,20 @@ impl Checker<'_> {
             }
             RunChange::EndSourcesAt(positions) => {
                 assert!(self.job().stop_positions().is_none(), "the stop's positions are chosen twice");
-                let stops =
-                    positions.iter().map(|(name, position)| (name.clone(), position.tokens)).collect();
-                self.right_tokens = RightTokens::new(self.workload, &stops);
-                let Some(right) = self.workload.right_if_stopped(&stops) else {
-                    return self.is_endless = true;
-                };
-                for (&id, sink) in &self.job().sinks {
-                    let (saved, all) = (sink.position.bytes as usize, &right.outputs[id as usize]);
-                    let has_ended_alike =
-                        saved == all.len() && sink.ending == right.meaning.sinks[&sink.name].ending;
-                    assert!(
-                        all.starts_with(&self.right.outputs[id as usize][..saved])
-                            && (sink.ending.is_none() || has_ended_alike),
-                        "{} has saved what comes after the stop",
-                        sink.name
-                    );
-                }
-                self.tally.add("stops that cut output short", (right.outputs != self.right.outputs).into());
-                self.right = right;
+                self.change_course(
+                    Some(positions.clone()),
+                    self.job().settings.clone(),
+                    "stops that cut output short",
+                );
+            }
+            RunChange::SettingAt(number, at) => {
+                let mut settings = self.job().settings.clone();
+                settings[*number].at.get_or_insert(at.clone());
+                self.change_course(
+                    self.job().stop_positions().cloned(),
+                    settings,
+                    "settings that changed output",
+                );
             }
             RunChange::Swept(_) => self.tally.add("runs swept", 1),
             RunChange::DropCheckpoint => {
@@ -176,6 +170,7 @@ impl Checker<'_> {
             }
             RunChange::Hold(_)
             | RunChange::Reached(_)
+            | RunChange::SettingsReached(_)
             | RunChange::Consumed(_)
             | RunChange::Aged(_)
             | RunChange::Paced

@@ -8,12 +8,14 @@
 //! - `availability`: no job is rolled back or left idle without a cause.
 //! - `shortages`: nor for a lack of memory that is not real.
 //! - `durable`: what the log and the store hold is right, and stays so.
+//! - `course`: a stop or a change of settings alters nothing that is saved.
 //! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
 //! - `tokens`: which tokens a checkpoint must hold.
 
 mod availability;
 mod causes;
 mod costs;
+mod course;
 mod durable;
 mod outages;
 mod picture;
@@ -92,7 +94,7 @@ impl<'a> Checker<'a> {
             scenario,
             workload,
             right: workload.right.clone(),
-            right_tokens: RightTokens::new(workload, &BTreeMap::new()),
+            right_tokens: RightTokens::new(workload, &BTreeMap::new(), &[]),
             is_endless: false,
             begun: vec![],
             trace,

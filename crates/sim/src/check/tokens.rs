@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kahn_network::changes::{SettingChange, schedule};
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{
     Batch, Blocked, Ending, InputPort, OutputPort, Ports, Process, Queue, Run, TokenSizes,
 };
-use kahn_process::{Role, Token};
+use kahn_process::{Role, Schedule, Start, Token};
 
 use crate::kinds::{METER, Meter, REGISTRY};
 use crate::scenario::Workload;
@@ -22,6 +23,7 @@ struct Node {
     ports: Ports,
     /// For a source: the position at which it ends.
     stop: Option<u64>,
+    changes: Option<Schedule>,
 }
 
 pub(super) struct RightTokens<'a> {
@@ -40,7 +42,7 @@ fn checksums(run: Run) -> impl Iterator<Item = u32> {
 
 impl<'a> RightTokens<'a> {
     /// The sources named in `stops` end at those positions.
-    pub fn new(workload: &'a Workload, stops: &BTreeMap<String, u64>) -> Self {
+    pub fn new(workload: &'a Workload, stops: &BTreeMap<String, u64>, settings: &[SettingChange]) -> Self {
         let (graph, mut queues, mut nodes) = (&workload.graph, vec![], vec![]);
         for channel in &graph.channels {
             let queue = queues.push_mut(Queue::new(ANY_SIZES));
@@ -64,7 +66,12 @@ impl<'a> RightTokens<'a> {
             }
             let kind = REGISTRY.get(&spec.kind).expect("the graph was resolved");
             let process = (kind.instantiate)(&spec.params).expect("the reference has run it");
-            nodes.push(Node { process, ports, stop: stops.get(&spec.name).copied() });
+            nodes.push(Node {
+                process,
+                ports,
+                stop: stops.get(&spec.name).copied(),
+                changes: schedule(spec, &REGISTRY, settings),
+            });
         }
         Self { workload, nodes, queues, checksums }
     }
@@ -95,7 +102,13 @@ impl<'a> RightTokens<'a> {
     /// Returns the channel that it must wait for instead, if any.
     fn fire(&mut self, id: ProcessId) -> Option<ChannelId> {
         let (spec, queues) = (self.workload.graph.process(id), &mut self.queues);
-        let Node { process, ports, stop } = &mut self.nodes[id as usize];
+        let Node { process, ports, stop, changes } = &mut self.nodes[id as usize];
+        if let Some(schedule) = changes {
+            let (position, kind) =
+                (schedule.position(ports, queues).0, REGISTRY.get(&spec.kind).expect("it runs"));
+            let make = |params| (kind.instantiate)(&params);
+            schedule.catch_up(process, (position, Start::Reference), make).expect("no kind here fails");
+        }
         let is_stopped = stop.is_some_and(|position| ports.firings_to_reach(position, queues) == 0);
         match if is_stopped { Some(Blocked::Ended) } else { process.read(queues, ports, Duration::MAX) } {
             Some(Blocked::Reading(port)) => return Some(spec.inputs[port]),

@@ -1,6 +1,7 @@
 //! The user, who submits the job, and submits it again with more memory if it runs out.
 
 use bytes::Bytes;
+use kahn_network::changes::SettingChange;
 use kahn_protocol::ledger::{self, Change, JobChange, JobState, Record, Submission};
 use kahn_protocol::time::{MILLISECOND, SECOND};
 
@@ -79,6 +80,19 @@ impl World<'_> {
             Some((graph.find(name)?, feed.arrivals.iter().rfind(|(time, _)| *time <= self.now)?.1))
         };
         self.change_job(job, JobChange::AskToStop { fed: feeds.iter().filter_map(durable).collect() });
+    }
+
+    /// Asks for a few changes, to any processes that have settings.
+    pub(super) fn ask_to_set(&mut self, job: usize) {
+        let (graph, random) = (&self.scenario.workloads[job].graph, &mut self.random);
+        let change = |process: &kahn_network::GraphProcess| {
+            let key =
+                [("map", "add"), ("add", "amount")].into_iter().find(|(kind, _)| *kind == process.kind)?.1;
+            let values = [(key.into(), random.u64(..1000).into())].into_iter().collect();
+            random.bool().then(|| SettingChange { processes: process.name.clone(), values, at: None })
+        };
+        let changes = graph.processes.iter().filter_map(change).take(3).collect();
+        self.change_job(job, JobChange::AskToSet(changes));
     }
 
     pub(super) fn resubmit(&mut self, job: usize) {

@@ -112,7 +112,7 @@ impl World<'_> {
         let (mishaps, random) = (&mut self.mishaps, &mut self.random);
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
-        mishaps.disturb(if matches!(fault, Fault::Reset | Fault::ClockJump | Fault::Stop) {
+        mishaps.disturb(if matches!(fault, Fault::Reset | Fault::ClockJump | Fault::Stop | Fault::Set) {
             self.now
         } else {
             until
@@ -176,7 +176,7 @@ impl World<'_> {
                 self.change_job(job, JobChange::Cancel);
                 self.schedule(if coin { until } else { self.now }, Event::Resubmit { job });
             }
-            Fault::Stop => {
+            Fault::Stop | Fault::Set => {
                 // Half of the stops come just before another fault, and a quarter just after a crash.
                 let trap = Trap::draw(random);
                 if coin {
@@ -184,7 +184,10 @@ impl World<'_> {
                 } else if sides % 2 == 0 {
                     self.strike(Trap { fault: Fault::Crash, ..trap }, machine);
                 }
-                self.ask_to_stop(other % self.checkers.len());
+                match fault {
+                    Fault::Stop => self.ask_to_stop(other % self.checkers.len()),
+                    _ => self.ask_to_set(other % self.checkers.len()),
+                }
             }
             Fault::Isolate => {
                 mishaps.cut(until, |from, to| from == machine || to == machine);

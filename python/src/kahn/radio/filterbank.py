@@ -8,6 +8,7 @@ from concurrent.futures import CancelledError
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ..binary import PathLike
 from ..errors import BadInput
@@ -31,7 +32,8 @@ def write_filterbanks(
 ) -> dict[Path, int]:
     """Writes values `start:stop` of these beams, or of all, as `beam_N.fil`. Returns each file's length.
 
-    With `stokes`, a file has four IFs: I, Q, U and V.
+    With `stokes`, a file has four IFs: I, Q, U and V. A file has one direction, so where a beam is pointed
+    elsewhere it goes on in `beam_N_from_VALUE.fil`.
     """
     beams = range(len(observation.manifest.beams)) if beams is None else beams
     chosen = {beam: observation.beam_values(beam, stokes=stokes)[start:stop] for beam in beams}
@@ -39,15 +41,22 @@ def write_filterbanks(
         if not values:
             seconds = len(observation.beam_values(beam)) * observation.manifest.value_seconds
             raise BadInput(f"beam {beam} has nothing in that range: {seconds:.2f} s of it are saved")
-    paths, abandoned = {beam: Path(directory, f"beam_{beam}.fil") for beam in chosen}, threading.Event()
+    files: dict[Path, tuple[int, range, NDArray[np.float64]]] = {}
+    for beam, values in chosen.items():
+        for stretch, direction in observation.pointings(beam):
+            if part := range(max(stretch.start, values.start), min(stretch.stop, values.stop)):
+                suffix = f"_from_{part.start}" if part.start > values.start else ""
+                files[Path(directory, f"beam_{beam}{suffix}.fil")] = beam, part, direction
+    abandoned = threading.Event()
 
-    def write(beam: int, values: range) -> None:
+    def write(path: Path) -> None:
+        beam, values, direction = files[path]
         sinks, row = observation.beam_sinks(beam, stokes=stokes), observation.beam_row
         streams = [
             observation.job.stream(sink, row, values.start, values.stop, rows=CHUNK_VALUES) for sink in sinks
         ]
-        with replacing(paths[beam]) as partial, partial.open("wb") as file:
-            file.write(_header(observation, beam, values.start, len(sinks)))
+        with replacing(path) as partial, partial.open("wb") as file:
+            file.write(_header(observation, beam, values.start, len(sinks), direction))
             for chunks in zip(*streams, strict=True):
                 if abandoned.is_set():
                     raise CancelledError
@@ -55,17 +64,19 @@ def write_filterbanks(
 
     with copying_threads() as pool:
         try:
-            list(pool.map(write, chosen, chosen.values()))
+            list(pool.map(write, files))
         finally:
             abandoned.set()
-    return {paths[beam]: len(values) for beam, values in chosen.items()}
+    return {path: len(values) for path, (_, values, _) in files.items()}
 
 
-def _header(observation: Observation, beam: int, first_value: int, ifs: int) -> bytes:
+def _header(
+    observation: Observation, beam: int, first_value: int, ifs: int, direction: NDArray[np.float64]
+) -> bytes:
     manifest = observation.manifest
     seconds = first_value * manifest.value_seconds - manifest.filter_delay
-    right_ascension, declination = astrometry.equatorial(manifest.site, manifest.beams[beam])
-    east, north, up = astrometry.direction_at(manifest, manifest.beams[beam], seconds)
+    right_ascension, declination = astrometry.equatorial(manifest.site, direction)
+    east, north, up = astrometry.direction_at(manifest, direction, seconds)
     name = f"_beam_{beam}"
     fields: dict[str, int | float | str] = {
         "source_name": observation.job.name[: LONGEST_TEXT - len(name)] + name,

@@ -192,6 +192,19 @@ class Observation:
             (self._rows(sink, self.beam_row) for sink in self.beam_sinks(beam, stokes=stokes)), key=len
         )
 
+    def pointings(self, beam: int) -> list[tuple[range, NDArray[np.float64]]]:
+        """The stretches of a beam's values, each with its direction as it was at the start of the night."""
+        manifest, values = self.manifest, self.beam_values(beam)
+        directions = {0: manifest.beams[beam]}
+        for change in self.status.json.get("changes", ()):
+            direction, block = change["values"].get(f"pointings.{beam}"), change.get("at")
+            if direction is not None and isinstance(block, int):
+                directions[block * manifest.block_spectra // manifest.beam_spectra] = np.array(
+                    direction, float
+                )
+        ends = [*list(directions)[1:], len(values)]
+        return [(values[first:end], at) for (first, at), end in zip(directions.items(), ends, strict=True)]
+
     def beam(self, beam: int, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
         """`[value][channel]`: a beam's power."""
         return self._read(f"beam_{beam}", self.beam_row, start, stop)

@@ -46,6 +46,8 @@ pub(super) struct Changes {
     /// What waits for the survey under way, and for the next.
     covered: Pending,
     uncovered: Pending,
+    /// No process has ended since a survey last covered those that have settings.
+    pub are_settings_covered: bool,
     /// The sinks that have ended in this run.
     ended: BTreeSet<ProcessId>,
     /// Once all have: when their endings wait for no survey any more.
@@ -73,6 +75,7 @@ impl Changes {
     pub fn commit_after_survey(&mut self, change: RunChange, action: Option<OnCommit>) {
         if let RunChange::EndSink { sink, .. } = change {
             self.ended.insert(sink);
+            self.are_settings_covered = false;
         }
         self.uncovered.push((change, action));
     }
@@ -105,18 +108,26 @@ impl Changes {
             self.progress = Progress::Holding;
         }
         (self.covered, self.unanswered) = (std::mem::take(&mut self.uncovered), roster.shards);
-        roster.direct(scope.io, &Directive::Survey { holds: self.holds });
+        // A run from a light checkpoint doesn't repeat all that is in the durable one.
+        let has_lights = job.is_paced || !job.submission.live_sources.is_empty();
+        let is_durable =
+            |(change, _): &(RunChange, _)| has_lights && matches!(change, RunChange::Checkpoint(_));
+        let with_settings = !self.covered.is_empty()
+            && (!std::mem::replace(&mut self.are_settings_covered, true)
+                || self.covered.iter().any(is_durable));
+        roster.direct(scope.io, &Directive::Survey { holds: self.holds, with_settings });
     }
 
     pub fn take_survey(&mut self, scope: &mut Scope, graph: &Graph, part: Survey) {
         let job = scope.job;
         self.found.reached.extend(part.reached);
+        self.found.settings_reached.extend(part.settings_reached);
         self.found.is_replaying |= part.is_replaying;
         self.unanswered = self.unanswered.checked_sub(1).expect("each shard answers a survey once");
         if self.unanswered > 0 {
             return;
         }
-        let Survey { mut reached, is_replaying } = std::mem::take(&mut self.found);
+        let Survey { mut reached, mut settings_reached, is_replaying } = std::mem::take(&mut self.found);
         match self.progress {
             Progress::Replaying if is_replaying => self.ask_again_at = scope.io.now + self.backoff.pause(),
             Progress::Replaying => (self.progress, self.ask_again_at) = (Progress::Replayed, 0),
@@ -128,6 +139,10 @@ impl Changes {
         reached.retain(|(source, position)| job.reached.get(source).unwrap_or(&0) < position);
         if !pending.is_empty() && !reached.is_empty() {
             pending.insert(0, (RunChange::Reached(reached), None));
+        }
+        settings_reached.retain(|(process, position)| job.settings_reached.get(process) < Some(position));
+        if !settings_reached.is_empty() {
+            pending.insert(0, (RunChange::SettingsReached(settings_reached), None));
         }
         pending.extend(positions.map(|positions| (RunChange::EndSourcesAt(positions), None)));
         commit(scope, pending);

@@ -20,6 +20,7 @@ mod reads;
 mod retries;
 mod roster;
 mod run;
+mod settings;
 mod speeds;
 mod spreading;
 mod store_waits;

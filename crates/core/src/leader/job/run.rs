@@ -20,6 +20,7 @@ use super::findings::{Describer, Findings};
 use super::light::Lights;
 use super::placement::Placement;
 use super::roster::Roster;
+use super::settings::Settings;
 use super::store_waits::StoreWaits;
 use crate::io::Link;
 use crate::leader::log::OnCommit;
@@ -71,6 +72,7 @@ pub(super) struct Run {
     pub lights: Lights,
     is_known_paced: bool,
     pub changes: Changes,
+    settings: Settings,
     pub findings: Findings,
     pub store_waits: StoreWaits,
     /// `None` until it has started.
@@ -103,6 +105,7 @@ impl Run {
             lights: Lights::new(roster.links.len(), processes),
             is_known_paced: scope.job.is_paced,
             changes: Changes::default(),
+            settings: Settings::default(),
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
             balance: None,
@@ -122,6 +125,7 @@ impl Run {
     pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
         self.changes.tell_source_ends(scope, &self.roster, placement.graph());
+        self.settings.tell(scope, &self.roster, placement.graph());
         // A date that is behind would have paced sources wait until it reached them again.
         let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
         let start_time = age.is_none().then_some(now - self.placed_at);
@@ -264,7 +268,13 @@ impl Run {
                 scope.record_stall(vec![sink], cause);
             }
             Notice::Replaying(..) => {}
-            Notice::Over(processes) => self.findings.note_over(now, &processes),
+            Notice::Over(processes) => {
+                self.changes.are_settings_covered = false;
+                self.findings.note_over(now, &processes);
+            }
+            Notice::Setting(number, slot, answer) => {
+                self.settings.take_answer(scope, &self.roster, graph, (number, slot, answer))
+            }
             Notice::Finding(finding) => {
                 let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
                 self.findings.take(scope, &describe, placement.classes(), finding);
@@ -334,6 +344,7 @@ impl Run {
                 self.roster.direct(scope.io, &directive);
             }
             self.changes.advance(scope, &self.roster, graph);
+            self.settings.advance(scope, &self.roster, graph);
             if let Some(balance) = self.balance.as_mut().filter(|_| scope.job.options.balance) {
                 balance.advance(scope, &self.roster, graph);
             }

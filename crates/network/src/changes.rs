@@ -1,0 +1,128 @@
+//! Changes to the settings of a job's processes.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use kahn_process::{Declaration, Params, PortCounts, Registry, Schedule, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::{Graph, GraphProcess, ProcessId, stage_of};
+
+/// New values for some processes' settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SettingChange {
+    /// A process's name, or a stage's, such as `beamformer_*`.
+    pub processes: String,
+    /// By key. A dot goes into a table.
+    pub values: Params,
+    /// Where it takes effect, once that has been chosen. It then never moves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at: Option<Positions>,
+}
+
+/// How many tokens a process has read when a change takes effect. [`Settings::input`] says which.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Positions {
+    /// The same for all.
+    All(u64),
+    /// By name. A process that had ended has none.
+    Each(BTreeMap<String, u64>),
+}
+
+impl SettingChange {
+    /// Whether it is for the process with this name.
+    pub fn is_for(&self, name: &str) -> bool {
+        name == self.processes || self.processes.contains('*') && stage_of(name) == self.processes
+    }
+
+    /// The processes that it is for.
+    pub fn targets<'a>(&'a self, graph: &'a Graph) -> impl Iterator<Item = (ProcessId, &'a GraphProcess)> {
+        (0..).zip(&graph.processes).filter(|(_, process)| self.is_for(&process.name))
+    }
+
+    /// Where it takes effect in the process with this name, if it does.
+    pub fn position(&self, name: &str) -> Option<u64> {
+        match self.at.as_ref().filter(|_| self.is_for(name))? {
+            Positions::All(position) => Some(*position),
+            Positions::Each(positions) => positions.get(name).copied(),
+        }
+    }
+
+    /// Says why, if the processes could not take it after those `earlier`.
+    pub fn check(&self, graph: &Graph, registry: &Registry, earlier: &[Self]) -> Result<()> {
+        ensure!(!self.values.is_empty(), "no setting is given");
+        ensure!(self.targets(graph).next().is_some(), "there is no process `{}`", self.processes);
+        for (_, process) in self.targets(graph) {
+            self.check_one(process, registry, earlier)
+                .with_context(|| format!("process `{}`", process.name))?;
+        }
+        Ok(())
+    }
+
+    fn check_one(&self, process: &GraphProcess, registry: &Registry, earlier: &[Self]) -> Result<()> {
+        let kind = registry
+            .get(&process.kind)
+            .with_context(|| format!("this build has no kind `{}`", process.kind))?;
+        if let Some(key) = self.values.keys().find(|key| !kind.settings.has(key)) {
+            match kind.settings.names {
+                [] => bail!("the kind `{}` has no settings", kind.name),
+                names => bail!(
+                    "`{key}` is not a setting of the kind `{}`, which has `{}`",
+                    kind.name,
+                    names.join("`, `")
+                ),
+            }
+        }
+        let mut params = process.params.clone();
+        for change in earlier.iter().filter(|change| change.is_for(&process.name)).chain([self]) {
+            Settings::apply(&mut params, &change.values)?;
+        }
+        let connected = PortCounts { inputs: process.inputs.len(), outputs: process.outputs.len() };
+        let (old, new) = ((kind.declare)(&process.params, connected)?, (kind.declare)(&params, connected)?);
+        let ports = |declared: &Declaration| {
+            let inputs =
+                Vec::from_iter(declared.inputs.iter().map(|port| (port.row, port.element, port.tokens)));
+            let outputs =
+                declared.outputs.iter().map(|port| (port.row, port.element, port.size, port.tokens));
+            (declared.role, inputs, Vec::from_iter(outputs))
+        };
+        ensure!(ports(&old) == ports(&new), "that would change its ports or its tokens' sizes");
+        let memory =
+            |declared: &Declaration| [declared.state_bytes, declared.table_bytes, declared.scratch_bytes];
+        ensure!(
+            memory(&old).iter().zip(memory(&new)).all(|(&old, new)| new <= old),
+            "that would take more memory"
+        );
+        Ok(())
+    }
+}
+
+/// A process's schedule, if any of these changes takes effect in it.
+pub fn schedule(process: &GraphProcess, registry: &Registry, changes: &[SettingChange]) -> Option<Schedule> {
+    let mut schedule = None;
+    for change in changes {
+        let Some(position) = change.position(&process.name) else { continue };
+        let settings = registry.get(&process.kind)?.settings;
+        let fresh = || Schedule::new(settings, serde_json::Value::from(process.params.clone()).to_string());
+        schedule.get_or_insert_with(fresh).push(position, change.values.clone());
+    }
+    schedule
+}
+
+impl std::fmt::Display for SettingChange {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let values = Vec::from_iter(self.values.iter().map(|(key, value)| format!("{key} = {value}")));
+        write!(f, "`{}` has {}", self.processes, values.join(", "))?;
+        match &self.at {
+            None => Ok(()),
+            Some(Positions::All(position)) => write!(f, " from token {position} on"),
+            Some(Positions::Each(positions)) => {
+                match positions.values().min().zip(positions.values().max()) {
+                    Some((first, last)) => write!(f, " from tokens {first} to {last} on"),
+                    None => write!(f, " too late: it had ended"),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Parameters that an operator may change while a job runs.
+//!
+//! A change takes effect at a position of the process, which is the same in every run. The process is then made afresh
+//! from its new parameters, and given its state. So its parameters follow from its position, and no checkpoint holds them.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, Result, bail};
+use serde_json::Value;
+
+use crate::engine::{Ports, Process, Queue};
+use crate::{Params, Start};
+
+/// Which of a kind's parameters are settings.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Their names. A dot goes into a table, as in `search.threshold`. A table's name stands for all that is in it.
+    pub names: &'static [&'static str],
+    /// A change takes effect once the process has read some number of tokens from the input with this number, so it
+    /// should be one that is read steadily. A source counts what it has written to its first output.
+    pub input: usize,
+}
+
+impl Settings {
+    /// A kind that has none.
+    pub const NONE: Self = Self::named(&[]);
+
+    /// These, timed by the first input.
+    pub const fn named(names: &'static [&'static str]) -> Self {
+        Self { names, input: 0 }
+    }
+
+    /// Whether a key may be changed.
+    pub fn has(&self, key: &str) -> bool {
+        let mut rests = self.names.iter().filter_map(|name| key.strip_prefix(name));
+        rests.any(|rest| rest.is_empty() || rest.starts_with('.'))
+    }
+
+    /// Gives parameters new values, by keys with dots. Tables are made as needed.
+    pub fn apply(params: &mut Params, values: &Params) -> Result<()> {
+        for (key, value) in values {
+            let (mut table, mut parts) = (&mut *params, key.split('.'));
+            let last = parts.next_back().expect("a split has a part");
+            for part in parts {
+                let Value::Object(inner) = table.entry(part).or_insert(Params::new().into()) else {
+                    bail!("`{part}` is not a table, so there is no `{key}`");
+                };
+                table = inner;
+            }
+            table.insert(last.into(), value.clone());
+        }
+        Ok(())
+    }
+}
+
+/// One process's parameters, and the changes that it has yet to reach.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    input: usize,
+    /// As JSON, which is far smaller.
+    params: String,
+    changes: VecDeque<(u64, Params)>,
+}
+
+impl Schedule {
+    /// For a process that starts with these parameters, as JSON.
+    pub fn new(settings: Settings, params: String) -> Self {
+        Self { input: settings.input, params, changes: VecDeque::new() }
+    }
+
+    /// Adds a change, at no lower position than the last.
+    pub fn push(&mut self, position: u64, values: Params) {
+        self.changes.push_back((position, values));
+    }
+
+    /// The position of the next change.
+    pub fn next(&self) -> Option<u64> {
+        self.changes.front().map(|(position, _)| *position)
+    }
+
+    /// How far the process has come, and the most by which one firing can add to that.
+    pub fn position(&self, ports: &Ports, queues: &[Queue]) -> (u64, u64) {
+        ports.position_by(self.input, queues)
+    }
+
+    /// The fewest firings that could bring the process to a position. It is 0 from there on.
+    pub fn firings_to_reach(&self, position: u64, ports: &Ports, queues: &[Queue]) -> u64 {
+        let (present, step) = self.position(ports, queues);
+        position.saturating_sub(present).div_ceil(step.max(1))
+    }
+
+    /// Makes all the changes up to the process's position, with an instance from `make` in the place of the present one.
+    pub fn catch_up(
+        &mut self,
+        process: &mut Box<dyn Process>,
+        (position, start): (u64, Start),
+        make: impl FnOnce(Params) -> Result<Box<dyn Process>>,
+    ) -> Result<()> {
+        let mut params: Params = serde_json::from_str(&self.params)?;
+        while let Some((_, values)) = self.changes.pop_front_if(|(at, _)| *at <= position) {
+            Settings::apply(&mut params, &values)?;
+        }
+        self.params = serde_json::to_string(&params)?;
+        let change = || {
+            process.sync()?;
+            let state = process.save()?;
+            // The old one lets go of its tables and files first.
+            *process = make(params)?;
+            process.open()?;
+            process.restore(&state)?;
+            process.start(start)
+        };
+        change().context("its settings cannot be changed")
+    }
+}

@@ -1,0 +1,96 @@
+//! The changes that are ahead of a process whose kind has settings.
+
+use anyhow::Result;
+use kahn_process::engine::heap::Heap;
+use kahn_process::engine::{Queue, guarded};
+use kahn_process::{KindEntry, Params, Schedule, Start};
+use kahn_protocol::budget::Excess;
+use kahn_protocol::plan::ProcessPlan;
+
+use super::{Process, Processes, Wait};
+use crate::index::ProcessIndex;
+
+pub(super) struct Settable {
+    kind: KindEntry,
+    heap_bytes: u64,
+    schedule: Schedule,
+    /// It waits here while the leader chooses where a change takes effect.
+    hold: Option<u64>,
+}
+
+impl Settable {
+    pub fn new(kind: &KindEntry, plan: &ProcessPlan) -> Option<Box<Self>> {
+        let schedule =
+            (!kind.settings.names.is_empty()).then(|| Schedule::new(kind.settings, plan.params.clone()))?;
+        Some(Box::new(Self { kind: *kind, heap_bytes: plan.heap_bytes, schedule, hold: None }))
+    }
+}
+
+impl Process {
+    /// The firings that cannot take it past its next change.
+    #[inline]
+    pub fn firings_before_setting(&self, queues: &[Queue]) -> u64 {
+        match (self.setting_at, &self.settable) {
+            (Some(position), Some(settable)) => {
+                settable.schedule.firings_to_reach(position, &self.ports, queues)
+            }
+            _ => u64::MAX,
+        }
+    }
+
+    /// If it has settings, the least position at which none of its firings has begun. One that is over has none.
+    pub fn setting_bound(&self, queues: &[Queue]) -> Option<u64> {
+        let (position, step) = self.settable.as_ref()?.schedule.position(&self.ports, queues);
+        let unwritten = if self.wait == Wait::Firing && self.ports.inputs.is_empty() { step } else { 0 };
+        Some(if self.is_open() { position + unwritten + 1 } else { u64::MAX })
+    }
+
+    fn note_next_setting(&mut self) {
+        let settable = self.settable.as_ref();
+        self.setting_at = settable.and_then(|own| own.hold.into_iter().chain(own.schedule.next()).min());
+    }
+}
+
+impl Processes {
+    /// Returns where it is held.
+    pub fn hold_for_setting(&mut self, index: ProcessIndex, queues: &[Queue]) -> u64 {
+        let process = &mut self.all[index];
+        let (Some(bound), Some(settable)) = (process.setting_bound(queues), &mut process.settable) else {
+            return u64::MAX;
+        };
+        let hold = *settable.hold.get_or_insert(bound);
+        process.note_next_setting();
+        hold
+    }
+
+    /// Ends its hold. With no position, the change is not for it after all.
+    pub fn schedule_setting(&mut self, index: ProcessIndex, position: Option<u64>, values: &Params) {
+        let process = &mut self.all[index];
+        if let Some(settable) = &mut process.settable {
+            settable.hold = None;
+            position.into_iter().for_each(|position| settable.schedule.push(position, values.clone()));
+        }
+        process.note_next_setting();
+    }
+
+    /// Makes the changes that a process has reached. Returns whether it may then fire, which it may not if it is held.
+    pub fn change_settings(&mut self, index: ProcessIndex, queues: &[Queue]) -> Result<bool> {
+        let process = &mut self.all[index];
+        if process.instance.is_none() {
+            // It is being saved, which holds it anyway.
+            return Ok(true);
+        }
+        let Settable { kind, heap_bytes, schedule, .. } =
+            &mut **process.settable.as_mut().expect("it has settings");
+        let (position, _) = schedule.position(&process.ports, queues);
+        if schedule.next().is_some_and(|next| next <= position) {
+            let instance = process.instance.as_mut().expect("the process is open, and in the shard");
+            let make = |params| {
+                kahn_network::instantiate_checked(kind, params, Heap::new(Excess::limit(*heap_bytes)))
+            };
+            guarded(|| schedule.catch_up(instance, (position, Start::Restored), make))?;
+        }
+        process.note_next_setting();
+        Ok(process.firings_before_setting(queues) > 0)
+    }
+}
