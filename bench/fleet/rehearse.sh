@@ -73,8 +73,8 @@ until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1;
 live=()
 if ((senders)); then
     live=(--live) sending=$(seq $((last + 1)) $((last + senders)))
-    on 0 "$KAHN" map --antennas "$(grep -oP -- '--antennas[ =]\K\d+' <<<"$*")" --senders "$(addresses $sending)" \
-        --listeners "${LISTENERS:-3}" --spares 2 --lateness 1 >"$report/m0/map"
+    on 0 "$KAHN" map $(grep -oP -- '--(antennas|sample-rate)[ =]\S+' <<<"$*") --senders "$(addresses $sending)" \
+        --listeners "${LISTENERS:-3}" --spares 2 --lateness 2 >"$report/m0/map"
     for machine in $sending; do
         keep "$machine" sender "$KAHN" observe --live --name run --send "$(address "$machine")" "$@"
     done
