@@ -25,7 +25,7 @@ from observation import BEAM_BLOCK_BYTES, BLOCK_BYTES, BLOCK_SECONDS, report_gro
 # Capacities that no deadlock needs more than, by a pattern of the channel's name.
 GENEROUS = {"raw_fork_.*->gate_": "90MiB", "->(station_rfi_|rfi_merge)": "1MiB"}
 # Events may come after the job's end.
-GAP_EVENTS_WITHIN = 15
+GAP_EVENTS_WITHIN = 40
 
 
 def arguments() -> tuple[argparse.Namespace, list[str]]:

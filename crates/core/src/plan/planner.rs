@@ -298,7 +298,11 @@ impl Planner<'_> {
                     16 << 10,
                 )
             }
-            Role::Live { .. } => (Beyond::Journal { source: process.name.clone() }, 256 << 10),
+            // Room for a few tokens, so that one read of the journal brings them all.
+            Role::Live { token_bytes } => (
+                Beyond::Journal { source: process.name.clone() },
+                (token_bytes as u64).saturating_mul(4).clamp(256 << 10, 2 << 20),
+            ),
         };
         Some(EndPlan {
             channel: ChannelId::MAX,
