@@ -21,7 +21,8 @@ use crate::Station;
 
 /// What holding a frame costs beyond its samples.
 const FRAME_OVERHEAD: u64 = 192;
-const JITTER: Duration = Duration::from_millis(20);
+/// Packets are read up to 20 ms after they come.
+const JITTER: Duration = Duration::from_millis(30);
 
 /// An antenna's complex samples a second. A sample is two bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::StreamExt;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Holder;
@@ -20,6 +20,8 @@ use crate::{Block, Epoch, Member, Notice, Reply, Request, Station, World};
 
 const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
+/// Enough that two destroyed listeners cost one wait, and not one after the other.
+const GREETINGS_AT_ONCE: usize = 6;
 /// How long restarted holders wait for the others. One that is given up counts as destroyed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
 /// The same if none of the three answers, which most likely means that they are still starting.
@@ -103,11 +105,8 @@ impl<W: World> Holder<W> {
             Ok(Ok(Reply::Process(process))) => Some(Member { address, process }),
             _ => None,
         };
-        let (mut candidates, mut chosen) = (candidates.into_iter().peekable(), Vec::new());
-        while chosen.len() < 3 && candidates.peek().is_some() {
-            let answers = join_all(candidates.by_ref().take(3 - chosen.len()).map(greet)).await;
-            chosen.extend(answers.into_iter().flatten());
-        }
+        let answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
+        let chosen: Vec<_> = answers.filter_map(std::future::ready).take(3).collect().await;
         let count = chosen.len();
         chosen
             .try_into()

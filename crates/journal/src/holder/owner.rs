@@ -29,7 +29,6 @@ const LONGEST_SEALED_SILENCE: u64 = 100;
 const MOST_LAG: u64 = 100;
 /// A holder that takes this long to sync, time after time, cannot keep up with the sky.
 pub const SLOW: Duration = Duration::from_millis(700);
-const MOST_SLOW_ROUNDS: u32 = 4;
 const FULL_RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Why a holder's part in an epoch has ended.
@@ -57,7 +56,7 @@ pub struct Owner<'a, W> {
 impl<W: World> Owner<'_, W> {
     /// Each round asks the three holders what they have heard, joins that, and waits until all three have synced it.
     pub async fn run(&self) -> Result<Infallible, Ending> {
-        let (mut released, mut slow_rounds) = (self.epoch.first_sealed, [0; 3]);
+        let (mut released, mut slow_for) = (self.epoch.first_sealed, [Duration::ZERO; 3]);
         loop {
             let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
             self.judge_hearing(released, &heard)?;
@@ -74,7 +73,7 @@ impl<W: World> Owner<'_, W> {
             if planted(Bug::AllThree) {
                 select_ok(seals.map(Box::pin)).await?;
             } else {
-                self.judge_speeds(&try_join_all(seals).await?, &mut slow_rounds)?;
+                self.judge_speeds(&try_join_all(seals).await?, &mut slow_for)?;
             }
             released = blocks.end;
         }
@@ -244,11 +243,13 @@ impl<W: World> Owner<'_, W> {
         }
     }
 
-    fn judge_speeds(&self, took: &[Duration], slow_rounds: &mut [u32; 3]) -> Result<(), Ending> {
-        for (index, rounds) in slow_rounds.iter_mut().enumerate() {
+    /// One that is slow in round after round may hold the others up for as long as one that is silent.
+    fn judge_speeds(&self, took: &[Duration], slow_for: &mut [Duration; 3]) -> Result<(), Ending> {
+        for (index, spell) in slow_for.iter_mut().enumerate() {
             let is_much_slower = |other: usize| other == index || took[index] > 3 * took[other];
-            *rounds = if took[index] > SLOW && (0..3).all(is_much_slower) { *rounds + 1 } else { 0 };
-            if *rounds == MOST_SLOW_ROUNDS {
+            let is_slow = took[index] > SLOW && (0..3).all(is_much_slower);
+            *spell = if is_slow { *spell + took[index] } else { Duration::ZERO };
+            if *spell > SILENCE {
                 return Err(Ending::Change(Some(self.epoch.holders[index].address)));
             }
         }

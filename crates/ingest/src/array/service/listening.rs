@@ -16,7 +16,7 @@ use crate::array::AntennaMap;
 use crate::packets::{self, Expected, Socket, moment};
 
 /// Waking for each packet would cost a third more.
-const LONGEST_NAP: Duration = Duration::from_millis(10);
+const LONGEST_NAP: Duration = Duration::from_millis(20);
 const IDLE_NAP: Duration = Duration::from_millis(100);
 /// A flood must not keep blocks from being drafted.
 const LONGEST_DRAIN: Duration = Duration::from_millis(50);
