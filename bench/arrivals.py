@@ -2,11 +2,17 @@
 
 from __future__ import annotations
 
+import itertools
+import math
+import statistics
 import subprocess
 import threading
 import time
 
 from cluster import KAHN
+
+# A job has caught up once its lag is within this many seconds of the usual.
+CAUGHT_UP = 1.5
 
 
 class Arrivals:
@@ -35,10 +41,30 @@ class Arrivals:
         self.thread.join()
         return [arrived - at for arrived, at in zip(self.times, due, strict=True)]
 
-    def catch_up(self, due: list[float], fault_at: float) -> float | None:
-        """The seconds from a fault until, past its worst, the latency is no more than nine in ten were before."""
-        timed = list(zip(self.latencies(due), self.times, strict=True))
-        before = sorted(latency for latency, at in timed if at < fault_at)
-        worst = max(range(len(before), len(timed)), key=timed.__getitem__)
-        usual = before[len(before) * 9 // 10]
-        return next((at - fault_at for latency, at in timed[worst:] if latency <= usual), None)
+
+def fault_costs(
+    lags: list[tuple[float, float]], faults: list[float], usual: float | None = None
+) -> list[str]:
+    """Says what each fault cost, given when each record was saved and its lag.
+
+    Lag is counted above `usual`, by default its median before the first fault, and until the next fault.
+    """
+    if usual is None:
+        usual = statistics.median([lag for at, lag in lags if at < min(faults, default=math.inf)] or [0])
+    costs = []
+    for fault, following in itertools.pairwise([*faults, math.inf]):
+        since = [(at - fault, lag - usual) for at, lag in lags if fault <= at < following]
+        late = [index for index, (_, lag) in enumerate(since) if lag >= CAUGHT_UP]
+        if not since:
+            costs.append("nothing was saved after it")
+            continue
+        if not late:
+            ending = f"never {CAUGHT_UP} s"
+        elif late[-1] + 1 < len(since):
+            ending = f"under {CAUGHT_UP} s again after {since[late[-1] + 1][0]:.1f} s"
+        else:
+            ending = f"still {since[-1][1]:.1f} s after {since[-1][0]:.1f} s"
+        costs.append(
+            f"furthest behind {max(lag for _, lag in since):.2f} s above the usual {usual:.2f}; {ending}"
+        )
+    return costs

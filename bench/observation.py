@@ -22,7 +22,7 @@ from pathlib import Path
 from statistics import mean
 
 import cpu_shares
-from arrivals import Arrivals
+from arrivals import Arrivals, fault_costs
 from cluster import KAHN, Cluster, Json, cluster, cpu_model, digest, kahn, percentile
 
 JOB = "observation"
@@ -139,12 +139,8 @@ def report_latencies(
             f"slowest 1% {mean(slowest):.2f} s, of {len(latencies)} records"
         )
         if fault_at and sink == "beam_0":
-            seconds = arrivals.catch_up(due, fault_at)
-            took = f"{seconds:.1f} s, or {seconds * options.pace:.1f} s of sky" if seconds else "past the end"
-            worst = max(
-                lag for lag, at in zip(arrivals.latencies(due), arrivals.times, strict=True) if at > fault_at
-            )
-            print(f"after the fault it was at most {worst:.2f} s behind; catching up took {took}")
+            lags = list(zip(arrivals.times, arrivals.latencies(due), strict=True))
+            print("the fault:", *fault_costs(lags, [fault_at]))
 
 
 def report_usage(usage: Json, user: float, system: float, core_seconds: float) -> None:

@@ -13,7 +13,7 @@ import time
 from bisect import bisect
 from itertools import accumulate, pairwise, repeat
 
-from arrivals import Arrivals
+from arrivals import Arrivals, fault_costs
 from chains import MASK, G, mix
 from cluster import Json, cluster, cpu_model
 from skew import right_bytes
@@ -66,13 +66,11 @@ def main() -> None:
             sys.exit(f"the job did not finish: {workers.status(JOB)['cause']}")
         origin = workers.status(JOB)["origin"]
         due = [origin + index / options.rate for index in words[0]]
-        timed = list(zip(hottest.latencies(due), hottest.times, strict=True))
-        before = sorted(lag for lag, at in timed if at < fault_at)
-        usual, worst = before[len(before) // 2], max(lag for lag, at in timed if at > fault_at)
-        late = max((at - fault_at for lag, at in timed if at > fault_at and lag > usual + 1.5), default=0)
-        recoveries = len(workers.events(JOB, "recovery"))
-        print(f"usual lag {usual:.2f} s; at most {worst:.2f} s after the kill, and within 1.5 s of the usual")
-        print(f"after {late:.1f} s; {recoveries} recoveries, {sum(workers.cpu_seconds()):.0f} s of CPU")
+        print(
+            "the kill:",
+            *fault_costs(list(zip(hottest.times, hottest.latencies(due), strict=True)), [fault_at]),
+        )
+        print(f"{len(workers.events(JOB, 'recovery'))} recoveries, {sum(workers.cpu_seconds()):.0f} s of CPU")
         workers.call("export", JOB, workers.folder / "out")
         for branch, indexes in enumerate(words):
             word = right_bytes(STAGES + branch, TOKENS_PER_WORD, SIZE)

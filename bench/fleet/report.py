@@ -10,11 +10,12 @@ import statistics
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from arrivals import fault_costs
 from cluster import Json
-from fleet.measure import beam_lags, summarize
+from fleet.measure import beam_lags, first_sample, summarize
 
-# The beams have caught up once their lag is within this many seconds of its median.
-CAUGHT_UP = 1.5
+# A worker is lost once it has been silent for this many seconds.
+SILENCE = 3
 LOADS = ("cpu", "machine_cpu", "stolen_cpu", "segments", "resent", "bytes_in", "bytes_out")
 
 
@@ -55,19 +56,29 @@ def report_role(role: str, programs: list[Json]) -> None:
         print(f"  {leader['machine']} has led: {leader['cpu']:.2f} cores, {leader['peak_mib']:.0f} MiB")
 
 
-def report_lagging(run: Json) -> None:
-    """Lists the spells in which the saved beams were further behind than usual."""
+def noticed_faults(run: Json) -> list[tuple[float, str]]:
+    """The faults that the log shows, with their dates. Those of one recovery count as one."""
+    faults = [
+        (event["time"] - event["paused_ms"] / 1e3 - SILENCE * ("silent" in event["cause"]), event["cause"])
+        for event in run["events"]
+        if event["event"] in ("recovery", "move")
+    ]
+    led = [sample for sample in run["samples"] if sample["leader"]]
+    for before, after in itertools.pairwise(led):
+        if before["leader"] != after["leader"] and all(
+            abs(at - before["time"]) > 2 * SILENCE for at, _ in faults
+        ):
+            faults.append((before["time"], "another worker leads"))
+    return sorted(faults)
+
+
+def report_faults(run: Json, faults: list[tuple[float, str]], usual: float | None) -> None:
     if not run["pace"] or not run["arrivals"]:
         return
-    lags = beam_lags(run)
-    usual = statistics.median(lag for _, lag in lags)
-    for is_behind, blocks in itertools.groupby(lags, lambda block: block[1] >= usual + CAUGHT_UP):
-        spell = list(blocks)
-        if is_behind:
-            (first, lag), worst = spell[0], max(lag for _, lag in spell)
-            print(
-                f"behind from {first - lag:.0f} to {spell[-1][0]:.0f} s, by up to {worst - usual:.1f} s more"
-            )
+    start = first_sample(run["status"])
+    costs = fault_costs(beam_lags(run), [at - start for at, _ in faults], usual)
+    for (at, what), cost in zip(faults, costs, strict=True):
+        print(f"{at - start:.0f} s in, {what[:80]}: {cost}")
 
 
 def main() -> None:
@@ -77,10 +88,19 @@ def main() -> None:
     parser.add_argument(
         "--since", type=float, default=0, help="leave this many first seconds out of the loads"
     )
+    parser.add_argument(
+        "--faults", type=Path, help="a line `UNIX_TIME NAME` for each; by default, as the log has them"
+    )
+    parser.add_argument(
+        "--usual", type=float, help="the beams' lag with no fault; by default, that before the first"
+    )
     options = parser.parse_args()
     run = json.loads(options.run.read_text())
     summarize(run)
-    report_lagging(run)
+    listed = (
+        [line.split(maxsplit=1) for line in options.faults.read_text().splitlines()] if options.faults else []
+    )
+    report_faults(run, sorted((float(at), name) for at, name in listed) or noticed_faults(run), options.usual)
     roles = defaultdict(list)
     for file in sorted(options.machines.glob("*/*.csv")):
         if program := usage(file, run["status"]["origin"] + options.since, run["status"]["stopped_at"]):

@@ -31,8 +31,10 @@ pub enum Directive {
     Light {
         /// Its number in the run, from 1.
         number: u64,
-        /// The number of the one that the log has, or 0.
-        committed: u64,
+        /// The earlier ones that are still needed.
+        kept: crate::light::Kept,
+        /// Whether the copies go to the workers' second partners.
+        is_second: bool,
     },
     /// Give up this light checkpoint.
     AbandonLight(u64),

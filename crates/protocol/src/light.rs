@@ -20,6 +20,9 @@ pub enum Home {
     Light,
 }
 
+/// The numbers of a run's last two committed light checkpoints, or 0.
+pub type Kept = [u64; 2];
+
 /// Names one worker's part of a light checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartId {
@@ -67,8 +70,8 @@ pub enum Item {
 pub enum Transfer {
     /// The next bytes of a copy, or of the answer to [`Transfer::Want`].
     Fragments(u64, Vec<Fragment>),
-    /// Keep those fragments as this part. Of its run's earlier checkpoints, only the one with this number is needed.
-    Keep(u64, PartSummary, u64),
+    /// Keep those fragments as this part. Of its run's earlier checkpoints, only these are needed.
+    Keep(u64, PartSummary, Kept),
     /// Send the fragments of these processes.
     Want(u64, PartId, Vec<ProcessId>),
     /// The call has succeeded.
@@ -94,14 +97,23 @@ pub struct PartSource {
 ///
 /// Workers hold each other's in pairs, since ten failures then hit a part and its copy half as often as in a ring.
 /// A pair is as far apart as can be in the order of addresses, so it shares no machine and seldom a rack.
-pub fn partner(workers: &[Contact], index: u32) -> Option<Contact> {
+///
+/// Checkpoints take turns between two pairings. Failures that hit a pair then seldom hit the checkpoint before too.
+pub fn partners(workers: &[Contact], index: u32) -> Option<[Contact; 2]> {
     let mut sorted = workers.to_vec();
     sorted.sort_by_key(|worker| (worker.address, worker.id));
     let (own, half) = (workers[index as usize], workers.len() / 2);
-    let at = sorted.iter().position(|&worker| worker == own)?;
+    let at = sorted.iter().position(|&worker| worker == own).filter(|_| half > 0)?;
     let step = workers.len() - half;
-    let partner = if at < half { at + step } else { at.saturating_sub(step) };
-    (partner != at).then(|| sorted[partner])
+    let [first, second] = [0, 1].map(|shift| {
+        sorted[if at < half {
+            step + (at + shift) % half
+        } else {
+            (at.saturating_sub(step) + half - shift) % half
+        }]
+    });
+    let is_near = |other: Contact| other.address.ip() == own.address.ip();
+    Some([first, if is_near(second) && !is_near(first) { first } else { second }])
 }
 
 #[cfg(test)]
@@ -110,18 +122,37 @@ mod tests {
 
     fn workers(machines: u8, each: u16) -> Vec<Contact> {
         let addresses = (0..each).flat_map(|port| (0..machines).map(move |host| ([10, 0, 0, host], port)));
-        addresses.zip(1..).map(|(address, id)| Contact { id, address: address.into() }).collect()
+        addresses.zip(0..).map(|(address, id)| Contact { id, address: address.into() }).collect()
     }
 
     #[test]
     fn a_copy_is_on_another_machine_and_all_but_one_worker_are_paired() {
         for (machines, each) in [(2, 1), (3, 1), (2, 8), (3, 5), (200, 2)] {
             let workers = workers(machines, each);
-            let partner_of = |worker: Contact| partner(&workers, worker.id as u32 - 1).unwrap();
-            assert!(workers.iter().all(|&worker| partner_of(worker).address.ip() != worker.address.ip()));
-            let unpaired = workers.iter().filter(|&&worker| partner_of(partner_of(worker)) != worker);
+            let of = |worker: Contact| partners(&workers, worker.id as u32).unwrap();
+            assert!(
+                workers
+                    .iter()
+                    .all(|&worker| of(worker).iter().all(|other| other.address.ip() != worker.address.ip()))
+            );
+            let unpaired = workers.iter().filter(|&&worker| of(of(worker)[0])[0] != worker);
             assert_eq!(unpaired.count(), workers.len() % 2);
         }
-        assert_eq!(partner(&workers(1, 1), 0), None);
+        assert_eq!(partners(&workers(1, 1), 0), None);
+    }
+
+    #[test]
+    fn ten_deaths_among_400_seldom_lose_both_checkpoints() {
+        let (workers, mut random) = (workers(200, 2), fastrand::Rng::with_seed(1));
+        let partners: Vec<_> = (0..400).map(|index| partners(&workers, index).unwrap()).collect();
+        let (mut last_lost, mut both_lost) = (0, 0);
+        for _ in 0..20_000 {
+            let dead = random.choose_multiple(0..400, 10);
+            let is_lost =
+                |turn: usize| dead.iter().any(|&one| dead.contains(&(partners[one][turn].id as usize)));
+            last_lost += u32::from(is_lost(0));
+            both_lost += u32::from(is_lost(0) && is_lost(1));
+        }
+        assert!((2000..2400).contains(&last_lost) && both_lost < 320, "{last_lost} {both_lost}");
     }
 }

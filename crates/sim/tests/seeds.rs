@@ -27,6 +27,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "light checkpoints spoiled",
         "restores of light checkpoints",
         "restores that had lost a light part",
+        "large states saved",
         "older snapshots: durable",
         "older snapshots: light",
         "runs adopted",

@@ -1,8 +1,11 @@
 //! The memory that placement reserves for processes and their queues.
 
-use kahn_network::{Graph, GraphChannel, GraphProcess};
+use std::collections::BTreeMap;
+
+use kahn_network::{Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::TokenSizes;
+use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, ShardPlan};
 
 /// The runtime's own memory for a process, for a queue with its entries in the lists of checkpoints, and for a pair
@@ -24,6 +27,21 @@ pub(crate) fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
         }
     }
     memory
+}
+
+/// Guesses at [`reservations`], the safest first, if some of a checkpoint's states have outgrown their declarations.
+/// Such a process is charged three times what it holds, which may be a few times what it stores.
+pub(crate) fn reservations_if_grown(graph: &Graph, pieces: &[PieceEntry]) -> impl Iterator<Item = Vec<u64>> {
+    let mut stored = BTreeMap::<ProcessId, u64>::new();
+    for PieceEntry { process, extent, .. } in pieces.iter().filter(|piece| piece.tokens.is_none()) {
+        *stored.entry(*process).or_default() += extent.range.end - extent.range.start;
+    }
+    stored.retain(|&id, bytes| *bytes > graph.process(id).state_bytes + (1 << 20));
+    [8, 5, 3].into_iter().filter_map(move |times| {
+        let mut memory = (!stored.is_empty()).then(|| reservations(graph, true))?;
+        stored.iter().for_each(|(&id, bytes)| memory[id as usize] += times * bytes);
+        Some(memory)
+    })
 }
 
 /// The memory for each process and its ends of channels, without any token.

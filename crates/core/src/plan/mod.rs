@@ -6,5 +6,5 @@ mod sizing;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use memory::reservations;
+pub(crate) use memory::{reservations, reservations_if_grown};
 pub(crate) use planner::{Layout, Planner, Unfit};

@@ -398,7 +398,9 @@ impl Run {
                     self.add_output(parts, output);
                 }
             }
-            Directive::Light { number, committed } => self.light.begin(io, parts, number, committed),
+            Directive::Light { number, kept, is_second } => {
+                self.light.begin(io, parts, number, kept, is_second)
+            }
             Directive::AbandonLight(number) => self.light.abandon(number),
             Directive::Checkpoint { number, committed, .. } => {
                 self.outbox.note_checkpoint(number);

@@ -58,6 +58,9 @@ pub struct Job {
     /// Its last light checkpoint, if that is the better one to restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub light: Option<LightCheckpoint>,
+    /// The one before that in its run, whose copies are on other workers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_light: Option<LightCheckpoint>,
     /// Whether one of its sources follows the clock.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_paced: bool,
@@ -155,6 +158,7 @@ impl Job {
             stopped_at: None,
             checkpoint: None,
             light: None,
+            earlier_light: None,
             is_paced: false,
             reached: BTreeMap::new(),
             settings_reached: BTreeMap::new(),
@@ -244,9 +248,15 @@ impl Job {
         }
     }
 
-    fn set_light(&mut self, light: Option<LightCheckpoint>) {
-        self.light =
-            light.filter(|light| self.checkpoint.as_ref().is_none_or(|last| light.improves_on(last)));
+    /// The light checkpoints that it may restore, the latest first.
+    pub fn lights(&self) -> impl Iterator<Item = &LightCheckpoint> {
+        self.light.iter().chain(&self.earlier_light)
+    }
+
+    fn set_lights(&mut self, lights: [Option<LightCheckpoint>; 2]) {
+        let improves =
+            |light: &LightCheckpoint| self.checkpoint.as_ref().is_none_or(|last| light.improves_on(last));
+        [self.light, self.earlier_light] = lights.map(|light| light.filter(improves));
     }
 
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
@@ -259,10 +269,16 @@ impl Job {
             }
             RunChange::Stalled(stall) => self.stall = stall.clone(),
             RunChange::WorkerDied => self.deaths += 1,
-            RunChange::DropCheckpoint => (self.checkpoint, self.light) = (None, None),
+            RunChange::DropCheckpoint => {
+                (self.checkpoint, self.light, self.earlier_light) = (None, None, None)
+            }
             RunChange::Light(light) => {
                 self.deaths = if light.is_some() { 0 } else { self.deaths };
-                self.set_light(light.clone());
+                let earlier = self
+                    .light
+                    .take()
+                    .filter(|last| light.as_ref().is_some_and(|light| light.run == last.run));
+                self.set_lights([light.clone(), earlier]);
             }
             RunChange::Paced => self.is_paced = true,
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
@@ -299,7 +315,7 @@ impl Job {
             RunChange::Checkpoint(checkpoint) => {
                 self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
                 (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
-                self.set_light(self.light.clone());
+                self.set_lights([self.light.clone(), self.earlier_light.clone()]);
             }
             RunChange::Reached(reached) => raise(&mut self.reached, reached),
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
@@ -318,7 +334,7 @@ impl Job {
             RunChange::Event(event) => self.recent.events.push(event.clone()),
             RunChange::Stop { state, cause, usage } => {
                 (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
-                (self.usage, self.light) = (Some(usage.clone()), None);
+                (self.usage, self.light, self.earlier_light) = (Some(usage.clone()), None, None);
                 if state.is_final() {
                     (self.checkpoint, self.reached, self.settings_reached) = Default::default();
                 }

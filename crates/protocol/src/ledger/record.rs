@@ -124,7 +124,7 @@ pub enum RunChange {
     },
     /// A checkpoint is complete.
     Checkpoint(Checkpoint),
-    /// A light checkpoint is complete, or with `None`, the last one cannot be restored.
+    /// A light checkpoint is complete, or with `None`, none can be restored.
     Light(Option<LightCheckpoint>),
     /// One of its sources follows the clock.
     Paced,

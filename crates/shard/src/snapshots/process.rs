@@ -195,8 +195,11 @@ impl Snapshots {
         state: Bytes,
         charge: Staged,
     ) {
-        if self.is_active() && self.checkpoint.number == number {
-            self.processes[index].older = None;
+        if !self.is_active() || self.checkpoint.number != number {
+            return;
+        }
+        self.processes[index].older = None;
+        if !self.abandon_if_spilled(cx, index) {
             let copy = Some(charge)
                 .filter(|charge| charge.is_copy() && state.len() as u64 > cx.staging.budget().large_state());
             self.record(cx, index, state, copy);
@@ -205,14 +208,10 @@ impl Snapshots {
 
     /// Whether there is room for a snapshot that is due. If not, the process waits for [`Snapshots::resume`].
     pub fn admit(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
-        let process = &cx.processes[index];
-        if self.processes[index].older.is_none()
-            && process.inputs().any(|input| self.queues[input].is_spilled(cx.channels.queue(input)))
-        {
-            self.report_spoiled(cx);
-            self.abandon(cx.now, self.checkpoint.number);
+        if self.abandon_if_spilled(cx, index) {
             return false;
         }
+        let process = &cx.processes[index];
         // A sink's position is only known once its queue to the store is empty.
         let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
         if self.home == Home::Light {
@@ -233,6 +232,19 @@ impl Snapshots {
         let has_room = !has_output && cx.staging.admit(Waiter::Snapshot(index));
         self.processes[index].awaits_staging = !has_room;
         has_room
+    }
+
+    /// Returns whether the process would have had to save tokens that are on the disk.
+    fn abandon_if_spilled(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
+        let is_spilled = self.processes[index].older.is_none()
+            && cx.processes[index]
+                .inputs()
+                .any(|input| self.queues[input].is_spilled(cx.channels.queue(input)));
+        if is_spilled {
+            self.report_spoiled(cx);
+            self.abandon(cx.now, self.checkpoint.number);
+        }
+        is_spilled
     }
 
     pub fn resume(&mut self, index: ProcessIndex) {

@@ -17,6 +17,7 @@ pub(super) struct Restores {
     /// The pieces of light checkpoints that may yet be committed, as their shards reported them.
     reported: BTreeMap<(RunId, u64), Vec<(ProcessId, Bytes)>>,
     light: Vec<u32>,
+    earlier_light: Vec<u32>,
     pub durable: Vec<u32>,
     restored: BTreeMap<RunId, Vec<u32>>,
 }
@@ -57,6 +58,7 @@ impl Checker<'_> {
         let decode =
             |(process, bytes): &(_, Bytes)| (*process, Piece::decode(bytes).expect("a piece can be read"));
         let pieces: Vec<_> = reported.iter().map(decode).collect();
+        self.restores.earlier_light = std::mem::take(&mut self.restores.light);
         self.restores.light = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
         let snapshots = self.check_pieces(pieces);
         let is_ahead =
@@ -69,12 +71,17 @@ impl Checker<'_> {
     pub(super) fn check_restored(&mut self) {
         let (run, has_light) = (self.job().run, self.job().light.is_some());
         let has_durable = self.job().checkpoint.is_some();
-        let Restores { light, durable, restored, .. } = &mut self.restores;
+        let has_earlier = self.job().earlier_light.is_some();
+        let Restores { light, earlier_light, durable, restored, .. } = &mut self.restores;
         let mut restored = restored.remove(&run).unwrap_or_default();
-        [&mut *light, durable, &mut restored].into_iter().for_each(|checksums| checksums.sort_unstable());
+        [&mut *light, earlier_light, durable, &mut restored]
+            .into_iter()
+            .for_each(|checksums| checksums.sort_unstable());
         let is_light = has_light && restored == *light;
         let is_durable = if has_durable { restored == *durable } else { restored.is_empty() };
-        assert!(is_light || is_durable, "a run has restored other bytes than a checkpoint's");
+        let is_earlier = has_earlier && !is_light && restored == *earlier_light;
+        self.tally.add("restores of the light checkpoint before the last", is_earlier.into());
+        assert!(is_light || is_earlier || is_durable, "a run has restored other bytes than a checkpoint's");
         self.tally.add("restores of light checkpoints", is_light.into());
         self.tally.add("restores that had lost a light part", (has_light && !is_light).into());
     }

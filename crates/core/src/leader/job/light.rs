@@ -47,6 +47,10 @@ pub(super) struct Lights {
     /// The last that was ordered, and the last durable one that had been by then.
     number: u64,
     after: u64,
+    /// Which partners get the next one's copies.
+    is_second: bool,
+    /// Until one is given up, which may be for lack of memory, the one before the last is kept too.
+    keeps_two: bool,
     /// When it was ordered.
     pub began: Time,
 }
@@ -60,6 +64,8 @@ impl Lights {
             rest_after_failure: SHORTEST_PERIOD / 2,
             number: 0,
             after: 0,
+            is_second: false,
+            keeps_two: workers >= 4,
             began: 0,
         }
     }
@@ -85,11 +91,10 @@ impl Lights {
             {
                 (self.number, self.after, self.began) = (self.number + 1, durable, now);
                 self.state = State::Gathering(BTreeMap::new());
-                let committed = job.light.as_ref().filter(|last| last.run == scope.run);
-                Some(Directive::Light {
-                    number: self.number,
-                    committed: committed.map_or(0, |last| last.number),
-                })
+                let mut committed = job.lights().filter(|last| last.run == scope.run).map(|last| last.number);
+                let kept = [committed.next(), committed.next().filter(|_| self.keeps_two)]
+                    .map(|number| number.unwrap_or(0));
+                Some(Directive::Light { number: self.number, kept, is_second: self.is_second })
             }
             _ => None,
         }
@@ -117,6 +122,7 @@ impl Lights {
             "a light checkpoint took {} ms, with parts up to {bytes} bytes",
             (now - self.began) / MILLISECOND
         );
+        self.is_second = !self.is_second;
         let period = self.least_period.max(period_for(bytes, crossing, now - self.began));
         (self.state, self.rest_after_failure) = (State::Resting(self.began + period), SHORTEST_PERIOD / 2);
     }
@@ -127,6 +133,7 @@ impl Lights {
             tracing::debug!("a light checkpoint is given up after {} ms", (now - self.began) / MILLISECOND);
             self.state = State::Resting(now + self.rest_after_failure);
             self.rest_after_failure = LONGEST_REST.min(2 * self.rest_after_failure);
+            self.keeps_two = false;
             Directive::AbandonLight(number)
         })
     }
@@ -151,7 +158,7 @@ pub(super) fn keep_input(job: &Job, checkpoint: &mut Checkpoint) {
     }
 }
 
-/// A job's light checkpoint, of which some worker holds each part.
+/// A job's latest light checkpoint of which some worker holds each part.
 pub(super) struct Whole {
     /// As for a durable checkpoint, but with only what planning needs: the weights of the tokens.
     pub pieces: Vec<PieceEntry>,
@@ -163,7 +170,10 @@ pub(super) struct Whole {
 
 impl Whole {
     pub fn find(scope: &Scope, processes: usize) -> Option<Self> {
-        let light = scope.job.light.as_ref()?;
+        scope.job.lights().find_map(|light| Self::of(light, scope, processes))
+    }
+
+    fn of(light: &LightCheckpoint, scope: &Scope, processes: usize) -> Option<Self> {
         let id = |worker| PartId { run: light.run, number: light.number, worker };
         let (mut holders, mut summaries) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (_, member) in scope.members.iter() {
@@ -216,7 +226,7 @@ pub(in crate::leader) fn is_part_needed<'a>(jobs: impl Iterator<Item = &'a Job>)
     let (mut runs, mut committed) = (BTreeSet::new(), BTreeSet::new());
     for job in jobs.filter(|job| !job.state.has_stopped()) {
         runs.insert(job.run);
-        committed.extend(job.light.as_ref().map(|light| (light.run, light.number)));
+        committed.extend(job.lights().map(|light| (light.run, light.number)));
     }
     move |id| runs.contains(&id.run) || committed.contains(&(id.run, id.number))
 }

@@ -45,6 +45,7 @@ pub(super) fn for_newcomers(
     if newcomers == 0 || !is_due || roster.links.len() < workers {
         return None;
     }
-    let layout = placement.with_newcomers(scope).filter(|layout| placement.fits(scope, layout, pieces))?;
+    let layout =
+        placement.with_newcomers(scope, pieces).filter(|layout| placement.fits(scope, layout, pieces))?;
     Some(Move { cause: "more workers have joined".into(), layout: Some(layout) })
 }

@@ -24,7 +24,7 @@ use super::speeds;
 use crate::io::Link;
 use crate::leader::members::{Member, Share};
 use crate::leader::scope::Scope;
-use crate::plan::{Planner, Unfit, reservations};
+use crate::plan::{Planner, Unfit, reservations, reservations_if_grown};
 
 /// Processes stay unless the busiest thread would have this much more to do than with new places.
 const STAYING_ALLOWANCE: f64 = 1.15;
@@ -406,7 +406,8 @@ impl Placement {
             may_overdraw: !is_shared && !is_short_handed,
             ..self.planner(scope, &workers, &hosts, pieces)
         };
-        let slots = self.last.as_ref().and_then(|last| slots_after(last, self.graph(), &workers, &hosts));
+        let slots =
+            self.last.as_ref().and_then(|last| slots_after(last, self.graph(), pieces, &workers, &hosts));
         match planner.plan(slots.as_deref()) {
             Ok(planned) => {
                 let speeds = || hosts.iter().map(|host| host.speed).collect::<Vec<_>>();
@@ -459,10 +460,10 @@ impl Placement {
     }
 
     /// Where the processes would go now, if that gives work to a worker that the last run didn't have.
-    pub fn with_newcomers(&self, scope: &Scope) -> Option<Layout> {
+    pub fn with_newcomers(&self, scope: &Scope, pieces: &[PieceEntry]) -> Option<Layout> {
         let (last, chosen) = (self.last.as_ref()?, self.choose(scope, Self::candidates(scope, false)));
         let workers = contacts(&chosen);
-        let slots = slots_after(last, self.graph(), &workers, &self.hosts(scope, &chosen))?;
+        let slots = slots_after(last, self.graph(), pieces, &workers, &self.hosts(scope, &chosen))?;
         slots
             .iter()
             .any(|slot| slot.worker as usize >= last.workers.len())
@@ -511,13 +512,24 @@ fn among<'a>(candidates: &Chosen<'a>, workers: &[Contact]) -> Option<Chosen<'a>>
 }
 
 /// The slots of a run's successor on these workers.
-fn slots_after(last: &Layout, graph: &Graph, workers: &[Contact], hosts: &[Host]) -> Option<Vec<Slot>> {
+fn slots_after(
+    last: &Layout,
+    graph: &Graph,
+    pieces: &[PieceEntry],
+    workers: &[Contact],
+    hosts: &[Host],
+) -> Option<Vec<Slot>> {
     if can_succeed(last, graph, workers, hosts) {
         return Some(last.slots.clone());
     }
-    let memory = reservations(graph, true);
+    let both = |memory: Vec<u64>| {
+        Some((
+            rebalance(graph, &memory, hosts, &kept(last, workers)).ok()?,
+            place(graph, &memory, hosts).ok()?,
+        ))
+    };
     let (staying, fresh) =
-        (rebalance(graph, &memory, hosts, &kept(last, workers)).ok()?, place(graph, &memory, hosts).ok()?);
+        reservations_if_grown(graph, pieces).chain([reservations(graph, true)]).find_map(both)?;
     let may_stay = bottleneck(graph, &staying, hosts) <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts);
     Some(if may_stay { staying } else { fresh })
 }

@@ -8,7 +8,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunId;
-use kahn_protocol::light::{Fragment, Item, PartId, PartSummary, Transfer};
+use kahn_protocol::light::{Fragment, Item, Kept, PartId, PartSummary, Transfer};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -113,9 +113,9 @@ impl Parts {
         Some(Control::Holds(gained.map(|(summary, _)| summary.clone()).collect(), lost))
     }
 
-    /// Drops the parts of a run's checkpoints before `number`, but for the committed one.
-    pub(super) fn supersede(&mut self, run: RunId, number: u64, committed: u64) {
-        self.held.retain(|id, _| id.run != run || id.number >= number || id.number == committed);
+    /// Drops the parts of a run's checkpoints before `number`, but for those that are kept.
+    pub(super) fn supersede(&mut self, run: RunId, number: u64, kept: Kept) {
+        self.held.retain(|id, _| id.run != run || id.number >= number || kept.contains(&id.number));
     }
 
     pub fn drop_parts(&mut self, ids: &[PartId]) {
@@ -140,12 +140,12 @@ impl Parts {
         io: &mut Io,
         (summary, contents): (PartSummary, Contents),
         partner: Contact,
-        committed: u64,
+        kept: Kept,
     ) -> u64 {
         let contents = Arc::new(contents);
         let (number, link) = self.call(io, summary.id.run, partner, Some(contents.clone()));
         send_fragments(io, link, number, contents.fragments.iter());
-        io.send(link, Control::Transfer(Transfer::Keep(number, summary.clone(), committed)));
+        io.send(link, Control::Transfer(Transfer::Keep(number, summary.clone(), kept)));
         self.keep(summary, contents);
         number
     }
@@ -197,8 +197,8 @@ impl Parts {
         let reply = |io: &mut Io, message| io.send(link, Control::Transfer(message));
         match message {
             Transfer::Fragments(number, fragments) => self.take_fragments(io.now, link, number, fragments),
-            Transfer::Keep(number, summary, committed) => {
-                self.supersede(summary.id.run, summary.id.number, committed);
+            Transfer::Keep(number, summary, kept) => {
+                self.supersede(summary.id.run, summary.id.number, kept);
                 let Some(contents) = self.arriving.remove(&(link, number)).flatten() else {
                     return reply(io, Transfer::Refused(number));
                 };

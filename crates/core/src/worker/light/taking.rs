@@ -8,7 +8,7 @@ use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::control::{LightPart, News};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::ledger::{RunId, Segment, SinkPosition};
-use kahn_protocol::light::{Item, PartId, PartSummary, partner};
+use kahn_protocol::light::{Item, Kept, PartId, PartSummary, partners};
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, Time};
 use kahn_shard::Output;
@@ -20,7 +20,8 @@ use crate::io::Io;
 #[derive(Default)]
 struct Open {
     number: u64,
-    committed: u64,
+    kept: Kept,
+    is_second: bool,
     began: Time,
     unfinished_shards: usize,
     contents: Contents,
@@ -56,7 +57,7 @@ pub(in crate::worker) struct Taking {
     run: RunId,
     worker: u32,
     shards: usize,
-    partner: Option<Contact>,
+    partners: Option<[Contact; 2]>,
     unsaved: Unsaved,
     open: Option<Open>,
     /// The call that carries the copy, and what the leader is told after it.
@@ -69,18 +70,18 @@ impl Taking {
             run: plan.run,
             worker: plan.index,
             shards: plan.shards.len(),
-            partner: partner(&plan.workers, plan.index),
+            partners: partners(&plan.workers, plan.index),
             unsaved: Unsaved::new(plan),
             open: None,
             copying: None,
         }
     }
 
-    pub fn begin(&mut self, io: &Io, parts: &mut Parts, number: u64, committed: u64) {
-        parts.supersede(self.run, number, committed);
+    pub fn begin(&mut self, io: &Io, parts: &mut Parts, number: u64, kept: Kept, is_second: bool) {
+        parts.supersede(self.run, number, kept);
         self.unsaved.is_kept = !parts.is_abstaining(io.now);
         let (began, unfinished_shards) = (io.now, self.shards);
-        self.open = Some(Open { number, committed, began, unfinished_shards, ..Open::default() });
+        self.open = Some(Open { number, kept, is_second, began, unfinished_shards, ..Open::default() });
     }
 
     pub fn abandon(&mut self, number: u64) {
@@ -139,7 +140,7 @@ impl Taking {
         let Open { number, contents, written, .. } = &mut open;
         let has_output = self.unsaved.is_kept
             && written.iter().all(|&(process, written)| self.unsaved.add_to(contents, process, written));
-        let Some(partner) = self.partner.filter(|_| has_output) else { return Some(spoiled(*number)) };
+        let Some(partners) = self.partners.filter(|_| has_output) else { return Some(spoiled(*number)) };
         open.log(io.now);
         let summary = PartSummary {
             id: PartId { run: self.run, number: open.number, worker: self.worker },
@@ -147,7 +148,10 @@ impl Taking {
             tokens: open.tokens.into_iter().map(|((id, channel), weight)| (id, channel, weight)).collect(),
         };
         let part = LightPart { number: open.number, bytes: open.contents.bytes(), fed: open.fed };
-        self.copying = Some((parts.share(io, (summary, open.contents), partner, open.committed), part));
+        self.copying = Some((
+            parts.share(io, (summary, open.contents), partners[usize::from(open.is_second)], open.kept),
+            part,
+        ));
         None
     }
 }
