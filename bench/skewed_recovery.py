@@ -46,13 +46,25 @@ def last_tokens(tokens: int) -> list[list[int]]:
     return [indexes[TOKENS_PER_WORD - 1 :: TOKENS_PER_WORD] for indexes in routed]
 
 
+def top_rate(workers: int, tokens: int = 1_000_000) -> float:
+    with cluster(workers, 1, "512MiB") as unpaced:
+        unpaced.submit(network(1e9, tokens))
+        unpaced.wait(JOB)
+        status = unpaced.status(JOB)
+    return tokens / float(status["stopped_at"] - status["origin"])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--rate", type=float, default=50_000, help="tokens a second")
+    parser.add_argument("--share", type=float, help="measure the top rate, and run at this part of it")
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--victim", type=int, default=1, help="the worker to kill half-way; 0 leads")
     options = parser.parse_args()
+    if options.share:
+        options.rate = options.share * top_rate(options.workers)
+        print(f"{options.rate:.0f} tokens a second")
     tokens = int(options.rate * options.seconds)
     words = last_tokens(tokens)
     print(f"{options.workers} workers and a spare on {cpu_model()}")
