@@ -43,7 +43,13 @@ fn a_worker_joins_the_standby_on_the_link_that_it_kept() {
     let (link, _) = dialled(&tell(node, Link::Dialed(0), Control::Elected(leader, 1))).unwrap();
 
     let beat = || {
-        Control::Heartbeat(Heartbeat { index: 1, is_able: true, standby: Some(standby), tries_store: false })
+        Control::Heartbeat(Heartbeat {
+            index: 1,
+            is_able: true,
+            standby: Some(standby),
+            tries_store: false,
+            output_gap: kahn_protocol::limits::SHORTEST_OUTPUT_GAP,
+        })
     };
     let (kept, to) = dialled(&tell(node, link, beat())).unwrap();
     assert_eq!((to, dialled(&tell(node, link, beat()))), (standby, None));

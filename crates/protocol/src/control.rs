@@ -104,6 +104,8 @@ pub struct Heartbeat {
     pub standby: Option<Contact>,
     /// Whether this worker should try the store, to show whether another's trouble is its own.
     pub tries_store: bool,
+    /// How long this worker holds output that doesn't fill an object.
+    pub output_gap: Time,
 }
 
 /// A worker's state.

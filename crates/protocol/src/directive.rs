@@ -20,8 +20,8 @@ pub enum Directive {
         number: u64,
         /// The number of the last one that was committed, or 0.
         committed: u64,
-        /// How many workers take part.
-        workers: u32,
+        /// How many times the largest worker's backlog the whole job has, as last measured.
+        spread: u32,
     },
     /// A move waits for this checkpoint, so spend no time on a backlog that is cheap to save.
     Urge(u64),

@@ -36,6 +36,11 @@ pub const HUNG: Time = 4 * SECOND;
 /// By now, a sink that waits on something which doesn't move has said so.
 pub const STALL: Time = 5 * SECOND;
 
+/// The bounds of the time for which a worker holds output, which the leader sets by the rate that it measures.
+pub const SHORTEST_OUTPUT_GAP: Time = 20 * MILLISECOND;
+/// Output must be on its way within a second, its gatherer's window included.
+pub const LONGEST_OUTPUT_GAP: Time = 750 * MILLISECOND;
+
 /// A path between two live workers that is dead for this long ends their run.
 pub const PATH_TIMEOUT: Time = 16 * SECOND;
 /// How long a connection between two workers may take to open.
@@ -52,6 +57,7 @@ const _: () = {
     // A dead worker is found by its heartbeats, before its peers blame their paths or drop their runs.
     assert!(SILENCE < LONGEST_SILENCE && LONGEST_SILENCE < PATH_TIMEOUT);
     assert!(PATH_TIMEOUT < ORPHAN_TIMEOUT && PATH_TIMEOUT < DIAL_TIMEOUT);
+    assert!(SHORTEST_OUTPUT_GAP < LONGEST_OUTPUT_GAP && LONGEST_OUTPUT_GAP * 9 / 8 < SECOND);
     // A stall finds its true cause already known.
     assert!(STORE_OVERDUE < STALL && START_OVERDUE < STALL && HUNG < STALL && SILENCE < STALL);
 };

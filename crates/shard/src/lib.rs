@@ -218,9 +218,9 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
-            Directive::Checkpoint { number, committed, workers } => self
+            Directive::Checkpoint { number, committed, spread } => self
                 .with_snapshots(Home::Durable, |snapshots, cx| {
-                    snapshots.begin(cx, number, committed, workers)
+                    snapshots.begin(cx, number, committed, spread)
                 }),
             Directive::Urge(number) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.urge(cx, number))

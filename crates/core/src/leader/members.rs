@@ -65,6 +65,8 @@ pub(super) struct Members {
     standby: Option<Link>,
     reviewed_at: Time,
     heartbeat_at: Time,
+    /// What the last heartbeat said.
+    output_gap: Time,
     /// When the first and the last of the latest group of workers joined.
     arrivals: (Time, Time),
     /// When a run last let go of its memory.
@@ -82,6 +84,7 @@ impl Members {
             standby: None,
             reviewed_at: now,
             heartbeat_at: now,
+            output_gap: 0,
             arrivals: (now, now),
             released_at: now,
             leading: BTreeMap::new(),
@@ -264,7 +267,10 @@ impl Members {
             )
         });
         let best = best.map(|(link, _)| link);
+        let has_same_gap =
+            std::mem::replace(&mut self.output_gap, heartbeat.output_gap) == heartbeat.output_gap;
         if std::mem::replace(&mut self.standby, best) == best
+            && has_same_gap
             && io.now / HEARTBEAT == self.heartbeat_at / HEARTBEAT
         {
             return;

@@ -9,6 +9,7 @@ mod health;
 mod job;
 mod log;
 mod members;
+mod output_gap;
 mod scope;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::control::{Control, Heartbeat, Profile, RunReport};
+use kahn_protocol::control::{Control, Heartbeat, News, Profile, RunReport};
 use kahn_protocol::ledger::{EventKind, JobState, RunId};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
@@ -25,6 +26,7 @@ use self::health::Health;
 use self::job::{Job, PROBATION_DEATHS};
 use self::log::Log;
 use self::members::Members;
+use self::output_gap::OutputGap;
 use self::scope::{OwnWorker, Scope};
 use crate::election::{Loss, Victory};
 use crate::io::{Action, Io, Link, Reply, Ticket};
@@ -41,6 +43,7 @@ pub(crate) struct Leader {
     members: Members,
     health: Health,
     log: Log,
+    output_gap: OutputGap,
     /// One for each job that has not stopped, by name.
     jobs: BTreeMap<String, Job>,
 }
@@ -59,6 +62,7 @@ impl Leader {
             members: Members::new(io.now, predecessor.lost),
             health: Health::default(),
             log: Log::new(contact, ledger, io),
+            output_gap: OutputGap::new(io.now),
             jobs: BTreeMap::new(),
         };
         let silence = predecessor.heard_at.map(|heard_at| io.now.saturating_sub(heard_at));
@@ -134,6 +138,9 @@ impl Leader {
                 }
             }
             Control::News(run, number, news) if is_member => {
+                if matches!(news, News::Output(Some(_), _)) {
+                    self.output_gap.note_output();
+                }
                 self.with_run(io, run, |job, scope| job.take_news(scope, link, number, news));
             }
             _ => io.act(Action::HangUp(link)),
@@ -252,11 +259,18 @@ impl Leader {
 
     fn heartbeat(&self, now: Time) -> Heartbeat {
         let (index, standby) = (self.log.ledger().index, self.members.standby());
-        Heartbeat { index, is_able: self.is_able(now), standby, tries_store: false }
+        Heartbeat {
+            index,
+            is_able: self.is_able(now),
+            standby,
+            tries_store: false,
+            output_gap: self.output_gap.get(),
+        }
     }
 
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
+        self.output_gap.review(io.now);
         if self.members.is_review_due(io.now) {
             for link in self.members.silent(io.now) {
                 self.lose(io, link, Loss::Silent);

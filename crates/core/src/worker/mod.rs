@@ -20,7 +20,7 @@ use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::light::Home;
-use kahn_protocol::limits::{ORPHAN_TIMEOUT, STORE_OVERDUE};
+use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
 use kahn_protocol::plan::{ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -107,12 +107,21 @@ pub(crate) struct Worker {
     pub parts: Parts,
     /// When a leader was last heard.
     led_at: Time,
+    output_gap: Time,
 }
 
 impl Worker {
     pub fn new(id: WorkerId, budget: Arc<Budget>) -> Self {
         let (runs, requests) = Default::default();
-        Self { parts: Parts::new(budget.clone()), budget, runs, requests, access: Access::new(id), led_at: 0 }
+        Self {
+            parts: Parts::new(budget.clone()),
+            budget,
+            runs,
+            requests,
+            access: Access::new(id),
+            led_at: 0,
+            output_gap: SHORTEST_OUTPUT_GAP,
+        }
     }
 
     pub fn owns(&self, ticket: Ticket) -> bool {
@@ -167,7 +176,12 @@ impl Worker {
     pub fn obey(&mut self, io: &mut Io, message: Control) {
         self.led_at = io.now;
         match message {
-            Control::Heartbeat(heartbeat) if heartbeat.tries_store => self.access.doubt(io.now),
+            Control::Heartbeat(heartbeat) => {
+                self.output_gap = heartbeat.output_gap;
+                if heartbeat.tries_store {
+                    self.access.doubt(io.now);
+                }
+            }
             Control::Prepare(plan) => {
                 let earlier = self.runs.insert(plan.run, Run::new(io.now, plan, &self.budget));
                 assert!(earlier.is_none(), "a run is placed only once");
@@ -306,7 +320,7 @@ impl Worker {
             self.stop(io, run);
         }
         let mut next = self.requests.retry(io);
-        let (mut is_short, runs) = (false, self.runs.len());
+        let mut is_short = false;
         // Until such a run starts, some worker may be fetching parts. They yield only to what asks for their memory.
         let is_restoring = self.runs.values().any(|run| run.is_from_light && run.started.is_none());
         let is_low = self.budget.room() < self.budget.limit() / 16;
@@ -331,7 +345,7 @@ impl Worker {
             if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);
             }
-            run.uploads.pacing.share_with(runs);
+            run.uploads.pacing.gap = self.output_gap;
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
             run.uploads.take_news().for_each(|news| run.outbox.push(news));
             if let Some(complaint) = run.complaint(io, id, &self.requests) {

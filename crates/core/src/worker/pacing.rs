@@ -1,21 +1,17 @@
 //! When a worker sends output that doesn't fill an object, and who gathers its small objects with others'.
 
+use kahn_protocol::limits::SHORTEST_OUTPUT_GAP;
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{SECOND, Time};
 
 use crate::io::{Gathering, Io, LARGEST_GATHERED};
 
-/// Each is a line in the log, so a job's workers share this rate, and a worker's runs share its part.
-const OUTPUTS_PER_SECOND: Time = 100;
-/// Output must be on its way within a second, its gatherer's window included.
-const LONGEST_GAP: Time = 750 * MILLISECOND;
 /// More would make a gatherer's share of the traffic a burden to its own processes.
 const WORKERS_PER_GATHERER: usize = 50;
 
 pub(super) struct Pacing {
-    /// The gap while the worker has no other run.
-    least_gap: Time,
-    gap: Time,
+    /// As the leader last said.
+    pub gap: Time,
     gatherer: Option<Contact>,
     next: Time,
 }
@@ -24,17 +20,11 @@ impl Pacing {
     pub fn new(workers: &[Contact], index: u32) -> Self {
         // Neighbours tend to have like sinks, so they are dealt to different gatherers.
         let gatherers = workers.len().div_ceil(WORKERS_PER_GATHERER);
-        let gap = (workers.len().max(2) as Time * SECOND / OUTPUTS_PER_SECOND).min(LONGEST_GAP);
         Self {
-            least_gap: gap,
-            gap,
+            gap: SHORTEST_OUTPUT_GAP,
             gatherer: (workers.len() > 1).then(|| workers[workers.len() - 1 - index as usize % gatherers]),
             next: 0,
         }
-    }
-
-    pub fn share_with(&mut self, runs: usize) {
-        self.gap = (self.least_gap * runs.max(1) as Time).min(LONGEST_GAP);
     }
 
     /// Each put under way after the first adds a gap, so a slow store gets fewer and not more.

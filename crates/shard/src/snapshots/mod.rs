@@ -44,7 +44,7 @@ use crate::staging::Staging;
 
 /// A shard waits a second for its queues to be read, and a second more for each this many bytes in them...
 const DRAIN_BYTES_PER_SECOND: u64 = 10 << 20;
-/// ...or for its worker's share of this many, since a backlog that is spread thin still goes to one store.
+/// ...or for its worker's measured share of this many, since a backlog that is spread thin still goes to one store.
 const JOB_DRAIN_BYTES_PER_SECOND: u64 = 100 << 20;
 /// An urgent checkpoint saves a backlog at once only if the worker's memory is this many times as large.
 const URGENT_PARTS: u64 = 32;
@@ -141,11 +141,11 @@ impl Snapshots {
     }
 
     /// Takes the leader's order.
-    pub fn begin(&mut self, cx: &mut Context, number: u64, committed: u64, workers: u32) {
+    pub fn begin(&mut self, cx: &mut Context, number: u64, committed: u64, spread: u32) {
         if self.join(cx.now, number) {
             self.checkpoint.committed = Some(committed);
             self.checkpoint.drain_bytes_per_second =
-                DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(workers));
+                DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(spread));
             cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint(self.home));
             self.consider_all();
         }

@@ -22,6 +22,9 @@ const IDLE_REST: Time = 4 * SECOND;
 /// A slow store lengthens the rest, up to this.
 const LONGEST_REST_FOR_STORE: Time = 8 * SECOND;
 
+/// A backlog of this size says nothing of where the large ones will be.
+const SLIGHT_BACKLOG: u64 = 4 << 20;
+
 enum State {
     /// The next is ordered at this time.
     Resting(Time),
@@ -57,6 +60,13 @@ pub(super) struct Checkpoints {
 /// The least time between the starts of two routine checkpoints of a job, when so many share the store and the log.
 pub(super) fn least_period(jobs: usize) -> Time {
     jobs as Time * PERIOD_PER_JOB
+}
+
+/// The sum of the workers' backlogs over the largest. Until there are any, they are taken to be alike.
+fn spread(backlogs: impl Iterator<Item = u64>) -> u32 {
+    let sizes = backlogs.map(|bytes| bytes + SLIGHT_BACKLOG);
+    let (sum, largest) = sizes.fold((0, 1), |(sum, largest), size| (sum + size, size.max(largest)));
+    sum.div_ceil(largest).max(1) as u32
 }
 
 impl Checkpoints {
@@ -106,7 +116,7 @@ impl Checkpoints {
         self.has_output = true;
     }
 
-    pub fn due(&mut self, now: Time, jobs: usize) -> Option<Directive> {
+    pub fn due(&mut self, now: Time, jobs: usize, backlogs: impl Iterator<Item = u64>) -> Option<Directive> {
         match self.state {
             State::Gathering(_) if self.urged_at.is_some() && self.urged < self.number => {
                 self.urged = self.number;
@@ -120,7 +130,7 @@ impl Checkpoints {
                 Some(Directive::Checkpoint {
                     number: self.number,
                     committed: self.committed,
-                    workers: self.workers as u32,
+                    spread: spread(backlogs),
                 })
             }
             _ => None,

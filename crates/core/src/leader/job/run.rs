@@ -331,7 +331,14 @@ impl Run {
             return None;
         }
         if !is_audit {
-            while let Some(directive) = self.checkpoints.due(now, scope.jobs) {
+            let backlog = |link| {
+                self.usage
+                    .get(link)
+                    .map_or(0, |usage| usage.kinds.values().map(|kind| kind.queued_bytes).sum())
+            };
+            while let Some(directive) =
+                self.checkpoints.due(now, scope.jobs, self.roster.links.keys().map(backlog))
+            {
                 self.roster.direct(scope.io, &directive);
             }
             if now >= self.lights.began + super::checkpoints::least_period(scope.jobs)

@@ -1,0 +1,79 @@
+//! How long workers hold output that doesn't fill an object.
+//!
+//! Each object is a call to the store and a line in the log, which all jobs share. So the leader measures the rate at
+//! which they come, and lengthens the gap until that rate is bearable.
+
+use kahn_protocol::limits::{LONGEST_OUTPUT_GAP, SHORTEST_OUTPUT_GAP};
+use kahn_protocol::time::{SECOND, Time};
+
+const OUTPUTS_PER_SECOND: u64 = 100;
+/// A measurement ends after a second's worth of outputs, or after this long.
+const LONGEST_MEASUREMENT: Time = 2 * SECOND;
+
+pub(super) struct OutputGap {
+    gap: Time,
+    /// When the present measurement began, and the outputs since.
+    since: Time,
+    outputs: u64,
+}
+
+impl OutputGap {
+    pub fn new(now: Time) -> Self {
+        Self { gap: SHORTEST_OUTPUT_GAP, since: now, outputs: 0 }
+    }
+
+    pub fn get(&self) -> Time {
+        self.gap
+    }
+
+    pub fn note_output(&mut self) {
+        self.outputs += 1;
+    }
+
+    /// It rises at once and falls by halves. Small changes are left out, as each puts the workers out of step.
+    pub fn review(&mut self, now: Time) {
+        let elapsed = now - self.since;
+        if self.outputs < OUTPUTS_PER_SECOND && elapsed < LONGEST_MEASUREMENT {
+            return;
+        }
+        let excess = (self.outputs * SECOND / OUTPUTS_PER_SECOND) as f64 / elapsed.max(1) as f64;
+        if !(0.7..1.3).contains(&excess) {
+            self.gap =
+                ((self.gap as f64 * excess.max(0.5)) as Time).clamp(SHORTEST_OUTPUT_GAP, LONGEST_OUTPUT_GAP);
+        }
+        (self.since, self.outputs) = (now, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_protocol::time::MILLISECOND;
+
+    use super::*;
+
+    /// So many workers send whenever the gap allows. Returns the outputs in each second.
+    fn rates(gap: &mut OutputGap, senders: u64, seconds: std::ops::Range<u64>) -> Vec<u64> {
+        let in_second = |second| {
+            let mut outputs = 0;
+            for now in (second * SECOND..(second + 1) * SECOND).step_by(MILLISECOND as usize) {
+                let sent = if now % gap.get() < MILLISECOND { senders } else { 0 };
+                (0..sent).for_each(|_| gap.note_output());
+                outputs += sent;
+                gap.review(now);
+            }
+            outputs
+        };
+        seconds.map(in_second).collect()
+    }
+
+    #[test]
+    fn the_rate_settles_within_a_second_and_the_gap_comes_back_down() {
+        for senders in [2, 5, 20, 50, 150, 400] {
+            let mut gap = OutputGap::new(0);
+            let mean = rates(&mut gap, senders, 0..21)[1..].iter().sum::<u64>() / 20;
+            assert!((60..=130.max(senders * 3 / 2)).contains(&mean), "{mean} a second from {senders}");
+            rates(&mut gap, 1, 21..35);
+            assert_eq!(gap.get(), SHORTEST_OUTPUT_GAP);
+        }
+    }
+}
