@@ -140,6 +140,19 @@ def test_a_real_array_agrees(real_array):
     assert (product.gains[-1] != 1).mean() > 0.5
 
 
+@pytest.mark.parametrize(("channels", "polarisations"), [(64, 2), (1024, 2), (4096, 1)])
+def test_the_search_agrees_with_brute_force_in_any_band(kahn, tmp_path, channels, polarisations):
+    flags = f"--antennas=2 --channels={channels} --polarisations={polarisations} --seconds=12 --seed=3"
+    run(kahn, tmp_path, f"observe {flags} --reference=out")
+    manifest, product = saved.load(tmp_path / "out")
+    band, (pulse,) = Band.of(manifest), product.candidates[product.candidates["confirmed"] == 1]
+    beam = search.deviations(product.beams[0], band)
+    assert np.std(beam[1:, :64]) == pytest.approx(1, abs=0.05)
+    assert pulse["snr"] == pytest.approx(search.snr(beam, search.Boxcar.of(pulse, band), band), rel=0.002)
+    assert pulse["snr"] > 0.98 * search.strongest(beam, 235, 245, band)[0]
+    assert (pulse["time"], pulse["measure"]) == (pytest.approx(2.359, abs=0.03), pytest.approx(240.2, abs=4))
+
+
 @pytest.mark.parametrize("channels", [64, 128, 512, 1024, 2048, 4096])
 def test_every_filter_bank_has_the_documented_bits(kahn, tmp_path, channels):
     flags = f"--antennas=1 --channels={channels}"

@@ -39,17 +39,20 @@ impl Kind for BeamAssembler {
     }
 
     fn fire(&mut self, (): &mut (), subbands: Self::Input, writes: &mut Writes) -> Result<()> {
-        let series = Token::from_pieces(subbands.iter().map(|subband| &subband[..]));
-        let mut spectra = Token::zeroed(self.band.channels * POWERS);
-        let by_time = spectra.make_mut();
-        for (channel, powers) in series.as_chunks::<POWERS>().0.iter().enumerate() {
-            for (spectrum, &power) in by_time.chunks_exact_mut(self.band.channels).zip(powers) {
-                spectrum[channel] = power;
+        let channels = self.band.channels;
+        let mut spectra = Token::zeroed(channels * POWERS);
+        let lines = spectra.make_mut().as_chunks_mut::<SUBBAND_CHANNELS>().0;
+        // A subband fills one cache line of each spectrum, so each line is written once.
+        for (index, subband) in subbands.iter().enumerate() {
+            let subband = &subband[..SUBBAND_CHANNELS * POWERS];
+            for time in 0..POWERS {
+                lines[time * subbands.len() + index] =
+                    std::array::from_fn(|channel| subband[channel * POWERS + time]);
             }
         }
         writes.write(SPECTRA, spectra);
         if writes.output_count() > 1 {
-            writes.write(SERIES, series);
+            writes.write(SERIES, Token::from_pieces(subbands.iter().map(|subband| &subband[..])));
         }
         Ok(())
     }

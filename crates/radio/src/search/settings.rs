@@ -118,6 +118,7 @@ impl Search {
             widths: widths.collect(),
             values_per_measure,
             channels: band.channels,
+            is_coarse: self.widths[0] < value,
         })
     }
 }
@@ -138,6 +139,8 @@ pub struct Grid {
     pub values_per_measure: f64,
     /// How many channels a sweep crosses.
     pub channels: usize,
+    /// Whether the narrowest pulses are shorter than a value.
+    pub is_coarse: bool,
 }
 
 impl Grid {

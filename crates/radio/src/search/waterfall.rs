@@ -16,6 +16,8 @@ type Move = [i32; 5];
 /// Either edge, both, and the sweep about the top, the middle and the bottom of the band.
 const PULSE_MOVES: [Move; 6] =
     [[1, 0, 0, 0, 0], [0, 1, 0, 0, 0], [-1, 1, 0, 0, 0], [0, 0, 1, 0, 0], [-1, 0, 2, 0, 0], [-1, 0, 1, 0, 0]];
+/// A pulse that lies within single values gains only if its width and its sweep come right at once.
+const NARROWING_MOVES: [Move; 2] = [[-1, 1, 1, 0, 0], [0, 1, -1, 0, 0]];
 const BURST_MOVES: [Move; 5] =
     [[1, 0, 0, 0, 0], [0, 1, 0, 0, 0], [-1, 1, 0, 0, 0], [0, 0, 0, 1, 0], [0, 0, 0, 0, 1]];
 
@@ -70,7 +72,8 @@ impl<'a> Waterfall<'a> {
 
     /// The best dispersed boxcar across the whole band that can be reached from `hit`.
     pub fn fit_pulse(&self, hit: Boxcar) -> Boxcar {
-        self.climb(hit, &PULSE_MOVES, self.grid.widest())
+        let narrowing = if self.grid.is_coarse { &NARROWING_MOVES[..] } else { &[] };
+        self.climb(hit, &[&PULSE_MOVES, narrowing].concat(), self.grid.widest())
     }
 
     /// The best undispersed boxcar, over any run of channels, that can be reached from where `pulse` is strongest.
