@@ -234,7 +234,7 @@ pub fn a_state_being_saved_holds_up_no_other_process() {
 }
 
 /// The declared states take over half of the budget, and the only two busy branches begin on one thread.
-fn lopsided(state_mib: usize) -> (Scene, Running) {
+fn lopsided() -> (Scene, Running) {
     let network = r#"name = "job"
         ranges = { n = 8 }
         channels = [
@@ -249,10 +249,31 @@ fn lopsided(state_mib: usize) -> (Scene, Running) {
         switch = { kind = "switch" }
         "large{n}" = { kind = "map", size = "64KiB" }
         "sum{n}" = { kind = "zip", counts = [100] }
-        "cube{n}" = { kind = "hungry", habit = { Cube = 8 }, state_mib = STATE }
+        "cube{n}" = { kind = "hungry", habit = { Cube = 8 }, state_mib = 30 }
         "out{n}" = { kind = "sink" }"#;
-    let scene = Scene::new(env::current_exe().unwrap(), &network.replace("STATE", &state_mib.to_string()));
+    let scene = Scene::new(env::current_exe().unwrap(), network);
     let worker = scene.start("worker --threads 2 --memory 512MiB");
+    scene.expect(0, "submit network.toml --workers 1");
+    (scene, worker)
+}
+
+/// Each thread needs room for a copy of its largest state, so these fit as they begin, and not on four threads.
+fn cramped() -> (Scene, Running) {
+    let network = r#"name = "job"
+        ranges = { n = 4 }
+        channels = [
+            { from = "numbers", to = "deal" }, { from = "deal.{n}", to = "cube{n}" },
+            { from = "cube{n}", to = "all.{n}" }, { from = "all", to = "sum" }, { from = "sum", to = "out1" },
+        ]
+        [processes]
+        numbers = { kind = "count" }
+        deal = { kind = "deal" }
+        "cube{n}" = { kind = "hungry", habit = { Cube = 1 }, state_mib = 70 }
+        all = { kind = "gather" }
+        sum = { kind = "zip", counts = [1000] }
+        out1 = { kind = "sink" }"#;
+    let scene = Scene::new(env::current_exe().unwrap(), network);
+    let worker = scene.start("worker --threads 4 --memory 512MiB");
     scene.expect(0, "submit network.toml --workers 1");
     (scene, worker)
 }
@@ -271,13 +292,12 @@ fn assert_goes_on(scene: &Scene, worker: &Running, times: usize) {
 }
 
 pub fn a_move_does_not_stop_a_job_that_fits() {
-    let (scene, worker) = lopsided(30);
+    let (scene, worker) = lopsided();
     eventually("a move", || scene.events("job", "move").pop());
     assert_goes_on(&scene, &worker, 2);
     drop(worker);
 
-    // These states fit as they begin, and leave no room to spread the branches.
-    let (scene, worker) = lopsided(34);
+    let (scene, worker) = cramped();
     let start = Instant::now();
     while start.elapsed() < Duration::from_secs(8) {
         assert_goes_on(&scene, &worker, 1);

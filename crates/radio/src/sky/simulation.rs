@@ -115,6 +115,9 @@ pub struct Simulation {
     /// What the antennas sample.
     #[serde(default, skip_serializing_if = "Band::is_seeded")]
     pub band: Band,
+    /// How often the band's channels are halved from 256. Tones keep to the middles of those that are left.
+    #[serde(default, skip_serializing_if = "crate::band::is::<0>")]
+    pub halvings: usize,
 }
 
 impl Simulation {
@@ -128,6 +131,11 @@ impl Simulation {
         }
     }
 
+    /// The width of a tone's channel, in 256ths of the band.
+    pub(super) fn tone_width(self) -> usize {
+        1 << self.halvings.min(2)
+    }
+
     /// The tones that are on during a block.
     pub fn tones(self, block: u64) -> [Tone; TRANSMITTERS] {
         const BAND: usize = CHANNELS / TRANSMITTERS;
@@ -136,7 +144,8 @@ impl Simulation {
             let hop = block / dwell;
             let mut draws =
                 Draws::new(self.seed, Topic::Tone, hop * TRANSMITTERS as u64 + transmitter as u64);
-            Tone { channel: transmitter * BAND + draws.below(BAND), blocks: hop * dwell..(hop + 1) * dwell }
+            let channel = transmitter * BAND + draws.below(BAND);
+            Tone { channel: channel - channel % self.tone_width(), blocks: hop * dwell..(hop + 1) * dwell }
         })
     }
 

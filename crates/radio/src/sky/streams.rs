@@ -40,8 +40,8 @@ pub enum Stream {
     Pulse,
 }
 
-/// A seed, a band, a stream and a block.
-type Key = (u64, Band, Stream, u64);
+/// A seed, a band, its halvings, a stream and a block.
+type Key = (u64, Band, usize, Stream, u64);
 
 thread_local! {
     /// The most recently used comes first.
@@ -51,7 +51,7 @@ thread_local! {
 impl Stream {
     /// Its samples during a block. Of the tones, which repeat, it gives one period.
     pub fn samples(self, isa: Isa, simulation: Simulation, block: u64) -> Token<Sample> {
-        let key = (simulation.seed, simulation.band, self, block);
+        let key = (simulation.seed, simulation.band, simulation.halvings, self, block);
         MEMO.with_borrow_mut(|memo| {
             let known = memo.iter().position(|(known, _)| *known == key).and_then(|index| memo.remove(index));
             let (_, samples) = known.unwrap_or_else(|| {

@@ -83,7 +83,10 @@ impl SimulatedAntenna {
         let mut draws = Draws::new(simulation.seed, Topic::InterferencePhase, number as u64);
         let nearby = phasor(draws.between(0.0, 1.0));
 
-        let mut shares = vec![(Stream::Tones, nearby * wave_share(TONE_POWER / CHANNELS as f64))];
+        let mut shares = vec![(
+            Stream::Tones,
+            nearby * wave_share(TONE_POWER / (CHANNELS / simulation.tone_width()) as f64),
+        )];
         for (index, source) in catalogue.sources.iter().enumerate() {
             if catalogue.turned(source.direction, seconds)[2] > 0.0 {
                 shares.push((

@@ -123,7 +123,7 @@ fn assert_pulses_are_found_and_dumped(night: &Night) {
         seed: *seed,
         antennas: night.antennas(),
         radius: array_radius(&manifest.positions),
-        band: Default::default(),
+        ..Simulation::default()
     };
     for (number, &position) in manifest.positions.iter().enumerate() {
         let antenna = SimulatedAntenna { simulation, number, position, polarisation: 0, delay: None };
