@@ -158,7 +158,7 @@ def test_every_filter_bank_has_the_documented_bits(kahn, tmp_path, channels):
     flags = f"--antennas=1 --channels={channels}"
     (samples,) = record(kahn, tmp_path, max(1, channels // 256), flags)
     tap = '{"taps":[{"name":"tapped","from":"channelizer.voltages"}]}'
-    run(kahn, tmp_path, f"observe {flags} --input=in --changes={tap} --reference=out")
+    run(kahn, tmp_path, f"observe {flags} --input=in --own-stages={tap} --reference=out")
     saved = np.fromfile(tmp_path / "out/tapped_0.bin", "<i2").astype(float).view(complex)
     blocks = samples.reshape(-1, Band(channels=channels).block_samples, 2)
     expected = channelize(blocks, len(blocks) - 1, filter_bank.fixed_point)

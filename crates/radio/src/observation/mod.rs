@@ -84,7 +84,7 @@ pub struct Observation {
     pub polarisations: Option<usize>,
     /// Stages to replace and streams to tap: an array file's `replace` and `taps`, as one JSON object
     #[arg(long, value_name = "JSON")]
-    pub changes: Option<Changes>,
+    pub own_stages: Option<Changes>,
     /// How many beams to form [default: one for every 8 antennas, up to 32]
     #[arg(long, value_name = "N")]
     pub beams: Option<usize>,
@@ -115,7 +115,7 @@ impl Default for Observation {
             integration_seconds: None,
             channels: None,
             polarisations: None,
-            changes: None,
+            own_stages: None,
             beams: None,
             input: None,
             array: None,
@@ -292,6 +292,7 @@ impl Observation {
             antennas,
             radius: array_radius(&positions),
             band: band.of_sources(),
+            halvings: CHANNELS.div_ceil(band.channels).ilog2() as usize,
         };
         let simulated = (0..inputs.len()).map(|number| SimulatedAntenna {
             simulation,
@@ -308,7 +309,7 @@ impl Observation {
             spread * 1e9
         );
         let mut changes = file.map(|file| file.changes()).unwrap_or_default();
-        changes.extend(self.changes.clone().unwrap_or_default());
+        changes.extend(self.own_stages.clone().unwrap_or_default());
         Ok(Plan {
             instrument,
             inputs,

@@ -5,8 +5,8 @@ use kahn_radio::Observation;
 use crate::{Night, seconds};
 
 fn changed(changes: &str) -> Observation {
-    let changes = Some(changes.parse().unwrap());
-    Observation { antennas: Some(3), seconds: seconds(3), changes, ..Observation::default() }
+    let own_stages = Some(changes.parse().unwrap());
+    Observation { antennas: Some(3), seconds: seconds(3), own_stages, ..Observation::default() }
 }
 
 #[test]

@@ -24,7 +24,7 @@ class Tap:
 
 
 def changes_json(replace: Mapping[str, Process], taps: Iterable[Tap]) -> str | None:
-    """The value of `kahn observe --changes`, if there are any."""
+    """The value of `kahn observe --own-stages`, if there are any."""
     changes = {
         "replace": {name: _table(process) for name, process in replace.items()},
         "taps": [

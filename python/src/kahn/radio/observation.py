@@ -37,7 +37,7 @@ def observation_network(
     """
     changes = changes_json(replace or {}, taps)
     return Network.from_document(
-        json.loads(cluster.binary.call("observe", print=True, changes=changes, **flags))
+        json.loads(cluster.binary.call("observe", print=True, own_stages=changes, **flags))
     )
 
 
