@@ -15,7 +15,7 @@ WORKER, LEADER, ETCD = "10.0.0.1", "10.0.0.2", "10.0.0.101"
 END = 60
 
 
-def job_entries(job, still, events):
+def job_entries(job, still, events, origin):
     """It runs on WORKER, and saves a byte every half second, but for the span `still`."""
 
     def seen(length):
@@ -27,6 +27,8 @@ def job_entries(job, still, events):
             for sink, saved in seen(length).items()
         }
         shown = {"state": state, "cause": None, "workers": [f"{WORKER}:7400"], "sinks": sinks}
+        if origin:
+            shown |= {"origin": origin} if time > origin else {"workers": []}
         return {"type": "status", "time": time, "start": time, "status": shown}
 
     length = 0
@@ -64,14 +66,16 @@ def recovery(time, paused_ms):
     return [{"event": "recovery", "time": time, "paused_ms": paused_ms}]
 
 
-def broken(folder, others, still=(0, 0), events=()):
+def broken(folder, others, still=(0, 0), events=(), origin=None):
     members = [{"address": f"{host}:7400", "is_leader": host == LEADER} for host in (WORKER, LEADER)]
     entries = [
         {"type": "run", "time": 0, **PLAN},
         {"type": "members", "time": 1, "workers": members},
         *others,
     ]
-    entries += [entry | {"job": job.name} for job in JOBS for entry in job_entries(job, still, events)]
+    entries += [
+        entry | {"job": job.name} for job in JOBS for entry in job_entries(job, still, events, origin)
+    ]
     (folder / "record.jsonl").write_text("\n".join(map(json.dumps, entries)))
     history = History(folder)
     return {each.__name__ for each in promises.PROMISES if not all(found.holds for found in each(history))}
@@ -124,3 +128,8 @@ def test_a_good_record_passes(name, tmp_path):
 def test_a_bad_record_fails(name, tmp_path):
     promise, *record = BAD[name]
     assert promise in broken(tmp_path, *record)
+
+
+@pytest.mark.parametrize(("origin", "is_owed"), [(9.9, True), (17.5, False)])
+def test_a_job_that_began_unseen_must_log_its_outage(origin, is_owed, tmp_path):
+    assert is_owed == ("outages_are_logged" in broken(tmp_path, [BLACKOUT], (10, 18), origin=origin))

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use kahn_retry::Backoff;
 use tokio::time::Instant;
 
 use crate::epoch::{epoch_of, keepers};
@@ -14,11 +15,11 @@ use crate::{Block, Cluster, Epoch, Reply, Request, Station};
 
 /// While a station is quiet, the log is read this often.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
-const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 struct Known {
     history: Arc<[Epoch]>,
     refresh_at: Instant,
+    backoff: Backoff,
     /// The blocks before this one are known to be released.
     released: Block,
     /// Who gave the last block.
@@ -41,6 +42,7 @@ impl Reader {
         let known = Known {
             history: Arc::new([]),
             refresh_at: Instant::now(),
+            backoff: Backoff::default(),
             released: 0,
             helper: None,
             kept: None,
@@ -71,6 +73,7 @@ impl Reader {
         let outcome = self.read_by_known_epochs(cluster, block).await;
         let is_due = Instant::now() >= self.known().refresh_at;
         if matches!(outcome, Ok(Some(_))) || outcome.is_ok() && !is_due {
+            self.known().backoff.reset();
             return outcome;
         }
         let history: Arc<[Epoch]> = cluster.history(self.station).await?.into();
@@ -82,7 +85,8 @@ impl Reader {
         if is_news {
             return self.read_by_known_epochs(cluster, block).await;
         }
-        tokio::time::sleep(RETRY_AFTER).await;
+        let pause = self.known().backoff.pause();
+        tokio::time::sleep(pause).await;
         outcome
     }
 

@@ -246,7 +246,9 @@ def outages_are_logged(history: History) -> Findings:
             fault, span = history.faults[index], history.until_next(index)
             resumed = fault["time"] + 0.5 < end < span[1]
             goes_on = any(start > end for start, _ in history.gaps(job))
-            had_begun = history.workers_of(job, fault["start"])
+            origins = [entry["status"].get("origin") for entry in history.of("status", job.name)]
+            started = any(origin and origin < fault["time"] for origin in origins)
+            had_begun = started or history.workers_of(job, fault["start"])
             if (
                 fault["kind"] == "kill_all"
                 and had_begun

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
+use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Holder;
@@ -19,9 +20,9 @@ use crate::world::ask;
 use crate::{Block, Epoch, Member, Notice, Reply, Request, Station, World};
 
 const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
-const RETRY_AFTER: Duration = Duration::from_millis(300);
 /// Enough that two destroyed listeners cost one wait, and not one after the other.
 const GREETINGS_AT_ONCE: usize = 6;
+const LEARNING_TIME: Duration = Duration::from_millis(300);
 /// How long restarted holders wait for the others. One that is given up counts as destroyed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
 /// The same if none of the three answers, which most likely means that they are still starting.
@@ -67,7 +68,7 @@ impl<W: World> Holder<W> {
         let first_sealed = silent_until(start, &try_join_all(holders.map(drafts)).await?);
         if first_sealed == 0 {
             // Some listener has yet to learn the time.
-            sleep(RETRY_AFTER).await;
+            sleep(LEARNING_TIME).await;
             return Ok(());
         }
         let epoch = Epoch { id: self.world.random(), holders, start, first_sealed };
@@ -149,12 +150,15 @@ impl<W: World> Holder<W> {
     }
 
     async fn fence(&self, station: Station, epoch: &Epoch) -> Tail {
-        let fence = async |holder: Member| loop {
-            match ask(&self.world, holder.address, Request::Fence { station, epoch: epoch.id }).await {
-                Ok(Reply::Listing { process, released, sealed }) => {
-                    return (holder, process, released, sealed);
+        let fence = async |holder: Member| {
+            let mut backoff = Backoff::default();
+            loop {
+                match ask(&self.world, holder.address, Request::Fence { station, epoch: epoch.id }).await {
+                    Ok(Reply::Listing { process, released, sealed }) => {
+                        return (holder, process, released, sealed);
+                    }
+                    _ => sleep(backoff.pause()).await,
                 }
-                _ => sleep(RETRY_AFTER).await,
             }
         };
         let (mut answers, started) = (FuturesUnordered::from_iter(epoch.holders.map(fence)), Instant::now());

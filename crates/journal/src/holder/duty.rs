@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::owner::{DEAF, Ending, Owner, SLOW};
@@ -16,7 +17,6 @@ use crate::{BLOCK_TIME, Block, Epoch, Notice, Reply, Request, Station, World};
 
 /// Holders try a change one after another, since racing only wastes work.
 const TURN: Duration = Duration::from_millis(150);
-const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A listener that was left out waits this long to come back, and twice as long each further time.
 const FIRST_EXILE: Duration = Duration::from_secs(2);
 const LONGEST_EXILE: Duration = Duration::from_secs(300);
@@ -28,14 +28,15 @@ const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
 
 impl<W: World> Holder<W> {
     pub(super) async fn serve(&self, station: Station) {
-        let (mut exile, mut returned_at) = (FIRST_EXILE, Instant::now());
+        let (mut exile, mut returned_at) = (Backoff::new(FIRST_EXILE, LONGEST_EXILE), Instant::now());
+        let mut backoff = Backoff::default();
         loop {
             let named_in = self.lock().shelf(station).named_in;
             let history = match self.world.history(station).await {
                 Ok(history) => Arc::<[Epoch]>::from(history),
                 Err(error) => {
                     self.world.notice(station, Notice::Stalled(format!("{error:#}")));
-                    sleep(RETRY_AFTER).await;
+                    sleep(backoff.pause()).await;
                     continue;
                 }
             };
@@ -59,14 +60,16 @@ impl<W: World> Holder<W> {
                     None => {
                         let was_left_out = history.iter().flat_map(|it| it.holders).any(|it| it == self.me);
                         if was_left_out {
-                            exile = if returned_at.elapsed() > LONGEST_EXILE { FIRST_EXILE } else { exile };
-                            sleep(exile).await;
+                            if returned_at.elapsed() > LONGEST_EXILE {
+                                exile.reset();
+                            }
+                            sleep(exile.pause()).await;
                             let is_listener = |holder| listeners.iter().flatten().any(|&it| it == holder);
                             // Without another listener, nothing is released until it is back.
                             if last.into_iter().flat_map(Epoch::addresses).any(is_listener) {
                                 self.await_health(station).await;
                             }
-                            (exile, returned_at) = (LONGEST_EXILE.min(2 * exile), Instant::now());
+                            returned_at = Instant::now();
                         }
                         self.await_turn(station, last).await;
                         None
@@ -78,7 +81,9 @@ impl<W: World> Holder<W> {
                 self.resign(station);
                 if let Err(error) = self.change(station, history.last(), suspect).await {
                     self.world.notice(station, Notice::Stalled(format!("{error:#}")));
-                    sleep(RETRY_AFTER).await;
+                    sleep(backoff.pause()).await;
+                } else {
+                    backoff.reset();
                 }
             };
             tokio::select! {

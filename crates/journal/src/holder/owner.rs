@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::{select_ok, try_join_all};
+use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::{Holder, WINDOW};
@@ -29,7 +30,6 @@ const LONGEST_SEALED_SILENCE: u64 = 100;
 const MOST_LAG: u64 = 100;
 /// A holder that takes this long to sync, time after time, cannot keep up with the sky.
 pub const SLOW: Duration = Duration::from_millis(700);
-const FULL_RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Why a holder's part in an epoch has ended.
 pub enum Ending {
@@ -192,6 +192,7 @@ impl<W: World> Owner<'_, W> {
         };
         let (mut records, mut is_whole) = (Vec::from_iter(decisions.iter().map(record)), false);
         let (station, epoch, released) = (self.station, self.epoch.id, decisions[0].block);
+        let mut backoff = Backoff::default();
         loop {
             let (purpose, asked) = (Purpose::Acknowledge(holder.process), Instant::now());
             let request = Request::Seal { station, epoch, released, records: records.clone(), purpose };
@@ -200,7 +201,7 @@ impl<W: World> Owner<'_, W> {
                 Reply::Full => {
                     let why = format!("the disk of {} is full", holder.address);
                     self.holder.world.notice(station, Notice::Stalled(why));
-                    sleep(FULL_RETRY_AFTER).await;
+                    sleep(backoff.pause()).await;
                 }
                 // It heard other frames for the same time, or its draft is damaged.
                 Reply::Missing if !is_whole => {

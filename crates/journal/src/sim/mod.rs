@@ -70,9 +70,10 @@ async fn shine(sim: Sim, dusk: Instant) {
 
 fn draft(sim: &Sim, machine: usize, moment: Moment) {
     let mut drafts = Vec::new();
-    let Some((process, holder)) = sim.lock().machines[machine].life.as_mut().map(|life| {
+    let Some((process, holder, was_deaf)) = sim.lock().machines[machine].life.as_mut().map(|life| {
         life.listener.tick(moment, |draft| drafts.push(draft));
-        (life.process, life.holder.clone())
+        let is_first = !drafts.is_empty() && !std::mem::replace(&mut life.has_drafted, true);
+        (life.process, life.holder.clone(), is_first && life.started.elapsed() >= Duration::from_secs(3))
     }) else {
         return;
     };
@@ -83,10 +84,11 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
         // Frames of a block that the machine drafted before it restarted have come too late.
         let is_first = !sim.lock().drafted.contains_key(&key);
         let is_late = gaps.is_some() && is_first && sim.lock().machines[machine].has_written(key.1, key.2);
-        // A listener that took over 3 s to learn the time was not in service meanwhile.
-        let is_stale = crate::BLOCK_TIME * (key.2 + 1).saturating_sub(FIRST_BLOCK) as u32
-            + Duration::from_secs(3)
-            < moment.now;
+        // No gap waits for a listener that has not learnt the time 3 s after its start. That excuses only the old
+        // frames that it drafts at the moment when it does.
+        let is_stale = was_deaf
+            && crate::BLOCK_TIME * (key.2 + 1).saturating_sub(FIRST_BLOCK) as u32 + Duration::from_secs(3)
+                < moment.now;
         sim.lock().machines[machine].dropped_draft = is_late || is_stale;
         holder.hear(draft);
         let mut state = sim.lock();

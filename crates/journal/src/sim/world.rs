@@ -36,6 +36,8 @@ pub struct Life {
     pub process: u64,
     pub holder: Arc<Holder<Node>>,
     pub listener: Listener,
+    pub started: Instant,
+    pub has_drafted: bool,
     tasks: Vec<AbortHandle>,
 }
 
@@ -141,7 +143,8 @@ impl Sim {
         let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
         let machine = &mut self.lock().machines[index];
         machine.batches = machine.batches.next_multiple_of(BATCHES_PER_SEGMENT);
-        machine.life = Some(Life { process, holder, listener, tasks });
+        machine.life =
+            Some(Life { process, holder, listener, started: Instant::now(), has_drafted: false, tasks });
     }
 
     /// Cuts the power, which loses any of the writes that are not synced.

@@ -84,6 +84,15 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
     yield init(site, "--moved")
     yield refuses(original, "is a copy")
     worker = site.worker(host)
+    yield save(site, 12_000)
+
+    # No checkpoint has followed this snapshot, so the live job must go on from it.
+    worker.kill()
+    etcd.control("snapshot", "save", str(folder / "early"))
+    site.ask("feed", "antenna", "--keep-open", stdin=job.fed[:14_000])
+    etcd.restore(folder / "early")
+    yield init(site, "--restored")
+    worker = site.worker(host)
     yield save(site, 16_000)
 
     worker.kill()
@@ -106,12 +115,17 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
     yield Evidence(followed.read_bytes() == job.fed[:24_000], "the follower got wrong bytes")
     yield refuses(site, "--restored")
     yield init(site, "--restored")
+    checkpoints = [
+        path.relative_to(backup.store) for path in backup.store.rglob(f"{job.name}*/checkpoints/*")
+    ]
+    has_lost_some = not all((site.store / path).exists() for path in checkpoints)
     worker = site.worker(host)
     yield replace(site, job=paced).finishes_right()
     site.ask("feed", "antenna", stdin=job.fed)
     comes_true(lambda: site.status()["state"] in ("finished", "failed"))
     # The input before its checkpoint is freed, and that checkpoint may have been deleted since the snapshot.
     is_named = "no longer holds all of its input" in (site.status()["cause"] or "")
+    yield Evidence(has_lost_some or not is_named, f"it failed, though {checkpoints} are all there")
     read = site.ask("cat", "out")
     yield Evidence(
         read.stdout == job.fed[: 16_000 if is_named else None], f"{site.status()}, {read.stderr!r}"

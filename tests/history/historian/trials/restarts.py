@@ -1,6 +1,6 @@
 """Jobs that make a restart hard: they need every worker, have nothing to save, or have lost their checkpoint."""
 
-import re
+import json
 import subprocess
 import time
 from collections.abc import Iterator
@@ -14,6 +14,7 @@ from ..cluster import Server
 from ..evidence import Evidence, Findings, at_most
 from ..hosts import Hosts
 from ..limits import REPLACE_SECONDS, RESUME_SECONDS, UNTOUCHED_SECONDS
+from ..record import Entry
 from ..workload import KIB, Job
 from .crowd import killed, paused
 from .damage import flip_a_bit
@@ -149,20 +150,40 @@ def a_job_outlasts_a_wave_of_deaths(kahn: str, hosts: Hosts, folder: Path) -> Fi
     yield from stops_right(site)
 
 
+def run_changes(site: Site) -> Iterator[Entry]:
+    """What the runs of the site's job have committed, as far back as the log has records."""
+    for path in sorted((site.store / "log/records").iterdir()):
+        framed = path.read_bytes().decode(errors="replace")
+        record, _ = json.JSONDecoder().raw_decode(framed, framed.index('{"version"'))
+        for change in record["body"]["changes"]:
+            match change:
+                case {"Job": [_, {"InRun": [_, made]}]}:
+                    yield made if isinstance(made, dict) else {made: None}
+
+
+def has_both_checkpoints(site: Site) -> bool:
+    """A durable checkpoint replaces a light one that began before it, or that needs input which it frees."""
+    light = durable = None
+    for change in run_changes(site):
+        light, durable = change.get("Light", light), change.get("Checkpoint", durable)
+        if "DropCheckpoint" in change:
+            durable = None
+        if light and durable:
+            freed = dict(durable["fed"])
+            is_later = (light["run"], light["after"]) >= (durable["run"], durable["wave"])
+            if not is_later or any(offset < freed.get(source, 0) for source, offset in light["fed"]):
+                light = None
+    return bool(light and durable)
+
+
 @contextmanager
 def paused_with_a_light_checkpoint(site: Site, workers: list[Server]) -> Iterator[None]:
-    """A durable checkpoint replaces any light one that began before it, so a job has none for part of each second."""
-
-    def latest(log: bytes, pattern: bytes) -> tuple[int, int]:
-        return max(((int(run), int(wave)) for run, wave in re.findall(pattern, log)), default=(0, 0))
-
+    """A job has none for part of each second."""
     deadline = time.time() + RESUME_SECONDS
     while time.time() < deadline:
         with paused(workers):
             time.sleep(0.05)
-            log = b"".join(path.read_bytes() for path in (site.store / "log/records").iterdir())
-            light = latest(log, rb'"Light":\{"run":(\d+),"wave":\d+,"after":(\d+)')
-            if light >= latest(log, rb'"Checkpoint":\{"run":(\d+),"wave":(\d+)') > (0, 0):
+            if has_both_checkpoints(site):
                 yield
                 return
         time.sleep(0.13)
