@@ -34,7 +34,7 @@ use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::{Job, Ledger, RunId};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
-use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
+use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard, WaitView};
 
 pub use self::availability::Availability;
 use self::outages::Outage;
@@ -76,7 +76,7 @@ pub struct Checker<'a> {
     restores: Restores,
     shortages: Shortages,
     /// The live sources that have been read to their ends, and whose journals are yet to be freed.
-    pub used_up: BTreeSet<ProcessId>,
+    used_up: BTreeSet<ProcessId>,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
@@ -153,6 +153,15 @@ impl<'a> Checker<'a> {
             ),
             Message::Detector(ref message) => self.note_probes(now, run, message.probes()),
             _ => {}
+        }
+    }
+
+    /// A source that ends after all the sinks may be too late for the leader.
+    pub fn note_used_up(&mut self, run: RunId, source: ProcessId) {
+        let is_live =
+            |sink: ProcessId| !matches!(self.runs[&run].processes[sink as usize].wait, WaitView::Over(_));
+        if self.workload.graph.sinks().any(is_live) {
+            self.used_up.insert(source);
         }
     }
 

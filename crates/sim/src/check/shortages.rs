@@ -26,7 +26,7 @@ impl Shortages {
 }
 
 impl Checker<'_> {
-    /// `wanted` is what the worker has been refused, or must find to start a run.
+    /// `wanted` is what the worker has been refused.
     pub fn note_room(&mut self, now: Time, budget: &Budget, wanted: u64) {
         if budget.room() < wanted.max(self.shortages.light.1).max(budget.limit() / 16) {
             self.shortages.short_at = Some(now);
@@ -40,7 +40,7 @@ impl Checker<'_> {
         if cause.contains("its queues") {
             self.runs.last_key_value().is_some_and(|(_, picture)| picture.was_out_of_memory)
         } else if cause.contains("other jobs hold the memory of worker") {
-            self.scenario.workloads.len() > 1 && short_at.is_some()
+            is_tight && self.scenario.workloads.len() > 1
         } else if cause.contains("no memory for one of its parts") {
             short_at.is_some_and(|at| committed_at < at + ABSTENTION)
         } else {

@@ -10,6 +10,7 @@ mod costs;
 mod deaths;
 mod findings;
 mod gauge;
+mod headway;
 mod lifecycle;
 mod light;
 mod loading;
@@ -316,9 +317,12 @@ impl Job {
                 let (balance, replay) =
                     (run.balance.as_mut().expect("the run has started"), scope.io.now - began);
                 balance.note_cycle(scope.io.now);
+                let may_move = run.headway.allows_move(scope.io.now, scope.job);
                 let planned = moves::for_leaver(scope, roster)
                     .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
-                    .or_else(|| balance.after_checkpoint(scope, roster, placement, pieces, began));
+                    .or_else(|| {
+                        may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?
+                    });
                 self.make_move(scope, planned);
             }
             (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
@@ -328,9 +332,14 @@ impl Job {
                     return;
                 };
                 let balance = run.balance.as_mut().expect("the run has started");
+                let may_move = run.headway.allows_move(scope.io.now, scope.job);
                 let planned = moves::for_leaver(scope, roster)
                     .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, replay))
-                    .or_else(|| balance.after_checkpoint(scope, roster, placement, pieces, run.lights.began));
+                    .or_else(|| {
+                        may_move.then(|| {
+                            balance.after_checkpoint(scope, roster, placement, pieces, run.lights.began)
+                        })?
+                    });
                 self.make_move(scope, planned);
             }
             _ => {}

@@ -17,6 +17,7 @@ use super::balance::{Balance, History};
 use super::changes::Changes;
 use super::checkpoints::{Checkpoints, Complete};
 use super::findings::{Describer, Findings};
+use super::headway::Headway;
 use super::light::Lights;
 use super::placement::Placement;
 use super::roster::Roster;
@@ -77,6 +78,7 @@ pub(super) struct Run {
     pub store_waits: StoreWaits,
     /// `None` until it has started.
     pub balance: Option<Balance>,
+    pub headway: Headway,
     pub usage: BTreeMap<Link, Usage>,
     /// Two workers that have lost each other, and when to act on it.
     broken_path: Option<([Contact; 2], Time)>,
@@ -109,6 +111,7 @@ impl Run {
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
             balance: None,
+            headway: Headway::new(now, scope.job),
             usage: BTreeMap::new(),
             broken_path: None,
             replay_report_at: now,
