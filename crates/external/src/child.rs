@@ -2,7 +2,8 @@
 //!
 //! One thread watches them all, so a stage can simply block on its program's output.
 
-use std::fs;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once, PoisonError, Weak};
@@ -39,6 +40,7 @@ struct Family {
     /// It leads their process group, and kills it when its input closes, which also happens if the worker is
     /// killed. The kernel's own signal for a parent's death would come when the starting *thread* ends.
     guard: process::Child,
+    meter: Option<Meter>,
     scope: Scope,
     limit: u64,
     fate: Option<Fate>,
@@ -57,7 +59,8 @@ impl Child {
         let program = command.process_group(guard.id() as i32).spawn().inspect_err(|_| _ = guard.wait());
         let program =
             program.with_context(|| format!("{} cannot be started", command.get_program().display()))?;
-        let family = Arc::new(Mutex::new(Family { program, guard, scope, limit, fate: None }));
+        let meter = Meter::open(program.id());
+        let family = Arc::new(Mutex::new(Family { program, guard, meter, scope, limit, fate: None }));
         static WATCHER: Once = Once::new();
         WATCHER.call_once(|| {
             std::thread::Builder::new()
@@ -101,7 +104,7 @@ impl Family {
         if self.notice_end().is_some() {
             return 0;
         }
-        let resident = resident_bytes(self.program.id());
+        let resident = self.meter.as_ref().map_or(0, Meter::resident_bytes);
         if self.scope.has_ended() {
             self.end(Fate::Unwanted);
         } else if resident > self.limit {
@@ -142,11 +145,28 @@ fn watch() {
     }
 }
 
-/// Of a process, and of those that its first thread has started.
-fn resident_bytes(id: u32) -> u64 {
-    let read = |file: &str| fs::read_to_string(format!("/proc/{id}/{file}")).unwrap_or_default();
-    let pages: u64 = read("statm").split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
-    let children = read(&format!("task/{id}/children"));
-    let theirs = children.split_whitespace().flat_map(str::parse).map(resident_bytes);
-    pages * rustix::param::page_size() as u64 + theirs.sum::<u64>()
+/// A process's files in /proc. Opening them costs far more than reading them again.
+struct Meter {
+    statm: File,
+    children: Option<File>,
+}
+
+impl Meter {
+    fn open(id: u32) -> Option<Self> {
+        let open = |file: &str| File::open(format!("/proc/{id}/{file}")).ok();
+        Some(Self { statm: open("statm")?, children: open(&format!("task/{id}/children")) })
+    }
+
+    /// With those of the processes that its first thread has started.
+    fn resident_bytes(&self) -> u64 {
+        let pages = numbers_in(&self.statm).get(1).copied().unwrap_or(0);
+        let children = self.children.iter().flat_map(numbers_in).filter_map(|id| Self::open(id as u32));
+        pages * rustix::param::page_size() as u64 + children.map(|it| it.resident_bytes()).sum::<u64>()
+    }
+}
+
+fn numbers_in(file: &File) -> Vec<u64> {
+    let mut text = [0; 4096];
+    let length = file.read_at(&mut text, 0).unwrap_or(0);
+    String::from_utf8_lossy(&text[..length]).split_whitespace().flat_map(str::parse).collect()
 }
