@@ -46,3 +46,17 @@ def test_a_changed_file_fails_the_job(empty, start_worker, tmp_path):
     start_worker("--allow-programs")
     wait_until(lambda: job.status().state == "failed")
     assert "is not the file that the job was submitted with" in job.status().cause
+
+
+def test_a_changed_program_fails_the_job(empty, start_worker, tmp_path):
+    program = tmp_path / "program"
+    program.write_text("#!/bin/sh\ncat\n")
+    program.chmod(0o755)
+    network = kahn.Network("program")
+    stage = network.add("copy", "command", command=[program])
+    network.chain(network.add("in", "count", tokens=1), stage, network.add("out", "sink"))
+    job = empty.submit(network)
+    program.write_text("#!/bin/sh\ntac\n")
+    start_worker("--allow-programs")
+    wait_until(lambda: job.status().state == "failed")
+    assert "is not the program that the job was submitted with" in job.status().cause

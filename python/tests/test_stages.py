@@ -63,15 +63,21 @@ def shared(tmp_path_factory):
         yield cluster
 
 
-def test_killed_workers_leave_the_same_bytes(empty, start_worker):
-    job = empty.submit(line("totals", Total(), 3000, rate=1000))
+def test_killed_workers_and_a_killed_python_leave_the_same_bytes(empty, start_worker):
+    job = empty.submit(line("totals", Total(), 7000, rate=1000))
     for rows in [700, 1800]:
         worker = start_worker("--allow-programs")
         wait_until(lambda: len(job.read("out", (np.uint64, WORDS))) > rows)  # noqa: B023
         worker.kill()
-    start_worker("--allow-programs")
+    worker = start_worker("--allow-programs")
+    wait_until(lambda: len(job.read("out", (np.uint64, WORDS))) > 2500)
+    for children in Path(f"/proc/{worker.pid}/task").glob("*/children"):
+        for child in children.read_text().split():
+            if "kahn.stages" in Path(f"/proc/{child}/cmdline").read_text():
+                os.kill(int(child), signal.SIGKILL)
     job.wait(60)
-    assert np.array_equal(job.read("out", (np.uint64, WORDS)), totals(3000))
+    assert any("SIGKILL" in event.get("cause", "") for event in job.events())
+    assert np.array_equal(job.read("out", (np.uint64, WORDS)), totals(7000))
     assert any(event["event"] == "recovery" for event in job.events())
 
 
@@ -125,6 +131,8 @@ class Faulty(kahn.Stage):
                 ctypes.string_at(0)
             case "exits":
                 os._exit(7)
+            case "kills_itself":
+                os.kill(os.getpid(), signal.SIGKILL)
             case "leaks":
                 LEAKED.append(np.ones(1 << 17))
             case "gorges":
@@ -149,6 +157,7 @@ class Faulty(kahn.Stage):
         ("raises", ["KeyError: 'no such antenna'", 'test_stages.py", line', "raise KeyError("]),
         ("crashes", ["SIGSEGV", 'test_stages.py", line']),
         ("exits", ["exit status: 7"]),
+        ("kills_itself", ["SIGKILL"]),
         ("leaks", ["look for a leak"]),
         ("gorges", ["raise `memory`"]),
         ("hoards", ["set `state_bytes`", "test_stages.py, line"]),

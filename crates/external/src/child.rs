@@ -4,13 +4,14 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kahn_network::ByteSize;
+use kahn_process::Temporary;
 use kahn_process::engine::{Scope, heap};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
@@ -18,6 +19,10 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 const WATCH_GAP: Duration = Duration::from_millis(10);
 /// How long a program that takes too much memory has to say where it was.
 const LAST_WORDS: Duration = Duration::from_millis(20);
+
+/// A program that is killed more often than this is taken to be the cause.
+const MOST_KILLS: usize = 3;
+const KILLS_WITHIN: Duration = Duration::from_secs(60);
 
 static WATCHED: Mutex<Vec<Weak<Mutex<Family>>>> = Mutex::new(Vec::new());
 static HAS_WATCHED: Condvar = Condvar::new();
@@ -30,6 +35,23 @@ pub enum Fate {
     TooLarge(ByteSize),
     /// It was killed because its run had stopped.
     Unwanted,
+}
+
+impl Fate {
+    /// A program that someone else has killed, as when a service is stopped, deserves another run. `stage` tells
+    /// its kills from those of other programs.
+    pub fn excuse(self, stage: u32, error: anyhow::Error) -> anyhow::Error {
+        static KILLS: Mutex<Vec<(u32, Instant)>> = Mutex::new(Vec::new());
+        let signals = [Signal::KILL, Signal::TERM, Signal::HUP].map(|signal| Some(signal.as_raw()));
+        if !matches!(self, Self::Ended(status) if signals.contains(&status.signal())) {
+            return error;
+        }
+        let mut kills = lock(&KILLS);
+        kills.retain(|(_, time)| time.elapsed() < KILLS_WITHIN);
+        kills.push((stage, Instant::now()));
+        let count = kills.iter().filter(|(other, _)| *other == stage).count();
+        if count <= MOST_KILLS { error.context(Temporary) } else { error }
+    }
 }
 
 /// Dropping it kills the program, and all that the program has started.
@@ -54,7 +76,10 @@ impl Child {
     /// Starts a program that may have `limit` bytes resident. `command` is dropped, with its ends of any pipes.
     pub fn start(mut command: Command, limit: u64, scope: Scope) -> Result<Self> {
         let mut guard = Command::new("/bin/sh");
-        guard.args(["-c", "read line; kill -KILL 0"]).stdin(Stdio::piped()).process_group(0);
+        guard
+            .args(["-c", "trap '' HUP INT TERM; read line; kill -KILL 0"])
+            .stdin(Stdio::piped())
+            .process_group(0);
         let mut guard = guard.stdout(Stdio::null()).spawn().context("/bin/sh cannot be started")?;
         let program = command.process_group(guard.id() as i32).spawn().inspect_err(|_| _ = guard.wait());
         let program =
@@ -108,7 +133,7 @@ impl Family {
         if self.scope.has_ended() {
             self.end(Fate::Unwanted);
         } else if resident > self.limit {
-            _ = kill_process(Pid::from_child(&self.program), Signal::TERM);
+            _ = kill_process(Pid::from_child(&self.program), Signal::USR1);
             std::thread::sleep(LAST_WORDS);
             self.end(Fate::TooLarge(ByteSize(resident)));
         }

@@ -102,7 +102,8 @@ impl Command {
             "`{name}` wrote over {} for one token; raise `size`",
             self.size
         );
-        let failure = match child.fate() {
+        let fate = child.fate();
+        let failure = match fate {
             Fate::Ended(status) => match status.code() {
                 Some(code) if self.success.contains(&code) => return Ok(written),
                 Some(code) => format!("exited with code {code}; if that is no failure, add it to `success`"),
@@ -114,7 +115,9 @@ impl Command {
         let mut message = [0; MESSAGE_BYTES];
         let from = messages.metadata()?.len().saturating_sub(MESSAGE_BYTES as u64);
         let length = messages.read_at(&mut message, from)?;
-        bail!("{}", format!("`{name}` {failure}\n{}", String::from_utf8_lossy(&message[..length])).trim_end())
+        let message = format!("`{name}` {failure}\n{}", String::from_utf8_lossy(&message[..length]));
+        let stage = crc32fast::hash(self.command.concat().as_bytes());
+        Err(fate.excuse(stage, anyhow::anyhow!("{}", message.trim_end())))
     }
 }
 

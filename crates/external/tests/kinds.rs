@@ -69,12 +69,12 @@ fn records_follow_a_header_and_must_be_whole() {
 #[test]
 fn a_file_is_completed_but_never_overwritten_unasked() {
     let write = |kind| Trial::new(kind).feed(WriteFile::IN, ["ab", "cd"]).check();
-    for earlier in ["", "abc", "a\0\0", "abcd"] {
+    for earlier in ["", "abc", "abcd"] {
         let (_directory, path) = file_of(earlier);
         write(WriteFile::new(&path)).unwrap();
         assert_eq!(fs::read(path).unwrap(), b"abcd");
     }
-    for other in ["aX", "abcde"] {
+    for other in ["aX", "\0\0\0X", "abcde"] {
         let (_directory, path) = file_of(other);
         assert_refused(write(WriteFile::new(&path)), "holds something else");
         assert_eq!(fs::read_to_string(&path).unwrap(), other);

@@ -43,7 +43,8 @@ impl Network {
 /// What a kind would add to its parameters. Most processes name no file, and are not asked.
 fn pinned(kind: &KindEntry, params: &Params) -> Params {
     let declare = || guarded(|| (kind.declare)(params, PortCounts::default())).ok();
-    let declaration = params.values().any(Value::is_string).then(declare).flatten();
+    let may_name_file = |value: &Value| value.is_string() || value[0].is_string();
+    let declaration = params.values().any(may_name_file).then(declare).flatten();
     let mut pinned = declaration.map(|declaration| declaration.pinned).unwrap_or_default();
     pinned.retain(|key, _| !params.contains_key(key));
     pinned

@@ -57,11 +57,12 @@ impl WriteFile {
     }
 
     /// Writing at an offset makes a replay harmless: it puts the same bytes in the same place.
-    fn write(&self, file: &File, offset: u64, token: &[u8]) -> Result<()> {
+    fn write(&self, file: &File, offset: u64, token: &[u8], is_own: bool) -> Result<()> {
         let mut old = vec![0; self.found.saturating_sub(offset).min(token.len() as u64) as usize];
         file.read_exact_at(&mut old, offset)?;
         // A power cut can leave zeros where bytes had not been synced.
-        if let Some(index) = old.iter().zip(token).position(|(old, new)| old != new && *old != 0) {
+        if let Some(index) = old.iter().zip(token).position(|(old, new)| old != new && !(is_own && *old == 0))
+        {
             bail!(self.other_contents(offset + index as u64));
         }
         Ok(file.write_all_at(token, offset)?)
@@ -107,12 +108,12 @@ impl Kind for WriteFile {
     }
 
     fn fire(&mut self, progress: &mut Progress, token: Option<Token>, writes: &mut Writes) -> Result<()> {
-        let offset = progress.written;
+        let (offset, was_own) = (progress.written, progress.owns_rest);
         progress.written += token.as_ref().map_or(0, |token| token.len() as u64);
         progress.owns_rest |= progress.written >= self.found;
         progress.has_ended = token.is_none();
         match (&self.file, token) {
-            (Some(file), Some(token)) => self.write(file, offset, &token),
+            (Some(file), Some(token)) => self.write(file, offset, &token, was_own),
             // A job that is stopped while it replays can end before the place that it had reached.
             (Some(file), None) if progress.owns_rest => Ok(file.set_len(offset)?),
             (Some(_), None) => Err(anyhow::anyhow!(self.other_contents(offset))),

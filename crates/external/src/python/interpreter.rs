@@ -82,6 +82,8 @@ pub struct Interpreter {
     memory: MmapMut,
     settings: BTreeMap<String, String>,
     processes: u64,
+    /// A checksum of their code.
+    code: u32,
     shared_bytes: u64,
     kept_bytes: u64,
 }
@@ -111,7 +113,7 @@ impl Interpreter {
         command.stdin(OwnedFd::from(far_end)).stdout(file);
         let child = Child::start(command, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
         let (link, settings) = (BufReader::new(link), settings.clone());
-        Ok(Self { child, link, memory, settings, processes: 0, shared_bytes: 0, kept_bytes: 0 })
+        Ok(Self { child, link, memory, settings, processes: 0, code: 0, shared_bytes: 0, kept_bytes: 0 })
     }
 
     /// The one for the processes that are being opened: those of one job on one thread.
@@ -141,7 +143,8 @@ impl Interpreter {
     /// Makes a process in its first state, and returns its number.
     pub fn open(&mut self, program: &Program) -> Result<u64> {
         let (Program { code, needs, state_bytes, .. }, kept_bytes) = (program, program.kept_bytes());
-        self.processes += 1;
+        (self.processes, self.code) =
+            (self.processes + 1, self.code.wrapping_add(crc32fast::hash(code.as_bytes())));
         self.shared_bytes = self.shared_bytes.max(program.shared_bytes());
         self.kept_bytes = self.kept_bytes.saturating_add(kept_bytes);
         self.child.set_limit(self.limit());
@@ -221,6 +224,6 @@ impl Interpreter {
             ),
             Fate::Unwanted => "Python was killed, since its run has stopped".into(),
         };
-        anyhow!([&[summary.as_str()], &words[..]].concat().join("\n"))
+        fate.excuse(self.code, anyhow!([&[summary.as_str()], &words[..]].concat().join("\n")))
     }
 }

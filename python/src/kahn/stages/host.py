@@ -151,7 +151,9 @@ def main() -> None:
     os.dup2(2, 1)
     sys.stdout = sys.stderr = sys.__stderr__
     faulthandler.enable(shared, all_threads=False)
-    faulthandler.register(signal.SIGTERM, shared, all_threads=False, chain=True)
+    faulthandler.register(signal.SIGUSR1, shared, all_threads=False, chain=True)
+    # A service manager sends this to a worker's children too, while the worker still needs them to drain.
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     host, requests = Host(mmap.mmap(shared, 0)), link.makefile("rb")
     for line in requests:
         request, state = json.loads(line), b""
