@@ -3,6 +3,7 @@
 //! The reads happen here, so a stage blocks as any other does. Each firing is a request to a Python process, whose
 //! reply says what the next firing reads.
 
+mod handoff;
 mod interpreter;
 mod program;
 mod state;

@@ -6,26 +6,26 @@ Its standard output is memory that it shares with the worker, for its last words
 
 import collections
 import faulthandler
+import functools
 import gc
 import json
 import mmap
 import os
 import signal
-import socket
 import sys
 import time
 import traceback
-import weakref
-from typing import Any
+from collections.abc import Callable
+from typing import Any, BinaryIO
 
 import numpy as np
 
 from ..errors import StageError
 from . import environment, shipping
-from .instance import Instance
-from .ports import Bytes
+from .instance import Array, Instance
 
 ALIGNMENT = 64
+REMEMBERED_REQUESTS = 256
 MOST_FRAMES = 12
 MOST_MESSAGE_CHARACTERS = 4000
 
@@ -39,6 +39,20 @@ Span = tuple[int, int, int]
 """A token's port, and its start and length in the shared memory."""
 
 
+class Lent:
+    """A firing's tokens in the shared memory. The next firing's usually lie in the same places."""
+
+    def __init__(self, memory: mmap.mmap, instance: Instance, spans: list[Span]) -> None:
+        self.spans, self.numbers = spans, [number for number, _, _ in spans]
+        self._whole = np.frombuffer(memory, np.uint8)
+        self.arrays = [instance.view(port, self._whole[start : start + size]) for port, start, size in spans]
+        self._holders = sys.getrefcount(self._whole)
+
+    def is_kept(self) -> bool:
+        """Every view of a token refers to the array that it was cut from."""
+        return sys.getrefcount(self._whole) > self._holders
+
+
 class Hosted:
     """One process."""
 
@@ -48,6 +62,11 @@ class Hosted:
         self.instance = self._opened()
         self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = False, 0
+        self._lent = Lent(memory, self.instance, [])
+        self._writes: list[Span] = []
+        self._free = 0
+        # By output: where its last token was, and the array there.
+        self._places: dict[int, tuple[int, Array]] = {}
 
     def _opened(self) -> Instance:
         instance = Instance(shipping.unpack(self.code))
@@ -70,29 +89,28 @@ class Hosted:
     def _copies(self, spans: list[Span]) -> list[tuple[int, bytes]]:
         return [(port, self.memory[start : start + length]) for port, start, length in spans]
 
+    def _allocate(self, number: int, like: Array) -> Array:
+        start, place = self._free, self._places.get(number)
+        if place is None or place[0] != start or place[1].shape != like.shape:
+            place = self._places[number] = start, np.ndarray(like.shape, like.dtype, self.memory, start)
+        self._writes.append((number, start, like.nbytes))
+        self._free = start + like.nbytes + -like.nbytes % ALIGNMENT
+        return place[1]
+
     def _fire(self, inputs: list[Span], free: int) -> list[Span]:
-        writes: list[Span] = []
-
-        def allocate(port: int, length: int) -> Bytes:
-            start = writes[-1][1] + writes[-1][2] if writes else free
-            start += -start % ALIGNMENT
-            writes.append((port, start, length))
-            return np.frombuffer(self.memory, np.uint8, length, start)
-
-        tokens = [(port, np.frombuffer(self.memory, np.uint8, size, start)) for port, start, size in inputs]
-        lent = [weakref.ref(token) for _, token in tokens]
-        if self._keeps_inputs:
-            tokens = [(port, token.copy()) for port, token in tokens]
-        self.instance.fire(tokens, allocate)
-        del tokens
-        if any(token() is not None for token in lent):
+        if inputs != self._lent.spans:
+            self._lent = Lent(self.memory, self.instance, inputs)
+        lent, self._writes, self._free = self._lent, [], free
+        give = np.ndarray.copy if self._keeps_inputs else np.ndarray.view
+        self.instance.fire(lent.numbers, list(map(give, lent.arrays)), self._allocate)
+        if lent.is_kept():
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True
             self.instance.restore(self.instance.save())
             gc.collect()
-            if any(token() is not None for token in lent):
+            if lent.is_kept():
                 raise self.instance.mistake("it keeps a token outside its state; keep it in `state`", "fire")
-        return writes
+        return self._writes
 
 
 class Host:
@@ -120,7 +138,7 @@ class Host:
 
     def fire(self, process: int, inputs: list[Span], free: int) -> object:
         hosted = self._processes[process]
-        return {"writes": hosted.fire(inputs, free), "reads": hosted.instance.reads}
+        return hosted.fire(inputs, free), hosted.instance.reads
 
     def save(self, process: int) -> bytes:
         hosted = self._processes[process]
@@ -144,8 +162,40 @@ def explain(error: BaseException) -> str:
     return text[:MOST_MESSAGE_CHARACTERS].encode(errors="replace").decode()
 
 
+def serve(host: Host, requests: BinaryIO, replies: BinaryIO) -> None:
+    """A firing leaves nothing of this loop in the processor's caches, so each step that it skips saves much more
+    than it seems to. Most requests and replies are the same as an earlier one."""
+
+    @functools.lru_cache(REMEMBERED_REQUESTS)
+    def parse(line: bytes) -> tuple[Callable[..., object], int]:
+        request = json.loads(line)
+        method, length = getattr(host, request.pop("call")), request.pop("bytes")
+        return functools.partial(method, **request), length
+
+    last: object = None
+    last_reply = encode({"Ok": last})
+    for line in requests:
+        call, length = parse(line)
+        try:
+            answer = call(state=requests.read(length)) if length else call()
+            if isinstance(answer, bytes):
+                replies.writelines([encode({"Ok": None}, len(answer)), answer])
+            else:
+                if answer != last:
+                    last_reply, last = encode({"Ok": answer}), answer
+                replies.write(last_reply)
+            del answer
+        except BaseException as error:  # noqa: BLE001
+            replies.write(encode({"Err": explain(error)}))
+        replies.flush()
+
+
+def encode(answer: object, state_bytes: int = 0) -> bytes:
+    return json.dumps({"answer": answer, "bytes": state_bytes}).encode() + b"\n"
+
+
 def main() -> None:
-    link, shared = socket.socket(fileno=os.dup(0)), os.dup(1)
+    link, shared = os.dup(0), os.dup(1)
     # A stage's `print` goes to the worker's standard error.
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
@@ -154,19 +204,5 @@ def main() -> None:
     faulthandler.register(signal.SIGUSR1, shared, all_threads=False, chain=True)
     # A service manager sends this to a worker's children too, while the worker still needs them to drain.
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    host, requests = Host(mmap.mmap(shared, 0)), link.makefile("rb")
-    for line in requests:
-        request, state = json.loads(line), b""
-        if length := request.pop("bytes"):
-            request["state"] = requests.read(length)
-        try:
-            answer: object = getattr(host, request.pop("call"))(**request)
-            if isinstance(answer, bytes):
-                state = answer
-                answer = None
-            reply = json.dumps({"answer": {"Ok": answer}, "bytes": len(state)})
-        except BaseException as error:  # noqa: BLE001
-            reply = json.dumps({"answer": {"Err": explain(error)}, "bytes": 0})
-        link.sendall(reply.encode() + b"\n")
-        if state:
-            link.sendall(state)
+    with open(link, "rb") as requests, open(link, "wb", closefd=False) as replies:
+        serve(Host(mmap.mmap(shared, 0)), requests, replies)

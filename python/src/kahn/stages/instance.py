@@ -3,7 +3,6 @@
 import copy
 import functools
 import inspect
-import itertools
 import pickle
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -16,8 +15,10 @@ from ..errors import StageError
 from .ports import Bytes, In, Out, Port
 from .stage import End, Stage, State
 
-Allocate = Callable[[int, int], Bytes]
-"""Gives the memory for a token, from its output's number and its length."""
+Array = NDArray[Any]
+
+Allocate = Callable[[int, Array], Array]
+"""Gives the memory for a token of the output with this number: a contiguous array like the one given."""
 
 Written = list[tuple[int, bytes]]
 
@@ -35,6 +36,9 @@ class Instance:
         self._check_form()
         self._chooses = type(stage).reads is not Stage.reads
         self._every_input = [number for number, port in enumerate(self.inputs) for _ in range(port.tokens)]
+        self._is_plain = self._arguments == self._every_input and not self._chooses
+        self._written: list[int] = []
+        self._allocate: Allocate | None = None
         self.state, self._longest_read = State(), 0
         if stage.start(self.state) is not None:  # type: ignore[func-returns-value]
             raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
@@ -67,6 +71,7 @@ class Instance:
         if isinstance(port, In):
             self.inputs.append(port)
         elif isinstance(port, Out):
+            port.send = functools.partial(self._write, len(self.outputs))
             self.outputs.append(port)
         return port
 
@@ -106,48 +111,54 @@ class Instance:
                 raise self.mistake(f"`reads` names `{port.name}` {count} times; {fix}", "reads")
         return [self.inputs.index(port) for port in ports]
 
-    def fire(self, tokens: Sequence[tuple[int, Bytes]], allocate: Allocate) -> None:
-        """`tokens` are those of `reads`, with their inputs' numbers. Any that are missing will never come."""
-        assert self.reads is not None
-        arrays: list[list[NDArray[Any]]] = [[] for _ in self.inputs]
-        for number, token in tokens:
-            try:
-                arrays[number].append(self.inputs[number].view(token))
-            except StageError as error:
-                raise self.mistake(str(error), "fire") from None
-            self._longest_read = max(self._longest_read, len(token))
-        for number, port in enumerate(self.outputs):
-            port.send = functools.partial(self._write, number, itertools.count(1), allocate)
+    def view(self, number: int, token: Bytes) -> Array:
+        """A token of an input, with its type and shape."""
         try:
-            if len(tokens) < len(self.reads) and self._has_ended(self.reads, arrays):
-                self.stage.finish(self.state)
-                raise End
-            if self.stage.fire(self.state, *self._arguments_of(arrays)) is not None:
+            return self.inputs[number].view(token)
+        except StageError as error:
+            raise self.mistake(str(error), "fire") from None
+
+    def fire(self, numbers: list[int], tokens: list[Array], allocate: Allocate) -> None:
+        """`tokens` are those of `reads`, from the inputs with these numbers. Any that are missing never come."""
+        assert self.reads is not None
+        for token in tokens:
+            if token.nbytes > self._longest_read:  # noqa: PLR1730
+                self._longest_read = token.nbytes
+        self._written, self._allocate = [], allocate
+        try:
+            is_usual = self._is_plain and len(tokens) == len(self.reads)
+            arguments = tokens if is_usual else self._arrange(self.reads, numbers, tokens)
+            if self.stage.fire(self.state, *arguments) is not None:
                 fix = f"call `self.{self.outputs[0].name}.write(...)` instead"
                 raise self.mistake(f"`fire` returned or yielded something; {fix}", "fire")
-            self.reads = self._next_reads()
+            if self._chooses:
+                self.reads = self._next_reads()
         except End:
             self.reads = None
         finally:
-            for port in self.outputs:
-                port.send = None
+            self._allocate = None
 
-    def _has_ended(self, reads: list[int], arrays: list[list[NDArray[Any]]]) -> bool:
+    def _arrange(self, reads: list[int], numbers: list[int], tokens: list[Array]) -> list[Any]:
+        """The arguments of `fire`. If an input's end is the stage's, this finishes it instead."""
+        arrays: list[list[Array]] = [[] for _ in self.inputs]
+        for number, token in zip(numbers, tokens, strict=True):
+            arrays[number].append(token)
         short = [port for number, port in enumerate(self.inputs) if len(arrays[number]) < reads.count(number)]
-        return not all(port.may_end for port in short) or not (self._chooses or any(arrays))
-
-    def _arguments_of(self, arrays: list[list[NDArray[Any]]]) -> list[Any]:
+        if short and not (all(port.may_end for port in short) and (self._chooses or tokens)):
+            self.stage.finish(self.state)
+            raise End
         each = [
             own if port.tokens > 1 else own[0] if own else None
             for port, own in zip(self.inputs, arrays, strict=True)
         ]
         return [each[it] if isinstance(it, int) else each[it.start : it.stop] for it in self._arguments]
 
-    def _write(
-        self, number: int, counter: "itertools.count[int]", allocate: Allocate, array: NDArray[Any]
-    ) -> None:
-        port, count = self.outputs[number], next(counter)
-        if count > port.tokens:
+    def _write(self, number: int, array: Array) -> None:
+        port = self.outputs[number]
+        if self._allocate is None:
+            raise StageError(f"`{port.name}` can be written only in `fire` or `finish`")
+        self._written.append(number)
+        if len(self._written) > port.tokens and (count := self._written.count(number)) > port.tokens:
             raise StageError(
                 f"this is token {count} of `{port.name}` in one firing; declare it with `tokens={count}` or more"
             )
@@ -157,26 +168,26 @@ class Instance:
                 f"`{port.name}` was given {array.nbytes} bytes, but {limit} {most}; declare it with "
                 f"`most={array.nbytes // port.step_bytes}` or more"
             )
-        token = allocate(number, array.nbytes)
-        if array.dtype.names:
-            # The padding between fields is not copied, and must not depend on what was there.
-            token[:] = 0
-            target = token.view(array.dtype).reshape(array.shape)
-            for field in array.dtype.names:
-                target[field] = array[field]
+        token = self._allocate(number, array)
+        if fields := port.dtype.names:
+            # The padding between fields must not depend on what was in either array.
+            token.reshape(-1).view(np.uint8)[:] = 0
+            for field in fields:
+                token[field] = array[field]
         else:
-            token.view(array.dtype).reshape(array.shape)[...] = array
+            token[...] = array
 
     def fire_apart(self, tokens: Sequence[tuple[int, bytes]]) -> Written:
         """As `fire`, on tokens in memory of their own."""
-        written: list[tuple[int, Bytes]] = []
+        written: list[tuple[int, Array]] = []
 
-        def allocate(number: int, length: int) -> Bytes:
-            written.append((number, np.empty(length, np.uint8)))
+        def allocate(number: int, like: Array) -> Array:
+            written.append((number, np.empty(like.shape, like.dtype)))
             return written[-1][1]
 
-        self.fire([(number, np.frombuffer(token, np.uint8).copy()) for number, token in tokens], allocate)
-        return [(number, token.tobytes()) for number, token in written]
+        arrays = [self.view(number, np.frombuffer(token, np.uint8).copy()) for number, token in tokens]
+        self.fire([number for number, _ in tokens], arrays, allocate)
+        return [(number, token.reshape(-1).view(np.uint8).tobytes()) for number, token in written]
 
     def save(self, declared: int | None = None) -> bytes:
         try:

@@ -112,12 +112,16 @@ class Out(Port):
         steps = 1 if self.is_fixed else most
         self.most_bytes = None if steps is None else operator.index(steps) * self.step_bytes
         self.send: Callable[[NDArray[Any]], None] | None = None
+        self._last_shape: tuple[int, ...] | None = None
 
     def write(self, token: ArrayLike | bytes) -> None:
         """Sends a copy of an array as one token. It never waits."""
         if self.send is None:
             raise StageError("a token can be written only to a port of `self`, in `fire` or `finish`")
-        self.send(self.checked(token))
+        if type(token) is not np.ndarray or token.dtype is not self.dtype or token.shape != self._last_shape:
+            token = self.checked(token)
+            self._last_shape = token.shape
+        self.send(token)
 
 
 def _element(dtype: np.dtype[Any]) -> str:
