@@ -106,7 +106,9 @@ def in_bytewax(function: str, tokens: int, threads: int, laps: str) -> None:
     source = type("Source", (inputs.DynamicSource,), {"build": lambda *_: Partition()})
     sink = type("Sink", (outputs.DynamicSink,), {"build": lambda *_: Drain()})
     results = operators.map(
-        "apply", operators.input("in", flow, source()), lambda item: apply(FUNCTIONS[function], *item, laps)
+        "apply",
+        operators.input("in", flow, source()),
+        lambda item: apply(FUNCTIONS[function], item[0], item[1], laps),
     )
     operators.output("out", results, sink())
     testing.cluster_main(flow, [], 0, worker_count_per_proc=threads)

@@ -9,6 +9,8 @@
 //! ```
 
 #![forbid(unsafe_code)]
+// A few helpers have no user but the commands for antennas.
+#![cfg_attr(not(feature = "radio"), allow(dead_code))]
 
 mod address;
 mod checks;
@@ -31,6 +33,7 @@ pub use kahn_kinds as kinds;
 pub use kahn_network as network;
 pub use kahn_process as process;
 pub use kahn_process::Registry;
+#[cfg(feature = "radio")]
 pub use kahn_radio as radio;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -45,7 +48,9 @@ pub mod prelude {
 pub fn registry() -> Registry {
     let mut registry = kahn_kinds::registry();
     kahn_external::register(&mut registry);
+    #[cfg(feature = "radio")]
     kahn_recordings::register(&mut registry);
+    #[cfg(feature = "radio")]
     kahn_radio::register(&mut registry);
     registry.trust_all();
     registry

@@ -4,33 +4,39 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use kahn_client::ledger::Submission;
+use kahn_process::Registry;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
 /// The workers that are still alive. Dropping this kills them, which is as safe as any crash.
 pub struct LocalWorkers(Vec<Child>);
 
 impl LocalWorkers {
-    /// Starts the current executable as workers for the job with this folder, one for each list of further flags.
+    /// Starts the current executable as workers for a job, one for each list of further flags.
     /// They die with the calling thread.
     pub fn start(
         flags: Vec<Vec<String>>,
         threads: u32,
         memory: u64,
         store: &str,
-        folder: &str,
+        job: &Submission,
+        registry: &Registry,
     ) -> Result<Self> {
         let mut workers = Self(Vec::new());
         for (number, flags) in (1..).zip(flags) {
             let mut command = Command::new(std::env::current_exe()?);
             command.args([
                 "worker".into(),
-                "--allow-programs".into(),
                 format!("--store={store}"),
                 format!("--threads={threads}"),
                 format!("--memory={memory}"),
-                format!("--only-job={folder}"),
+                format!("--only-job={}", job.folder),
                 format!("--parent={}", std::process::id()),
             ]);
+            // A worker that allows programs starts Python to see what it has, which takes a moment.
+            if job.kinds.keys().any(|kind| registry.has_environment(kind)) {
+                command.arg("--allow-programs");
+            }
             // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.
             command.args(flags).stdin(Stdio::null()).process_group(0);
             workers.0.push(command.spawn().with_context(|| format!("worker {number} cannot be started"))?);

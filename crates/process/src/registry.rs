@@ -136,6 +136,11 @@ impl Registry {
         self.kinds.retain(|name, _| !environments.contains_key(name));
     }
 
+    /// Whether a kind has an [`Environment`].
+    pub fn has_environment(&self, kind: &str) -> bool {
+        self.environments.contains_key(kind)
+    }
+
     /// Says what a kind needs of a worker.
     pub fn add_environment(&mut self, environment: Environment) -> &mut Self {
         self.environments.insert(environment.kind, environment);

@@ -1,20 +1,19 @@
 //! The cluster that `run` and `observe` start for one job, and their account of how it went.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::Client;
 use kahn_client::ledger::JobOptions;
-use kahn_ingest::Journal;
 use kahn_network::{ByteSize, Graph, Network};
 use kahn_process::Registry;
-use kahn_radio::Observation;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::StoreArgument;
 use super::http::{Http, Server};
+#[cfg(feature = "radio")]
 use super::live::{Rehearsal, Sources};
 use super::run::Switches;
 use super::setup::WorkerSize;
@@ -48,6 +47,12 @@ pub struct LocalCluster {
     switches: Switches,
 }
 
+/// An observation whose sky is sent to the workers, and the directory for their disks.
+#[cfg(feature = "radio")]
+type Played<'a> = (&'a kahn_radio::Observation, &'a std::path::Path);
+#[cfg(not(feature = "radio"))]
+type Played<'a> = &'a std::convert::Infallible;
+
 pub struct Outcome {
     pub exit: Exit,
     pub client: Client,
@@ -57,11 +62,13 @@ pub struct Outcome {
 
 impl LocalCluster {
     /// By default, a live night has workers enough to keep three copies after losing one.
+    #[cfg(feature = "radio")]
     pub fn allow_for_copies(&mut self) {
         self.workers = self.workers.or(Some(self.shape().0.max(4)));
     }
 
     /// Leaves the job to the store's own workers.
+    #[cfg(feature = "radio")]
     pub async fn hand_over(&self, network: &Network, graph: &Graph, registry: &Registry) -> Result<()> {
         let mut client = self.store.open().await?;
         let job = self.switches.start(&mut client, (network, graph), registry, self.workers).await?;
@@ -85,30 +92,36 @@ impl LocalCluster {
     }
 
     /// How many cores the workers can keep busy.
+    #[cfg(feature = "radio")]
     pub fn cores(&self) -> u32 {
         let (workers, threads) = self.shape();
         (workers * threads).min(cores())
     }
 
-    /// `played` is an observation whose sky is sent to the workers, and the directory for their disks.
     pub async fn run(
         &self,
         network: &Network,
         graph: &Graph,
         registry: &Registry,
-        played: Option<(&Observation, &Path)>,
+        played: Option<Played<'_>>,
     ) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
         let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
         let server = self.http.start(&self.store.location)?;
-        let (journal, cluster) =
-            (Journal::new(client.store().clone()), client.store().cluster_id().to_owned());
-        let (rehearsal, job) = match played {
-            Some((observation, disks)) => (
-                Some(Rehearsal::prepare(observation, disks, journal, count as usize).await?),
-                self.switches.submit(&mut client, (network, graph), registry, Some(count)).await?,
-            ),
-            None => (None, self.switches.start(&mut client, (network, graph), registry, Some(count)).await?),
+        let flags = self.worker_flags(client.store().cluster_id(), count);
+        #[cfg(feature = "radio")]
+        let (rehearsal, flags) = match played {
+            Some((observation, disks)) => {
+                let journal = kahn_ingest::Journal::new(client.store().clone());
+                let rehearsal = Rehearsal::prepare(observation, disks, journal, count as usize).await?;
+                let flags = rehearsal.worker_flags();
+                (Some(rehearsal), flags)
+            }
+            None => (None, flags),
+        };
+        let job = match played {
+            Some(_) => self.switches.submit(&mut client, (network, graph), registry, Some(count)).await?,
+            None => self.switches.start(&mut client, (network, graph), registry, Some(count)).await?,
         };
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());
@@ -121,11 +134,12 @@ impl LocalCluster {
                 counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
-            let flags = rehearsal
-                .as_ref()
-                .map_or_else(|| self.worker_flags(&cluster, count), Rehearsal::worker_flags);
+            let store = &self.store.location;
+            let mut workers =
+                LocalWorkers::start(flags, threads, memory.0, store, &job.submission, registry)?;
+            #[cfg(feature = "radio")]
             let folder = job.submission.folder.clone();
-            let mut workers = LocalWorkers::start(flags, threads, memory.0, &self.store.location, &folder)?;
+            #[cfg(feature = "radio")]
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {
                 rehearsal.begin(&sources, &folder).await?;
             }
@@ -136,12 +150,14 @@ impl LocalCluster {
                     return Ok(Outcome { exit: Exit::Interrupted, client, was_resumed });
                 }
             };
+            #[cfg(feature = "radio")]
             if let Some(rehearsal) = &rehearsal {
                 rehearsal.log_gaps(&folder).await?;
             }
             let growths = counted(seen.growths, "queue growth");
             effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
         }
+        #[cfg(feature = "radio")]
         if let Some(rehearsal) = rehearsal {
             rehearsal.clear_up(client.ledger()).await?;
         }

@@ -8,12 +8,15 @@ mod http;
 mod inspect;
 mod live;
 mod local_cluster;
+#[cfg(feature = "radio")]
 mod observe;
 mod output;
 mod reference;
 mod run;
 mod set;
 mod setup;
+#[cfg(feature = "radio")]
+mod steering;
 mod stop;
 mod watch;
 
@@ -23,7 +26,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::{Args, Parser};
 use kahn_client::{Client, bad_input};
-use kahn_network::{Graph, Network};
+use kahn_network::{Graph, Network, ProcessSpec};
 use kahn_process::Registry;
 use tokio::signal::unix::SignalKind;
 
@@ -53,6 +56,7 @@ pub enum Command {
     /// Run a network to its end on this machine, or resume it
     Run(run::Run),
     /// Run a radio array's observation on this machine, or resume it
+    #[cfg(feature = "radio")]
     Observe(Box<observe::Observe>),
     /// Run a network on one thread with unbounded queues, which defines its right output
     Reference(reference::Reference),
@@ -79,14 +83,17 @@ pub enum Command {
     Rm(JobArgument),
 
     /// Choose the workers that each antenna sends to, or print that map
+    #[cfg(feature = "radio")]
     Map(live::Map),
     /// Send standard input, or a command's output, to a live source
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
+    #[cfg(feature = "radio")]
     Capture(live::Capture),
     /// Copy an earlier version's spool to the store
     Spool(live::Spool),
     /// Imitate antennas that send VDIF over UDP
+    #[cfg(feature = "radio")]
     AntennaSim(live::AntennaSim),
 
     /// Serve a web page of the cluster, and Prometheus metrics
@@ -126,6 +133,7 @@ impl Command {
         end_with_owner()?;
         let done = match self {
             Self::Run(run) => return block_on(run.run(&registry)),
+            #[cfg(feature = "radio")]
             Self::Observe(observe) => return block_on(observe.run(&registry)),
             Self::Reference(reference) => return reference.run(&registry),
             Self::Cluster(cluster) => block_on(cluster.run()),
@@ -138,10 +146,13 @@ impl Command {
             Self::Stop(stop) => return block_on(stop.run()),
             Self::Cancel(job) => block_on(async { job.open().await?.cancel(&job.name).await }),
             Self::Rm(job) => block_on(async { job.open().await?.remove(&job.name).await }),
+            #[cfg(feature = "radio")]
             Self::Map(map) => block_on(map.run()),
             Self::Feed(feed) => block_on(feed.run()),
+            #[cfg(feature = "radio")]
             Self::Capture(capture) => block_on(capture.run()),
             Self::Spool(spool) => block_on(spool.run()),
+            #[cfg(feature = "radio")]
             Self::AntennaSim(antennas) => antennas.run(),
             Self::Watch(watch) => block_on(watch.run(&registry)),
             Self::Status(status) => block_on(status.run(&registry)),
@@ -159,6 +170,11 @@ impl Command {
         };
         done.map(|()| Exit::Success)
     }
+}
+
+/// The process that describes the array, which only an observation has.
+fn instrument_of(network: &Network) -> Option<&ProcessSpec> {
+    network.processes.iter().find(|process| process.kind == "instrument")
 }
 
 /// Runs a command on this thread. The runtime's own threads fetch and check saved output meanwhile.

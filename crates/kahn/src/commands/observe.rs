@@ -8,12 +8,13 @@ use bytemuck::Pod;
 use clap::Args;
 use kahn_client::{Client, Cursor, Selection, bad_input};
 use kahn_ingest::Journal;
-use kahn_network::{Network, ProcessSpec};
+use kahn_network::Network;
 use kahn_process::Registry;
 use kahn_radio::elements::{Candidate, Quality, Sample};
 use kahn_radio::{Band, Instrument, Manifest, Observation, RecordingFormat};
 use serde::Deserialize;
 
+use super::instrument_of;
 use super::live;
 use super::local_cluster::LocalCluster;
 use super::reference::export_meaning;
@@ -114,11 +115,6 @@ impl Observe {
         }
         Ok(Exit::Success)
     }
-}
-
-/// The process that describes the array, which only an observation has.
-pub fn instrument_of(network: &Network) -> Option<&ProcessSpec> {
-    network.processes.iter().find(|process| process.kind == "instrument")
 }
 
 /// What an observation's antennas sample, or `None` for any other network.

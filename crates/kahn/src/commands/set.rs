@@ -8,14 +8,10 @@ use kahn_client::{NO_WORKER, bad_input};
 use kahn_network::Network;
 use kahn_network::changes::SettingChange;
 use kahn_process::{Params, Registry};
-use kahn_radio::Instrument;
 use serde::Deserialize;
 
 use super::JobArgument;
-use super::observe::instrument_of;
 use crate::terminal::{print, state_name};
-
-const OBSERVATION: &str = "For an observation";
 
 #[derive(Args)]
 pub struct Set {
@@ -27,18 +23,9 @@ pub struct Set {
     /// Its new settings. A value is JSON, or else text
     #[arg(value_name = "KEY=VALUE")]
     values: Vec<String>,
-    /// Point a beam at a right ascension and a declination, in degrees
-    #[arg(long, value_name = "BEAM=RA,DEC", value_delimiter = ' ', help_heading = OBSERVATION)]
-    point: Vec<String>,
-    /// Give these antennas no weight
-    #[arg(long, value_name = "ANTENNAS", value_delimiter = ',', help_heading = OBSERVATION)]
-    flag: Vec<usize>,
-    /// Give these antennas their weight again
-    #[arg(long, value_name = "ANTENNAS", value_delimiter = ',', help_heading = OBSERVATION)]
-    unflag: Vec<usize>,
-    /// The least signal-to-noise ratio of a candidate
-    #[arg(long, value_name = "SNR", help_heading = OBSERVATION)]
-    threshold: Option<f64>,
+    #[cfg(feature = "radio")]
+    #[command(flatten)]
+    observation: super::steering::Steering,
 }
 
 impl Set {
@@ -67,6 +54,7 @@ impl Set {
         Ok(())
     }
 
+    #[cfg_attr(not(feature = "radio"), expect(unused_variables))]
     fn changes(&self, network: &Network) -> Result<Vec<SettingChange>> {
         let value = |given: &String| {
             let (key, text) =
@@ -74,34 +62,13 @@ impl Set {
             Ok((key.into(), serde_json::from_str(text).unwrap_or(text.into())))
         };
         let values: Params = self.values.iter().map(value).collect::<Result<_>>()?;
-        let mut changes = Vec::from_iter(self.processes.clone().map(|processes| SettingChange {
+        let changes = Vec::from_iter(self.processes.clone().map(|processes| SettingChange {
             processes,
             values,
             at: None,
         }));
-        let instrument = || -> Result<Instrument> {
-            Ok(Instrument::deserialize(
-                &instrument_of(network).context("the job is not an observation")?.params,
-            )?)
-        };
-        for given in &self.point {
-            let parse = || {
-                let (beam, (first, second)) =
-                    given.split_once('=').and_then(|(beam, at)| Some((beam, at.split_once(',')?)))?;
-                Some((beam.parse().ok()?, [first.trim().parse().ok()?, second.trim().parse().ok()?]))
-            };
-            let (beam, place) = parse().with_context(|| format!("write --point {given} as BEAM=RA,DEC"))?;
-            changes.push(instrument()?.point(beam, place)?);
-        }
-        for (antennas, is_flagged) in [(&self.flag, true), (&self.unflag, false)] {
-            for &antenna in antennas {
-                changes.extend(instrument()?.flag(antenna, is_flagged)?);
-            }
-        }
-        if let Some(threshold) = self.threshold {
-            instrument()?;
-            changes.extend(Instrument::set_threshold(threshold));
-        }
+        #[cfg(feature = "radio")]
+        let changes = [changes, self.observation.changes(network)?].concat();
         ensure!(!changes.is_empty(), "nothing is to be changed; see `kahn set --help`");
         Ok(changes)
     }

@@ -9,7 +9,7 @@ use kahn_client::{Client, NO_WORKER, Shortfall, Shortfalls};
 use kahn_network::{ByteSize, stage_of};
 
 use super::JobArgument;
-use super::observe::instrument_of;
+use super::instrument_of;
 use crate::exit::{self, Exit};
 use crate::terminal::{counted, note, print, state_name};
 

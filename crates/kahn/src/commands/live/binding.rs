@@ -10,7 +10,7 @@ use kahn_ingest::{Binding, Journal};
 use kahn_kinds::{Live, LiveAntenna};
 use kahn_network::Network;
 use kahn_process::Kind;
-use kahn_recordings::Sample;
+use kahn_vdif::Sample;
 use serde::Deserialize;
 
 use super::blame;

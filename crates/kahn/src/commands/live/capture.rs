@@ -13,7 +13,8 @@ use kahn_network::{ByteSize, Network};
 use super::{LOOK_AT_JOB_EVERY, Streams, blame, check_source, parse_seconds, unless_removed};
 use crate::address;
 use crate::commands::JobArgument;
-use crate::commands::observe::{band_of, instrument_of};
+use crate::commands::instrument_of;
+use crate::commands::observe::band_of;
 use crate::journal_events::{with_gap_events, with_stall_events};
 use crate::terminal::note;
 
