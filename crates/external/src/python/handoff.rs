@@ -25,9 +25,6 @@ pub struct Together(CpuSet);
 
 impl Handoff {
     pub fn begin(&mut self, python: &Child) -> Option<Together> {
-        if std::env::var_os("KAHN_APART").is_some() {
-            return None;
-        }
         let (allowed, core) = (sched_getaffinity(None).ok()?, sched_getcpu());
         if self.freed_at.is_none_or(|time| time.elapsed() >= HELD_FOR) || core >= CpuSet::MAX_CPU {
             self.freed_at = Some(Instant::now());
