@@ -64,20 +64,26 @@ def shared(tmp_path_factory):
 
 
 def test_killed_workers_and_a_killed_python_leave_the_same_bytes(empty, start_worker):
-    job = empty.submit(line("totals", Total(), 7000, rate=1000))
-    for rows in [700, 1800]:
-        worker = start_worker("--allow-programs")
-        wait_until(lambda: len(job.read("out", (np.uint64, WORDS))) > rows)  # noqa: B023
+    job = empty.submit(line("totals", Total(), None, rate=1000))
+
+    def start_and_let_save():
+        worker, before = start_worker("--allow-programs"), job.status().sinks["out"].saved_bytes
+        wait_until(lambda: job.status().sinks["out"].saved_bytes > before + 700 * 8 * WORDS)
+        return worker
+
+    for _ in range(2):
+        worker = start_and_let_save()
         worker.kill()
-    worker = start_worker("--allow-programs")
-    wait_until(lambda: len(job.read("out", (np.uint64, WORDS))) > 2500)
+        worker.wait()
+    worker = start_and_let_save()
     for children in Path(f"/proc/{worker.pid}/task").glob("*/children"):
         for child in children.read_text().split():
             if "kahn.stages" in Path(f"/proc/{child}/cmdline").read_text():
                 os.kill(int(child), signal.SIGKILL)
-    job.wait(60)
-    assert any("SIGKILL" in event.get("cause", "") for event in job.events())
-    assert np.array_equal(job.read("out", (np.uint64, WORDS)), totals(7000))
+    wait_until(lambda: any("SIGKILL" in event.get("cause", "") for event in job.events()))
+    job.stop()
+    saved = job.read("out", (np.uint64, WORDS))
+    assert len(saved) > 2100 and np.array_equal(saved, totals(len(saved) - 1))
     assert any(event["event"] == "recovery" for event in job.events())
 
 

@@ -10,7 +10,7 @@ mod state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 use kahn_process::engine::Scope;
 use kahn_process::prelude::*;
@@ -27,13 +27,13 @@ pub const ENVIRONMENT: Environment = Environment {
         let needs = params.get("program").and_then(|program| Vec::deserialize(&program["needs"]).ok());
         needs.unwrap_or_default()
     },
-    offers: || {
-        let offers = Interpreter::start(&BTreeMap::new(), Scope::default()).and_then(|mut it| it.offer());
-        offers
-            .inspect_err(|error| tracing::info!("Python stages cannot run here: {error:#}"))
-            .unwrap_or_default()
-    },
+    offers: || OFFERS.clone(),
 };
+
+static OFFERS: LazyLock<Vec<String>> = LazyLock::new(|| {
+    let offers = Interpreter::start(&BTreeMap::new(), Scope::default()).and_then(|mut it| it.offer());
+    offers.inspect_err(|error| tracing::info!("Python stages cannot run here: {error:#}")).unwrap_or_default()
+});
 
 /// Runs a stage that is written in Python, as a class that extends `kahn.Stage`.
 #[derive(Default, Serialize, Deserialize, JsonSchema)]
