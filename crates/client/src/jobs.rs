@@ -85,7 +85,7 @@ impl Client {
         if let Some(conflict) = conflict {
             return Err(bad_input(format!(
                 "job `{name}` already exists in {} with {conflict}\n\
-                 use another name or store, or delete the job and its output with `kahn rm {name}`",
+                 add --mend to have it go on with this one, use another name or store, or delete the job and its output with `kahn rm {name}`",
                 self.store
             )));
         }
@@ -95,7 +95,7 @@ impl Client {
         {
             return Err(bad_input(format!(
                 "job `{name}` was submitted by another build, whose kind `{kind}` may have other code\n\
-                 if its state and its output still mean the same, add --accept-new-build; otherwise use the old \
+                 if its state and its output still mean the same, add --accept-new-build; otherwise add --mend, use the old \
                  binary, or start again after `kahn rm {name}`"
             )));
         }

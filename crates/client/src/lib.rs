@@ -19,6 +19,7 @@ mod damage;
 mod export;
 mod history;
 mod jobs;
+mod mending;
 mod output;
 mod removal;
 mod settings;

@@ -4,6 +4,8 @@
 mod heaps;
 #[path = "own_kinds/isolation.rs"]
 mod isolation;
+#[path = "own_kinds/mending.rs"]
+mod mending;
 #[path = "own_kinds/mistakes.rs"]
 mod mistakes;
 #[path = "own_kinds/retries.rs"]
@@ -234,6 +236,7 @@ fn main() -> ExitCode {
         "events",
         "workers",
         "export",
+        "feed",
     ]
     .contains(&command.as_str())
     {
@@ -241,6 +244,7 @@ fn main() -> ExitCode {
         isolation::register(&mut registry);
         registry.add::<Faulty>();
         registry.add::<Timetable>();
+        registry.add::<mending::Total>();
         heaps::register(&mut registry);
         retries::register(&mut registry);
         mistakes::register(&mut registry);
@@ -330,6 +334,7 @@ fn main() -> ExitCode {
                 &["`late`", "determin"],
             )
         }),
+        test("a_failed_job_is_mended", mending::a_failed_job_goes_on_from_the_failing_firing),
         test("no_command_outlives_a_thread", no_command_outlives_a_thread),
         test(
             "a_process_that_ends_its_worker_fails_the_job",

@@ -47,6 +47,10 @@ pub enum Directive {
         /// Whether to report the processes that have settings too.
         with_settings: bool,
     },
+    /// Fire no more. These processes may be changed, so they must be saved where they are.
+    Freeze(Vec<ProcessId>),
+    /// This process [failed here](Notice::FailsAt) in the last run, so stop it just before that firing.
+    Doom(ProcessId, u64),
     /// A step towards the change of settings with this number.
     Setting(u32, SettingOrder),
     /// These sources end at these positions, and the others go on.
@@ -101,6 +105,8 @@ pub enum Notice {
     Load(Load),
     /// The detector found something.
     Finding(Finding),
+    /// The failure that follows came when this process had read so many tokens, or written them if it has no inputs.
+    FailsAt(ProcessId, u64),
     /// This shard's answer to [`Directive::Setting`].
     Setting(u32, kahn_network::placement::Slot, SettingAnswer),
     /// The answer to [`Directive::Survey`].

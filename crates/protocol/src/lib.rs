@@ -15,6 +15,7 @@ pub mod ledger;
 pub mod light;
 pub mod limits;
 pub mod load;
+pub mod mend;
 pub mod plan;
 pub mod time;
 pub mod usage;

@@ -61,3 +61,6 @@ const _: () = {
     // A stall finds its true cause already known.
     assert!(STORE_OVERDUE < STALL && START_OVERDUE < STALL && HUNG < STALL && SILENCE < STALL);
 };
+
+/// A job stands still for a mend no longer than this.
+pub const LONGEST_PAUSE: Time = 60 * SECOND;

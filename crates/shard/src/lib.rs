@@ -32,6 +32,7 @@ mod inspect;
 mod load;
 mod message;
 mod outbox;
+mod pausing;
 mod processes;
 mod restore;
 mod route;
@@ -112,6 +113,7 @@ pub struct Shard {
     is_consumed_due: bool,
     /// How many changes of settings are known to be in the log.
     settled_changes: u32,
+    pausing: Option<pausing::Pausing>,
     processes: Processes,
     /// Processes that will never fire again, and that the shard's own thread has yet to sync.
     closing: Vec<(ProcessIndex, Ending)>,
@@ -146,6 +148,7 @@ impl Shard {
             is_auditing: plan.audit,
             is_consumed_due: false,
             settled_changes: 0,
+            pausing: None,
             closing: vec![],
             closing_later: vec![],
             agenda: Agenda::new(processes.len()),
@@ -240,6 +243,8 @@ impl Shard {
                 self.end_processes(stuck.collect());
             }
             Directive::Survey { holds, with_settings } => self.survey(holds, with_settings),
+            Directive::Freeze(changed) => self.freeze(&changed),
+            Directive::Doom(process, progress) => self.doom(process, progress),
             Directive::Setting(number, order) => self.obey_setting(number, order),
             Directive::EndSourcesAt(positions) => self.end_sources_at(&positions),
             Directive::Predict(prediction) => self.detection.detector.predict(prediction),
@@ -425,6 +430,11 @@ impl Shard {
 
     /// Stops the shard for good. The leader then fails the job, or starts it again.
     fn fail(&mut self, process: ProcessIndex, error: &anyhow::Error) {
+        if matches!(self.phase, Phase::Running { .. }) {
+            let process = &self.processes[process];
+            self.outbox
+                .notify(Notice::FailsAt(process.id, pausing::progress(process, self.channels.queues())));
+        }
         let notice = if error.is::<Temporary>() { Notice::FailedForNow } else { Notice::Failed };
         self.halt(notice(self.processes[process].id, format!("{error:#}")));
     }

@@ -175,6 +175,7 @@ impl Shard {
         if self.block_if_overfull(index)
             || self.processes[index].firings_before_setting(self.channels.queues()) == 0
                 && !self.pass_setting(index)
+            || self.pausing.is_some() && !self.may_fire_while_pausing(index)
         {
             return false;
         }
@@ -210,7 +211,10 @@ impl Shard {
     #[inline]
     fn fire_burst(&mut self, index: ProcessIndex, clock: &impl Clock) {
         let (began, process) = (self.now, &self.processes[index]);
-        let most = if self.snapshots.is_saving_inputs(index) || self.is_auditing {
+        let most = if self.snapshots.is_saving_inputs(index)
+            || self.is_auditing
+            || self.pausing.as_ref().is_some_and(|pausing| pausing.fires_singly(index))
+        {
             1
         } else {
             let queues = self.channels.queues();

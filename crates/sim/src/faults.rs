@@ -77,6 +77,8 @@ pub enum Fault {
     Cancel,
     /// A user changes a process's settings.
     Set,
+    /// A user gives a process other parameters.
+    Mend,
     /// A user ends the job's sources.
     Stop,
 }
@@ -134,6 +136,9 @@ impl Trap {
                         Set,
                         Set,
                         Set,
+                        Mend,
+                        Mend,
+                        Mend,
                         LeaderCrash,
                         rare,
                         rare,
@@ -182,6 +187,7 @@ impl Fault {
             Self::ClockJump => "faults: clock jump",
             Self::Panic => "faults: a process panics",
             Self::Set => "faults: asked to change a setting",
+            Self::Mend => "faults: asked to mend",
             Self::Stop => "faults: asked to stop",
             Self::Cancel => "faults: cancelled and resumed",
         }

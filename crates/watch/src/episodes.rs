@@ -135,7 +135,7 @@ impl Episode {
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
             EventKind::Failure { cause, .. } => (Sort::Failure, cause.clone(), 0.0, 0),
             EventKind::Resume { cause, paused_ms } => (Sort::Resume, cause.clone(), *paused_ms, 0),
-            EventKind::Change { .. } => (Sort::Move, event.kind.to_string(), 0.0, 0),
+            EventKind::Change { .. } | EventKind::Mend(_) => (Sort::Move, event.kind.to_string(), 0.0, 0),
             EventKind::Spill { channel, .. } => (Sort::Grow, format!("{channel} to disk"), 0.0, 0),
             EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
             EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),

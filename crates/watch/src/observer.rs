@@ -84,7 +84,7 @@ pub struct Observer {
     cluster: Arc<Cluster>,
     looked_at: Option<Instant>,
     worker_rates: WorkerRates,
-    /// By folder, since a name may be used again.
+    /// By the network's object, since a name may be used again, and a job may be mended.
     followed: BTreeMap<String, Followed>,
 }
 
@@ -168,14 +168,14 @@ impl Observer {
 
     async fn job(&mut self, name: &str) -> Result<Arc<JobView>> {
         let (job, status) = (self.client.job(name)?, self.client.status(name)?);
-        let folder = &job.submission.folder;
-        if !self.followed.contains_key(folder) {
+        let (folder, key) = (&job.submission.folder, &job.submission.network.object);
+        if !self.followed.contains_key(key) {
             let watch = promptly(JobWatch::new(&self.client, job, &self.registry))
                 .await
                 .context("cannot read the network")?;
-            self.followed.insert(folder.clone(), Followed { watch, view: None, wanted_at: Instant::now() });
+            self.followed.insert(key.clone(), Followed { watch, view: None, wanted_at: Instant::now() });
         }
-        let followed = self.followed.get_mut(folder).expect("it was just added");
+        let followed = self.followed.get_mut(key).expect("it was just added");
         followed.wanted_at = Instant::now();
         if let Some(view) = &followed.view {
             return Ok(view.clone());

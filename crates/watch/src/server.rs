@@ -208,6 +208,7 @@ async fn episode(
         EventKind::Stall { chain, .. } | EventKind::Gap { sources: chain, .. } => chain,
         EventKind::Failure { .. }
         | EventKind::Change { .. }
+        | EventKind::Mend(_)
         | EventKind::Resume { .. }
         | EventKind::Recovery { .. }
         | EventKind::Move { .. } => &[],

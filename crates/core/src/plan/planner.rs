@@ -288,7 +288,7 @@ impl Planner<'_> {
         let (beyond, share) = match process.role {
             Role::Stage => return None,
             Role::Sink => {
-                let sink = &self.job.sinks[&id];
+                let sink = self.job.sink(id);
                 (
                     Beyond::Store {
                         saved: sink.position,

@@ -25,6 +25,12 @@ pub struct Switches {
     /// Resume the job although your own kinds have been rebuilt; their states must still mean the same
     #[arg(long)]
     accept_new_build: bool,
+    /// Have the job of this name go on with this network and this build, from where it is
+    #[arg(long, conflicts_with = "accept_new_build")]
+    mend: bool,
+    /// With --mend: these processes, or stages, start from their first state
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "mend")]
+    afresh: Vec<String>,
 }
 
 impl Switches {
@@ -55,7 +61,11 @@ impl Switches {
         registry: &Registry,
         workers: Option<u32>,
     ) -> Result<&'a Job> {
-        let options = JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing };
+        let mut options = JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing };
+        if self.mend {
+            options.workers = options.workers.or(client.job(&network.name)?.options.workers);
+            client.mend(network, &self.afresh, registry).await?;
+        }
         match self.accept_new_build {
             true => client.submit_with_new_build(network, graph, registry, options).await,
             false => client.submit(network, graph, registry, options).await,

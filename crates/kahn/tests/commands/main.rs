@@ -6,6 +6,7 @@ mod gate;
 mod holders;
 mod live;
 mod memory;
+mod mending;
 mod moving;
 mod nights;
 mod observation;

@@ -368,7 +368,7 @@ impl Ports {
     }
 
     /// Abandons the read phase: the tokens that were read will be read again.
-    pub(crate) fn rewind(&mut self, queues: &mut [Queue]) {
+    pub fn rewind(&mut self, queues: &mut [Queue]) {
         for port in self.reading.drain(..) {
             queues[self.inputs[port].queue].rewind();
         }

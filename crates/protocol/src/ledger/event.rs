@@ -40,6 +40,8 @@ pub enum EventKind {
     Spill { channel: String, cycle: Vec<String> },
     /// Some processes' settings change at these positions.
     Change { processes: String, values: kahn_process::Params, at: Positions },
+    /// The job goes on with another network, or other code.
+    Mend(super::Seam),
     /// A true deadlock.
     Deadlock { cycle: Vec<String>, waits: Vec<WaitReport> },
     /// No full queue on a cycle has the memory to grow.
@@ -152,6 +154,15 @@ impl fmt::Display for EventKind {
             Self::Change { processes, values, at } => {
                 SettingChange { processes: processes.clone(), values: values.clone(), at: Some(at.clone()) }
                     .fmt(f)
+            }
+            Self::Mend(super::Seam { changed, added, removed, .. }) => {
+                write!(
+                    f,
+                    "mended: {} processes changed, {} added, {} removed",
+                    changed.len(),
+                    added.len(),
+                    removed.len()
+                )
             }
             Self::Spill { channel, .. } => write!(f, "{channel} has no more memory, and goes on to disk"),
             Self::Deadlock { waits, .. } => {

@@ -51,8 +51,17 @@ pub struct Job {
     /// Where its [`Archive`](super::Archive) is, if that has left the log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<Extent>,
-    /// Its sinks.
+    /// Its sinks, by [number](Job::sink_number).
     pub sinks: BTreeMap<ProcessId, Sink>,
+    /// A sink's number is its process's in the job's first graph. After a mend, this has that of each.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sink_numbers: BTreeMap<ProcessId, ProcessId>,
+    /// How often it has been mended.
+    #[serde(default)]
+    pub mends: u32,
+    /// Set while a user wants it to stand still.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pause: Option<super::Pause>,
     /// Its last checkpoint.
     pub checkpoint: Option<Checkpoint>,
     /// Its last light checkpoint, if that is the better one to restore.
@@ -102,6 +111,12 @@ pub struct Sink {
     pub consumed: Option<super::Consumed>,
 }
 
+impl Sink {
+    pub(crate) fn new(name: String) -> Self {
+        Self { name, position: SinkPosition::default(), ending: None, consumed: None }
+    }
+}
+
 /// A stretch of a job's history. Old ones are objects in the store, each naming the one before, so that
 /// the log stays small.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -132,14 +147,8 @@ impl Chapter {
 
 impl Job {
     pub(super) fn new(submission: &Submission, options: JobOptions) -> Self {
-        let sink = |name: &String| Sink {
-            name: name.clone(),
-            position: SinkPosition::default(),
-            ending: None,
-            consumed: None,
-        };
         Self {
-            sinks: submission.sinks.iter().map(|(id, name)| (*id, sink(name))).collect(),
+            sinks: submission.sinks.iter().map(|(id, name)| (*id, Sink::new(name.clone()))).collect(),
             submission: Submission { sinks: vec![], ..submission.clone() },
             options,
             state: JobState::Waiting,
@@ -163,6 +172,9 @@ impl Job {
             reached: BTreeMap::new(),
             settings_reached: BTreeMap::new(),
             settings: vec![],
+            sink_numbers: BTreeMap::new(),
+            mends: 0,
+            pause: None,
             stopping: None,
             journal_trouble: None,
             recent: Chapter::default(),
@@ -194,6 +206,7 @@ impl Job {
             JobChange::Resubmit(options) if !self.state.is_final() && self.archive.is_none() => {
                 (self.options, self.most_workers, self.deaths) = (*options, 0, 0);
                 if !is_live {
+                    self.pause = None;
                     // One that was cancelled before it began has nothing to resume.
                     let has_begun = self.origin.is_some() || self.state != JobState::Cancelled;
                     (self.paused_at, self.stall) = (self.stopped_at.filter(|_| has_begun), None);
@@ -213,7 +226,13 @@ impl Job {
             JobChange::AskToSet(changes) if !self.state.is_final() => {
                 self.settings.extend_from_slice(changes)
             }
+            JobChange::AskToPause(changed) if is_live => {
+                self.pause.get_or_insert(super::Pause { changed: changed.clone(), is_ready: false });
+            }
+            JobChange::EndPause if is_live && self.pause.is_some() => self.end_pause(time),
+            JobChange::Mend(mend) if !self.state.is_final() => self.mend((**mend).clone(), time),
             JobChange::Begin(run) if is_live => {
+                self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
                 (self.run, self.stall) = (*run, None);
                 self.pause(time);
             }
@@ -280,6 +299,10 @@ impl Job {
                     .filter(|last| light.as_ref().is_some_and(|light| light.run == last.run));
                 self.set_lights([light.clone(), earlier]);
             }
+            RunChange::Standing => {
+                self.pause.iter_mut().for_each(|pause| pause.is_ready = true);
+                self.apply_in_run(&RunChange::Hold("it stands still, to be mended".into()), time);
+            }
             RunChange::Paced => self.is_paced = true,
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
             RunChange::Swept(run) => drop(self.strays.remove(run)),
@@ -288,6 +311,8 @@ impl Job {
                 self.pause(time);
             }
             RunChange::Save(output) => {
+                let mut output = output.clone();
+                output.segments.iter_mut().for_each(|segment| segment.sink = self.sink_number(segment.sink));
                 let follows = |segment: &Segment| {
                     self.sinks.get(&segment.sink).is_some_and(|sink| sink.position == segment.from)
                 };
@@ -296,19 +321,21 @@ impl Job {
                         self.sinks.entry(segment.sink).and_modify(|sink| sink.position = segment.to);
                     }
                     self.strays.entry(self.run).or_default().note_saved(&output.object);
-                    self.recent.outputs.push(output.clone());
+                    self.recent.outputs.push(output);
                     self.deaths = 0;
                 }
             }
             RunChange::Consumed(sinks) => {
                 for (id, consumed) in sinks {
-                    if let Some(sink) = self.sinks.get_mut(id) {
+                    if let Some(sink) = self.sinks.get_mut(&self.sink_number(*id)) {
                         sink.consumed = Some(consumed.clone());
                     }
                 }
             }
             RunChange::EndSink { sink, at, ending } => {
-                if let Some(sink) = self.sinks.get_mut(sink).filter(|sink| sink.position == *at) {
+                if let Some(sink) =
+                    self.sinks.get_mut(&self.sink_number(*sink)).filter(|sink| sink.position == *at)
+                {
                     sink.ending.get_or_insert(*ending);
                 }
             }

@@ -5,6 +5,7 @@
 mod archive;
 mod event;
 mod job;
+mod mend;
 mod record;
 mod strays;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::archive::Archive;
 pub use self::event::*;
 pub use self::job::{Chapter, Job, Sink};
+pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;
 pub use self::strays::{Strays, output_folder, output_object};
 use crate::plan::Contact;

@@ -68,6 +68,12 @@ pub enum JobChange {
     },
     /// A user asks for these changes of settings.
     AskToSet(Vec<SettingChange>),
+    /// A user asks it to stand still, so that these processes can be changed.
+    AskToPause(Vec<ProcessId>),
+    /// It goes on as it was.
+    EndPause,
+    /// It goes on with another network.
+    Mend(Box<super::Mend>),
     /// A new run begins, and the last can commit no more.
     Begin(RunId),
     /// Something that counts only if this run is the latest.
@@ -126,6 +132,8 @@ pub enum RunChange {
     Checkpoint(Checkpoint),
     /// A light checkpoint is complete, or with `None`, none can be restored.
     Light(Option<LightCheckpoint>),
+    /// It stands still at its checkpoint, as a user has asked.
+    Standing,
     /// One of its sources follows the clock.
     Paced,
     /// Nothing that is about to be committed depends on these sources beyond these positions.

@@ -155,6 +155,17 @@ impl Processes {
         Ok(())
     }
 
+    /// Whether the next firing would succeed. Either way it leaves the state and the queues as they were.
+    pub fn try_firing(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<bool> {
+        let state = self.call(index, |instance, _| instance.save())?;
+        let is_sound = self.call(index, |instance, ports| instance.is_repeatable(queues, ports)).is_ok();
+        if !is_sound {
+            self.all[index].ports.rewind(queues);
+            self.restore(index, &state)?;
+        }
+        Ok(is_sound)
+    }
+
     pub fn is_paced(&mut self, index: ProcessIndex) -> bool {
         self.all[index].is_open() && self.call(index, |instance, _| Ok(instance.is_paced())).unwrap_or(false)
     }

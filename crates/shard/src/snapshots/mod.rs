@@ -112,6 +112,8 @@ pub(crate) struct Snapshots {
     /// Processes whose time may have come. Saving runs a kind's code, so it waits for the shard's own thread.
     candidates: Vec<ProcessIndex>,
     effects: VecDeque<Effect>,
+    /// No process fires any more, so no queue drains and no state becomes cheaper.
+    is_frozen: bool,
 }
 
 impl Snapshots {
@@ -123,6 +125,7 @@ impl Snapshots {
             queues: std::iter::repeat_with(Default::default).take(queues).collect(),
             candidates: vec![],
             effects: VecDeque::new(),
+            is_frozen: false,
         }
     }
 
@@ -183,6 +186,12 @@ impl Snapshots {
         number == self.checkpoint.number && self.checkpoint.is_active
     }
 
+    /// From now on, checkpoints save everything as it is.
+    pub fn wait_for_nothing(&mut self, cx: &mut Context) {
+        self.is_frozen = true;
+        self.review(cx);
+    }
+
     pub fn urge(&mut self, cx: &mut Context, number: u64) {
         if self.join(cx.now, number) {
             self.checkpoint.is_urgent = true;
@@ -239,7 +248,7 @@ impl Snapshots {
         }
         let waited = (cx.now - checkpoint.draining_since) / SECOND
             + u64::from(checkpoint.is_urgent && queued <= cx.capacity.budget().limit() / URGENT_PARTS);
-        checkpoint.is_overdue = cx.now - checkpoint.began >= LONGEST_WAIT;
+        checkpoint.is_overdue = self.is_frozen || cx.now - checkpoint.began >= LONGEST_WAIT;
         checkpoint.saves_backlogs =
             checkpoint.is_overdue || waited > queued / checkpoint.drain_bytes_per_second;
         if checkpoint.saves_backlogs {

@@ -270,6 +270,10 @@ impl Older {
         self.histories.clear();
     }
 
+    pub fn forget(&mut self, index: ProcessIndex) {
+        self.histories.remove(&index);
+    }
+
     pub fn has_history(&self, index: ProcessIndex) -> bool {
         self.histories.contains_key(&index)
     }

@@ -2,20 +2,35 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use kahn_network::changes::SettingChange;
-use kahn_protocol::ledger::StopPosition;
+use kahn_protocol::ledger::{Checkpoint, StopPosition};
 
 use super::Checker;
 use super::tokens::RightTokens;
 
 impl Checker<'_> {
+    /// The job is about to go on from this checkpoint, as if with this change.
+    pub fn note_mend(
+        &mut self,
+        change: SettingChange,
+        checkpoint: Option<&Checkpoint>,
+        objects: &BTreeMap<String, Bytes>,
+    ) {
+        self.mends.push(change);
+        self.change_course(None, self.job().settings.clone(), "mends that changed output");
+        checkpoint.into_iter().for_each(|checkpoint| self.check_checkpoint(checkpoint, objects));
+    }
+
     /// Counts it as `name` if it alters the output.
     pub(super) fn change_course(
         &mut self,
         stops: Option<BTreeMap<String, StopPosition>>,
-        settings: Vec<SettingChange>,
+        mut settings: Vec<SettingChange>,
         name: &'static str,
     ) {
+        settings.extend_from_slice(&self.mends);
+        settings.sort_by_key(|change| change.position(&change.processes));
         let stops = stops.into_iter().flatten().map(|(name, position)| (name, position.tokens)).collect();
         self.right_tokens = RightTokens::new(self.workload, &stops, &settings);
         let Some(right) = self.workload.right_if_changed(&stops, &settings) else {

@@ -169,6 +169,7 @@ impl Checker<'_> {
                 self.tally.add("waits for workers", 1)
             }
             RunChange::Hold(_)
+            | RunChange::Standing
             | RunChange::Reached(_)
             | RunChange::SettingsReached(_)
             | RunChange::Consumed(_)
@@ -195,7 +196,7 @@ impl Checker<'_> {
     }
 
     /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
-    fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
+    pub(super) fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
         self.read_to.extend(checkpoint.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX));
         let (mut pieces, mut stored) = (vec![], BTreeMap::<ProcessId, Vec<u8>>::new());
         let manifests = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();

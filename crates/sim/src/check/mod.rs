@@ -52,6 +52,8 @@ pub struct Checker<'a> {
     /// What the job must save, which a stop changes.
     right: Right,
     right_tokens: RightTokens<'a>,
+    /// The changes of settings that its mends amount to.
+    mends: Vec<kahn_network::changes::SettingChange>,
     /// A stop has left the job with no end, so there is no more to learn from it.
     pub is_endless: bool,
     trace: bool,
@@ -95,6 +97,7 @@ impl<'a> Checker<'a> {
             workload,
             right: workload.right.clone(),
             right_tokens: RightTokens::new(workload, &BTreeMap::new(), &[]),
+            mends: vec![],
             is_endless: false,
             begun: vec![],
             trace,

@@ -127,9 +127,9 @@ impl World<'_> {
             }
             Fault::LeaderCrash => self.restart(machine, until),
             Fault::LostCheckpoint => {
-                // Live input that has been freed cannot be replayed.
+                // Live input that has been freed cannot be replayed, and nor can a network that has been mended.
                 let jobs = self.checkers.iter_mut().zip(&self.scenario.workloads);
-                jobs.filter(|(_, job)| job.feeds.is_empty())
+                jobs.filter(|(checker, job)| job.feeds.is_empty() && checker.job().mends == 0)
                     .for_each(|(checker, _)| checker.checkpoint_lost_until = until);
                 self.restart(machine, until);
             }
@@ -176,7 +176,7 @@ impl World<'_> {
                 self.change_job(job, JobChange::Cancel);
                 self.schedule(if coin { until } else { self.now }, Event::Resubmit { job });
             }
-            Fault::Stop | Fault::Set => {
+            Fault::Stop | Fault::Set | Fault::Mend => {
                 // Half of the stops come just before another fault, and a quarter just after a crash.
                 let trap = Trap::draw(random);
                 if coin {
@@ -186,6 +186,7 @@ impl World<'_> {
                 }
                 match fault {
                     Fault::Stop => self.ask_to_stop(other % self.checkers.len()),
+                    Fault::Mend => self.ask_to_mend(other % self.checkers.len()),
                     _ => self.ask_to_set(other % self.checkers.len()),
                 }
             }

@@ -3,6 +3,7 @@
 mod client;
 mod disk;
 mod lane;
+mod mending;
 mod mishaps;
 mod storage;
 mod wires;
@@ -99,6 +100,8 @@ pub struct World<'a> {
     connections: Vec<Connection>,
     storage: Storage,
     mishaps: Mishaps,
+    /// By job: the process that a user is about to change.
+    mends: BTreeMap<usize, kahn_network::ProcessId>,
     /// By job.
     checkers: Vec<Checker<'a>>,
     availability: Availability,
@@ -130,6 +133,7 @@ impl<'a> World<'a> {
             connections: vec![],
             storage: Storage::new(log_length),
             mishaps: Mishaps::new(scenario),
+            mends: BTreeMap::new(),
             checkers: scenario
                 .workloads
                 .iter()
@@ -180,6 +184,7 @@ impl<'a> World<'a> {
                 self.schedule(self.now + TICK, Event::Tick);
                 self.occasion(Occasion::Tick, None);
                 self.offer_disks();
+                self.go_on_mending();
                 let calm_since = self.mishaps.calm_since;
                 let is_placed = |run| self.workers.iter().flatten().any(|worker| worker.has_run(run));
                 let jobs = self.checkers.iter().map(|checker| (checker.job(), is_placed(checker.job().run)));

@@ -83,9 +83,7 @@ impl Changes {
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         let job = scope.job;
         self.tell_source_ends(scope, roster, graph);
-        if !self.uncovered.is_empty()
-            && job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || self.ended.contains(id))
-        {
+        if !self.uncovered.is_empty() && job.running_sinks().all(|id| self.ended.contains(&id)) {
             let is_ending = |(change, _): &(RunChange, _)| matches!(change, RunChange::EndSink { .. });
             self.covered.retain(is_ending);
             self.uncovered.retain(is_ending);

@@ -16,6 +16,7 @@ mod light;
 mod loading;
 mod manifests;
 mod moves;
+mod pausing;
 mod placement;
 mod reads;
 mod retries;
@@ -90,6 +91,8 @@ struct Audit {
 
 pub(super) struct Job {
     folder: String,
+    /// How often the job had been mended. After another it has another graph.
+    mends: u32,
     run: RunId,
     state: State,
     lifecycle: Lifecycle,
@@ -108,6 +111,9 @@ pub(super) struct Job {
     deaths: Deaths,
     /// How often a backlog has been spread since it last lost a worker.
     spreads: u32,
+    rescue: Option<pausing::Rescue>,
+    /// When it gives up waiting for a mend.
+    pause_until: Option<Time>,
 }
 
 impl Job {
@@ -115,6 +121,7 @@ impl Job {
     pub fn new(scope: &mut Scope, silence: Option<Time>) -> Self {
         let mut job = Self {
             folder: scope.job.submission.folder.clone(),
+            mends: scope.job.mends,
             run: scope.run,
             state: State::Adopting(Adoption::default()),
             lifecycle: Lifecycle::new(scope, silence),
@@ -129,6 +136,8 @@ impl Job {
             last_usage: Usage::default(),
             deaths: Deaths::default(),
             spreads: 0,
+            rescue: None,
+            pause_until: None,
         };
         if scope.job.state == JobState::Waiting {
             job.begin(scope);
@@ -146,7 +155,9 @@ impl Job {
     pub fn is_current(&self, job: &ledger::Job, last_run: RunId) -> bool {
         // Runs reach the log in order, so a higher number is still on its way.
         let is_same_run = job.run == self.run || self.run > last_run;
-        !job.state.has_stopped() && job.submission.folder == self.folder && is_same_run
+        !job.state.has_stopped()
+            && (&job.submission.folder, job.mends) == (&self.folder, self.mends)
+            && is_same_run
     }
 
     fn placed(&self) -> Option<&Run> {
@@ -349,6 +360,12 @@ impl Job {
     pub fn advance(&mut self, scope: &mut Scope) {
         self.cleanup.advance(scope.io);
         let has_ended = || scope.job.sinks.values().all(|sink| sink.ending.is_some());
+        if matches!(self.state, State::Preparing(_) | State::Placed(_))
+            && !has_ended()
+            && self.advance_pause(scope)
+        {
+            return;
+        }
         match &self.state {
             State::Beginning | State::Stopping => {}
             &State::Tidying(deadline) if scope.io.now >= deadline || self.cleanup.is_done() => {
@@ -501,7 +518,7 @@ impl Job {
                 return self.make_move(scope, Some(planned));
             }
         }
-        if !is_audit {
+        if !is_audit && self.rescue.is_none() {
             let pause_cause = run.store_waits.pause_cause(scope);
             self.lifecycle.review(scope, pause_cause, run.is_started().then_some(&run.roster.layout.workers));
         }
@@ -519,8 +536,9 @@ impl Job {
         match outcome {
             Outcome::Ready => {
                 run.findings.known_deadlocks = self.deadlocks.clone();
+                Self::doom(&self.rescue, scope, run);
                 run.start(scope, placement, std::mem::take(&mut self.moves), None);
-                if self.audit.is_none() {
+                if self.audit.is_none() && self.rescue.is_none() {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
             }
@@ -578,7 +596,7 @@ impl Job {
             Outcome::Failed { cause, .. } => {
                 let found =
                     self.audit.as_ref().map_or(String::new(), |audit| format!("{}; ", audit.divergence));
-                self.fail(scope, format!("{found}{cause}"));
+                self.fail_in(scope, format!("{found}{cause}"));
             }
             Outcome::Diverged(_) if let Some(audit) = &mut self.audit => {
                 audit.until = audit.until.min(now + SECOND)
@@ -600,6 +618,9 @@ impl Job {
     /// Starts again from the beginning, unless live input has been freed behind the checkpoint.
     fn lose_checkpoint(&mut self, scope: &mut Scope, error: &str) {
         let cause = format!("its checkpoint cannot be read: {error}");
+        if scope.job.mends > 0 {
+            return self.fail(scope, format!("{cause}, and it had another network at its beginning"));
+        }
         let mut fed = scope.job.checkpoint.iter().flat_map(|last| &last.fed);
         let freed = fed.find(|(_, offset)| *offset > 0);
         let live = &scope.job.submission.live_sources;

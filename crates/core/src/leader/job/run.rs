@@ -73,7 +73,12 @@ pub(super) struct Run {
     pub lights: Lights,
     is_known_paced: bool,
     pub changes: Changes,
-    settings: Settings,
+    pub settings: Settings,
+    /// The last checkpoint before its processes were frozen, and whether the log knows that they stand at a later one.
+    pub frozen_after: Option<u64>,
+    pub is_standing: bool,
+    /// The first process to fail, and how far it had come.
+    pub failed_at: Option<(ProcessId, u64)>,
     pub findings: Findings,
     pub store_waits: StoreWaits,
     /// `None` until it has started.
@@ -88,7 +93,7 @@ pub(super) struct Run {
 
 /// Commits a worker's output, unless an earlier leader has.
 pub(super) fn save(scope: &mut Scope, output: SavedObject) {
-    let is_new = |segment: &Segment| scope.job.sinks[&segment.sink].position.bytes < segment.to.bytes;
+    let is_new = |segment: &Segment| scope.job.sink(segment.sink).position.bytes < segment.to.bytes;
     if output.segments.iter().any(is_new) {
         scope.commit(RunChange::Save(output));
     }
@@ -108,6 +113,9 @@ impl Run {
             is_known_paced: scope.job.is_paced,
             changes: Changes::default(),
             settings: Settings::default(),
+            frozen_after: None,
+            is_standing: false,
+            failed_at: None,
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
             balance: None,
@@ -180,7 +188,7 @@ impl Run {
                     save(scope, output);
                 }
                 for (sink, at, ending) in
-                    ended.into_iter().filter(|(sink, ..)| scope.job.sinks[sink].ending.is_none())
+                    ended.into_iter().filter(|(sink, ..)| scope.job.sink(*sink).ending.is_none())
                 {
                     self.changes.commit_after_survey(RunChange::EndSink { sink, at, ending }, None);
                 }
@@ -275,6 +283,7 @@ impl Run {
                 self.changes.are_settings_covered = false;
                 self.findings.note_over(now, &processes);
             }
+            Notice::FailsAt(process, progress) => _ = self.failed_at.get_or_insert((process, progress)),
             Notice::Setting(number, slot, answer) => {
                 self.settings.take_answer(scope, &self.roster, graph, (number, slot, answer))
             }

@@ -55,16 +55,21 @@ impl Settings {
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         self.tell(scope, roster, graph);
         let Some(change) = scope.job.settings.get(self.told).filter(|_| self.held.is_none()) else { return };
-        let order = if self.replayed.len() == roster.shards {
+        if self.is_replayed(scope, roster) {
             self.held = Some(Default::default());
-            SettingOrder::Hold(change.targets(graph).map(|(id, _)| id).collect())
-        } else if scope.io.now >= self.ask_at {
+            let hold = SettingOrder::Hold(change.targets(graph).map(|(id, _)| id).collect());
+            roster.direct(scope.io, &Directive::Setting(self.told as u32, hold));
+        }
+    }
+
+    /// Whether every shard has said that it is past its replay. Until then, this asks now and again.
+    pub fn is_replayed(&mut self, scope: &mut Scope, roster: &Roster) -> bool {
+        let is_replayed = self.replayed.len() == roster.shards;
+        if !is_replayed && scope.io.now >= self.ask_at {
             self.ask_at = scope.io.now + REPLAY_POLL;
-            SettingOrder::AskAboutReplay
-        } else {
-            return;
-        };
-        roster.direct(scope.io, &Directive::Setting(self.told as u32, order));
+            roster.direct(scope.io, &Directive::Setting(self.told as u32, SettingOrder::AskAboutReplay));
+        }
+        is_replayed
     }
 
     pub fn take_answer(

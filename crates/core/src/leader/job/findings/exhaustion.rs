@@ -89,8 +89,8 @@ impl Exhaustion {
             members.map(|(_, member)| member).filter(|member| member.runs.len() > 1).collect();
         let confirmed_at = changed_at.max(scope.members.released_at)
             + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
-        let is_confirmed = |sink| self.held.get(sink).is_some_and(|held| held.seen_at >= confirmed_at);
-        let is_out = scope.job.sinks.iter().all(|(id, sink)| sink.ending.is_some() || is_confirmed(id));
+        let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
+        let is_out = scope.job.running_sinks().all(is_confirmed);
         let crowded = shared.iter().filter(|member| member.is_crowded(scope.run));
         let crowded: Vec<_> = crowded.map(|member| member.contact()).collect();
         let is_lasting = |held: &&Held| is_out || held.seen_at >= held.since + PARKED_REPORT;

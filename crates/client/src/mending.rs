@@ -1,0 +1,174 @@
+//! Giving a job another network or other code, and having it go on from where it is.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kahn_network::{Graph, Network, ProcessId};
+use kahn_process::Registry;
+use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot};
+use kahn_protocol::ledger::{Change, Checkpoint, Job, JobChange, JobState, Submission};
+use kahn_protocol::limits::LONGEST_PAUSE;
+use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version};
+
+use crate::{Client, bad_input};
+
+const READS_AT_ONCE: usize = 64;
+
+impl Client {
+    /// Has the job of this network's name go on with it, and with this build's kinds. Processes keep their state, but for
+    /// those named in `afresh`. If that fails, the job goes on or stays stopped as before.
+    pub async fn mend(&mut self, network: &Network, afresh: &[String], registry: &Registry) -> Result<()> {
+        let name = &network.name;
+        self.refresh().await?;
+        let (job, pinned) = (self.job(name)?.clone(), network.with_pinned_files(registry)?);
+        let mut network = pinned.unwrap_or_else(|| network.clone());
+        network.lockstep = job.submission.lockstep;
+        let (graph, json) = (network.resolve(registry).map_err(bad_input)?, Bytes::from(network.to_json()));
+        let old = &job.submission;
+        let folder = format!("{}/mends/{:016x}", old.folder, fastrand::u64(..));
+        let mut new = Submission::new(folder, &network, &json, &graph, registry);
+        if (old.network.crc, &old.kinds, &old.code) == (new.network.crc, &new.kinds, &new.code)
+            && afresh.is_empty()
+            && self.read_extent(&old.network).await? == json
+        {
+            return Ok(());
+        }
+        let objects = [new.attach_graph(&graph), (new.network.object.clone(), json)];
+        (new.folder, new.can_stop, new.can_set) = (old.folder.clone(), old.can_stop, old.can_set);
+        let old_graph = self.graph(&job, registry).await?;
+        let versions =
+            [Version { graph: &old_graph, submission: old }, Version { graph: &graph, submission: &new }];
+        let mut has_asked = false;
+        let mended = self.hand_over(versions, (afresh, registry), objects, &mut has_asked).await;
+        if mended.is_err() && has_asked {
+            let resume = Change::Job(name.clone(), JobChange::EndPause);
+            self.change_job(name, |job| Ok(job.pause.as_ref().map(|_| resume.clone()))).await?;
+        }
+        mended
+    }
+
+    async fn graph(&self, job: &Job, registry: &Registry) -> Result<Graph> {
+        if let Some(stored) = &job.submission.graph
+            && let Some(graph) = kahn_protocol::graph::decode(&self.read_extent(&stored.extent).await?)
+        {
+            return Ok(graph);
+        }
+        self.network(job).await?.resolve(registry).map_err(bad_input)
+    }
+
+    async fn hand_over(
+        &mut self,
+        versions: [Version<'_>; 2],
+        (afresh, registry): (&[String], &Registry),
+        objects: [(String, Bytes); 2],
+        has_asked: &mut bool,
+    ) -> Result<()> {
+        let name = &versions[1].graph.name;
+        let refuse = |why: anyhow::Error| bad_input(format!("job `{name}` cannot be mended: {why:#}"));
+        let (until, mut objects) = (Instant::now() + Duration::from_nanos(LONGEST_PAUSE), Vec::from(objects));
+        loop {
+            let job = self.job(name)?.clone();
+            if job.state.is_final() || job.submission.network != versions[0].submission.network {
+                return Err(refuse(anyhow::anyhow!("it has ended, or has just been given another network")));
+            }
+            let difference = Difference::new(&job, versions, afresh, registry).map_err(refuse)?;
+            for object in std::mem::take(&mut objects) {
+                self.put(object).await?;
+            }
+            let can_run = !job.state.has_stopped() && self.leader().is_some();
+            let is_ready = job.pause.as_ref().is_some_and(|pause| pause.is_ready);
+            let is_moving = can_run && !is_ready && (*has_asked || job.state == JobState::Running);
+            let carried = if is_moving { None } else { Some(self.carry(&job, &difference).await) };
+            // Whatever was read or decided counts only if the job has not moved since.
+            let footing = |job: &Job| {
+                let checkpoint = job.checkpoint.as_ref().map(|last| (last.run, last.number));
+                kahn_protocol::ledger::encode(&(
+                    checkpoint,
+                    &job.sinks,
+                    &job.settings,
+                    &job.stopping,
+                    &job.submission.network,
+                ))
+            };
+            match carried {
+                Some(Ok(checkpoint)) => {
+                    let mend = |job: &Job| JobChange::Mend(difference.record(job, checkpoint.clone()).into());
+                    let is_same = |now: &Job| footing(now) == footing(&job) && !now.state.is_final();
+                    self.change_job(name, |now| {
+                        Ok(is_same(now).then(|| Change::Job(name.clone(), mend(now))))
+                    })
+                    .await?;
+                    if self.job(name)?.submission.network == versions[1].submission.network {
+                        return Ok(());
+                    }
+                }
+                Some(Err(why)) if !why.is::<Unaligned>() || is_ready => {
+                    self.refresh().await?;
+                    if footing(self.job(name)?) == footing(&job) {
+                        return Err(refuse(why));
+                    }
+                }
+                Some(Err(why)) if !can_run => {
+                    return Err(refuse(anyhow::anyhow!(
+                        "{why:#}\nresume it with its old network and build, and mend it while it runs"
+                    )));
+                }
+                _ if job.pause.is_none() && !std::mem::replace(has_asked, true) => {
+                    let ask = Change::Job(name.clone(), JobChange::AskToPause(difference.affected()));
+                    self.change_job(name, |_| Ok(Some(ask.clone()))).await?;
+                }
+                _ => _ = self.poll(name).await?,
+            }
+            if Instant::now() >= until {
+                let cause =
+                    self.status(name)?.cause.unwrap_or("it is still replaying, or has a backlog on disk");
+                bail!("job `{name}` has not come to a stand, and goes on as it was: {cause}");
+            }
+        }
+    }
+
+    /// Stores the checkpoint from which the new network goes on.
+    async fn carry(&self, job: &Job, difference: &Difference<'_>) -> Result<Option<Checkpoint>> {
+        let Some(old) = &job.checkpoint else {
+            return difference.carry(job, &[], &BTreeMap::new()).map(|_| None);
+        };
+        let mut entries = vec![];
+        for manifest in &old.manifests {
+            let (mut own, _) = checkpoint::decode::<Vec<PieceEntry>>(&self.read_extent(manifest).await?)?;
+            checkpoint::locate(&mut own, manifest);
+            entries.extend(own);
+        }
+        let mut packer = Packer::new(&job.submission.folder, old, fastrand::u64(..));
+        for carried in difference.carry(job, &entries, &self.snapshots(&entries).await?)? {
+            let object = match carried {
+                Carried::Kept(entry) => {
+                    packer.entries.push(entry);
+                    continue;
+                }
+                Carried::New(process, tokens, piece) => packer.add(process, tokens, &piece),
+                Carried::Moved(entry) => packer.add_moved(&entry, &self.read_extent(&entry.extent).await?)?,
+            };
+            if let Some(object) = object {
+                self.put(object).await?;
+            }
+        }
+        let (object, checkpoint) = packer.finish(old);
+        self.put(object).await.map(|()| Some(checkpoint))
+    }
+
+    async fn snapshots(&self, entries: &[PieceEntry]) -> Result<BTreeMap<ProcessId, Snapshot>> {
+        let wanted = Vec::from_iter(entries.iter().filter(|entry| entry.tokens.is_none()).cloned());
+        let read = |entry: PieceEntry| async move {
+            anyhow::Ok((entry.process, self.read_extent(&entry.extent).await?))
+        };
+        let parts: Vec<_> = stream::iter(wanted).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        kahn_protocol::mend::snapshots(parts).context("its checkpoint cannot be read")
+    }
+
+    async fn put(&self, (name, bytes): (String, Bytes)) -> Result<()> {
+        Ok(self.patience.retry(|| self.store.put(&name, vec![bytes.clone()])).await?)
+    }
+}

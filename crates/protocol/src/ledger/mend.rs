@@ -1,0 +1,77 @@
+//! What the log knows of a job that goes on with another network or other code.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::ProcessId;
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, Event, EventKind, Job, JobState, Sink, Submission};
+
+/// A user's request that a job stand still, at a checkpoint from which some of its processes can be changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pause {
+    /// Those processes.
+    pub changed: Vec<ProcessId>,
+    /// Whether the job's checkpoint is that one.
+    pub is_ready: bool,
+}
+
+/// Where a job's old network ended and its new one began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Seam {
+    /// The processes that have other code, parameters or ports.
+    pub changed: BTreeSet<String>,
+    /// The new ones.
+    pub added: BTreeSet<String>,
+    /// Those that are gone.
+    pub removed: BTreeSet<String>,
+    /// For each sink whose output may differ for that: the offset from which it is the new network's.
+    pub sinks: BTreeMap<String, u64>,
+}
+
+/// All of a job that changes at a seam. It is made from the log's very last state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of a job")]
+pub struct Mend {
+    pub seam: Seam,
+    pub submission: Submission,
+    pub checkpoint: Option<Checkpoint>,
+    pub sinks: BTreeMap<ProcessId, Sink>,
+    pub sink_numbers: BTreeMap<ProcessId, ProcessId>,
+    pub reached: BTreeMap<ProcessId, u64>,
+    pub settings_reached: BTreeMap<ProcessId, u64>,
+}
+
+impl Job {
+    /// The key in [`Job::sinks`], and in the saved output, of the sink that is this process of the present graph.
+    pub fn sink_number(&self, process: ProcessId) -> ProcessId {
+        self.sink_numbers.get(&process).copied().unwrap_or(process)
+    }
+
+    /// The sink that is this process.
+    pub fn sink(&self, process: ProcessId) -> &Sink {
+        &self.sinks[&self.sink_number(process)]
+    }
+
+    /// The processes that are sinks and have not ended.
+    pub fn running_sinks(&self) -> impl Iterator<Item = ProcessId> {
+        let plain = self.sinks.keys().filter(|_| self.sink_numbers.is_empty());
+        plain.chain(self.sink_numbers.keys()).copied().filter(|&process| self.sink(process).ending.is_none())
+    }
+
+    pub(super) fn mend(&mut self, mend: Mend, time: f64) {
+        let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached } = mend;
+        self.end_pause(time);
+        (self.submission, self.checkpoint, self.light, self.archive) = (submission, checkpoint, None, None);
+        (self.sinks, self.sink_numbers, self.deaths) = (sinks, sink_numbers, 0);
+        (self.reached, self.settings_reached, self.mends) = (reached, settings_reached, self.mends + 1);
+        self.recent.events.push(Event { time, kind: EventKind::Mend(seam) });
+    }
+
+    /// Ends the run that stands still, and has the next one begin.
+    pub(super) fn end_pause(&mut self, time: f64) {
+        self.paused_at = self.origin.and(self.paused_at.or(self.stopped_at).or(Some(time)));
+        (self.state, self.cause, self.stopped_at) = (JobState::Waiting, None, None);
+        (self.run, self.stall, self.pause) = (0, None, None);
+    }
+}

@@ -1,0 +1,194 @@
+//! How two networks differ, and whether a job can go from one to the other at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
+use kahn_process::engine::Ending;
+use kahn_process::{Registry, Role};
+
+use crate::ledger::{Checkpoint, Job, Mend, Seam, Sink, Submission};
+
+/// A network, as a job has it or is to have it.
+#[derive(Clone, Copy)]
+pub struct Version<'a> {
+    /// Its graph.
+    pub graph: &'a Graph,
+    /// Its kinds' versions and code.
+    pub submission: &'a Submission,
+}
+
+/// Two networks, side by side.
+pub struct Difference<'a> {
+    pub(super) old: Version<'a>,
+    pub(super) new: Version<'a>,
+    pub(super) registry: &'a Registry,
+    /// By new process: the old one of its name. And the reverse.
+    pub(super) before: Vec<Option<ProcessId>>,
+    pub(super) after: Vec<Option<ProcessId>>,
+    /// The new processes that start from their first state, though they have an old one.
+    pub(super) afresh: BTreeSet<ProcessId>,
+    /// The new processes that may write other tokens than they would have: in themselves, and for any reason.
+    pub(super) changed: BTreeSet<ProcessId>,
+    pub(super) affected: BTreeSet<ProcessId>,
+}
+
+impl<'a> Difference<'a> {
+    /// Says why, if no checkpoint could be carried over. The processes in `afresh`, by name or stage, lose their state.
+    pub fn new(
+        job: &Job,
+        [old, new]: [Version<'a>; 2],
+        afresh: &[String],
+        registry: &'a Registry,
+    ) -> Result<Self> {
+        ensure!(job.stopping.is_none(), "it has been asked to stop, so its sources' ends are settled");
+        let namesakes =
+            |from: &Graph, to: &Graph| from.processes.iter().map(|process| to.find(&process.name)).collect();
+        let (before, after) = (namesakes(new.graph, old.graph), namesakes(old.graph, new.graph));
+        let (afresh_ids, changed, affected) = Default::default();
+        let mut this = Self { old, new, registry, before, after, afresh: afresh_ids, changed, affected };
+        for name in afresh {
+            let is_meant = |process: &GraphProcess| {
+                process.name == *name || kahn_network::stage_of(&process.name) == *name
+            };
+            let meant =
+                Vec::from_iter((0..).zip(&new.graph.processes).filter(|(_, process)| is_meant(process)));
+            ensure!(!meant.is_empty(), "there is no process `{name}` to start afresh");
+            this.afresh.extend(meant.into_iter().map(|(id, _)| id));
+        }
+        let live = |graph: &'a Graph| {
+            graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }))
+        };
+        for (graph, other) in [(old.graph, new.graph), (new.graph, old.graph)] {
+            for GraphProcess { name, params, kind, .. } in live(graph) {
+                let namesake = other.find(name).map(|id| other.process(id));
+                let is_kept = namesake.is_some_and(|it| (&it.params, &it.kind) == (params, kind));
+                ensure!(
+                    is_kept,
+                    "live source `{name}` must stay as it is; other input needs a job of its own"
+                );
+            }
+        }
+        for (id, process) in (0..).zip(&new.graph.processes) {
+            this.check(job, id).with_context(|| format!("process `{}`", process.name))?;
+        }
+        for (number, change) in job.settings.iter().enumerate() {
+            if change.targets(new.graph).next().is_some() {
+                change
+                    .check(new.graph, registry, &job.settings[..number])
+                    .context("an earlier `kahn set` no longer fits")?;
+            }
+        }
+        this.changed =
+            (0..new.graph.processes.len() as ProcessId).filter(|&id| this.is_changed(id)).collect();
+        let mut reached = Vec::from_iter(this.changed.iter().copied());
+        while let Some(id) = reached.pop() {
+            if this.affected.insert(id) {
+                reached.extend(
+                    new.graph.process(id).outputs.iter().map(|&output| new.graph.channel(output).reader),
+                );
+            }
+        }
+        Ok(this)
+    }
+
+    fn check(&self, job: &Job, id: ProcessId) -> Result<()> {
+        let new = self.new.graph.process(id);
+        let Some(old) = self.old_process(id) else {
+            let is_taken = new.role == Role::Sink && job.sinks.values().any(|sink| sink.name == new.name);
+            ensure!(!is_taken, "a sink that was removed still has its output under that name; use another");
+            return Ok(());
+        };
+        ensure!(
+            (old.role == Role::Sink) == (new.role == Role::Sink),
+            "a sink must stay a sink; use another name"
+        );
+        let version = |side: Version, kind: &String| side.submission.kinds.get(kind).copied();
+        ensure!(
+            self.afresh.contains(&id)
+                || old.kind == new.kind && version(self.old, &old.kind) == version(self.new, &new.kind),
+            "its state is that of another kind or version; add `--afresh {}` to do without it",
+            new.name
+        );
+        let changes = job.settings.iter().filter(|change| change.is_for(&new.name));
+        for key in changes.flat_map(|change| change.values.keys()) {
+            let [old, new] = [old, new].map(|process| {
+                let mut parts = key.split('.');
+                let first = parts.next().and_then(|part| process.params.get(part));
+                parts.fold(first, |value, part| value?.get(part))
+            });
+            ensure!(old == new, "`kahn set` has changed its `{key}`, and overrides the file; use that again");
+        }
+        Ok(())
+    }
+
+    pub(super) fn old_process(&self, id: ProcessId) -> Option<&'a GraphProcess> {
+        self.before[id as usize].map(|id| self.old.graph.process(id))
+    }
+
+    /// The old channels that a new one's writer wrote, and its reader read, on the same ports.
+    pub(super) fn old_channels(&self, channel: ChannelId) -> [Option<ChannelId>; 2] {
+        let new = self.new.graph.channel(channel);
+        [
+            self.old_process(new.writer)
+                .and_then(|writer| writer.outputs.get(new.writer_port as usize).copied()),
+            self.old_process(new.reader)
+                .and_then(|reader| reader.inputs.get(new.reader_port as usize).copied()),
+        ]
+    }
+
+    fn is_changed(&self, id: ProcessId) -> bool {
+        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return true };
+        let is_rewired = |&input: &ChannelId| matches!(self.old_channels(input), [written, read] if written != read || read.is_none());
+        self.afresh.contains(&id)
+            || (&old.params, old.inputs.len(), old.outputs.len())
+                != (&new.params, new.inputs.len(), new.outputs.len())
+            || self.old.submission.code.get(&old.kind) != self.new.submission.code.get(&new.kind)
+            || new.inputs.iter().any(is_rewired)
+    }
+
+    /// The old processes that must be saved just where their readers are.
+    pub fn affected(&self) -> Vec<ProcessId> {
+        self.affected.iter().filter_map(|&id| self.before[id as usize]).collect()
+    }
+
+    /// The record that gives a job the new network, and a checkpoint that was [carried](Self::carry) from its own.
+    pub fn record(&self, job: &Job, checkpoint: Option<Checkpoint>) -> Mend {
+        let name = |&id: &ProcessId| self.new.graph.process(id).name.clone();
+        let is_new = |id: &&ProcessId| self.before[**id as usize].is_none();
+        let gone = self.old.graph.processes.iter().zip(&self.after).filter(|(_, after)| after.is_none());
+        let mut seam = Seam {
+            changed: self.changed.iter().filter(|id| !is_new(id)).map(name).collect(),
+            added: self.changed.iter().filter(is_new).map(name).collect(),
+            removed: gone.map(|(process, _)| process.name.clone()).collect(),
+            sinks: BTreeMap::new(),
+        };
+        let (mut sinks, mut sink_numbers) = (job.sinks.clone(), BTreeMap::new());
+        for sink in sinks.values_mut().filter(|sink| seam.removed.contains(&sink.name)) {
+            sink.ending = Some(Ending::Ended);
+        }
+        for id in self.new.graph.sinks() {
+            let unused = || sinks.keys().next_back().map_or(0, |last| last + 1);
+            let number = self.before[id as usize].map_or_else(unused, |old| job.sink_number(old));
+            let sink = sinks.entry(number).or_insert_with(|| Sink::new(name(&id)));
+            if self.affected.contains(&id) {
+                sink.consumed = None;
+                seam.sinks.insert(name(&id), sink.position.bytes);
+            }
+            sink_numbers.insert(id, number);
+        }
+        let renamed = |(&id, &value): (&ProcessId, &u64)| Some((self.after[id as usize]?, value));
+        Mend {
+            seam,
+            submission: Submission { sinks: vec![], ..self.new.submission.clone() },
+            checkpoint: checkpoint.map(|checkpoint| {
+                let fed = checkpoint.fed.iter().filter_map(|(id, offset)| renamed((id, offset))).collect();
+                Checkpoint { fed, ..checkpoint }
+            }),
+            sinks,
+            sink_numbers,
+            reached: job.reached.iter().filter_map(renamed).collect(),
+            settings_reached: job.settings_reached.iter().filter_map(renamed).collect(),
+        }
+    }
+}
