@@ -37,7 +37,7 @@ pub(crate) struct Progress {
 impl Progress {
     /// For a reader that begins at the start of the selection. Any other begins wherever its first bytes are.
     pub fn from_start(selection: &Selection) -> Self {
-        let next = selection.sinks.iter().map(|&sink| (sink, selection.bytes.start)).collect();
+        let next = selection.sinks.iter().map(|&sink| (sink, selection.start(sink))).collect();
         Self { next, ..Self::default() }
     }
 
@@ -53,7 +53,7 @@ impl Progress {
         segment: &Segment,
         failure: Option<&str>,
     ) -> bool {
-        let start = segment.from.bytes.max(selection.bytes.start);
+        let start = segment.from.bytes.max(selection.start(segment.sink));
         self.reach(job, segment.sink, start);
         if let Some(cause) = failure {
             self.lose(job, segment.sink, start, segment.to.bytes, cause);
@@ -65,7 +65,7 @@ impl Progress {
     /// Fails unless all that is selected and saved has been handed over.
     pub fn conclude(&mut self, job: &Job, selection: &Selection) -> Result<(), Damage> {
         for &sink in &selection.sinks {
-            let end = job.sinks[&sink].position.bytes.min(selection.bytes.end).max(selection.bytes.start);
+            let end = job.sinks[&sink].position.bytes.min(selection.bytes.end).max(selection.start(sink));
             self.reach(job, sink, end);
         }
         if self.damage.sinks.is_empty() { Ok(()) } else { Err(std::mem::take(&mut self.damage)) }

@@ -88,6 +88,12 @@ impl SinkFiles {
         sinks: impl IntoIterator<Item = (ProcessId, &'a str)>,
     ) -> Result<Self> {
         let refused = |error| bad_input(format!("{}: {error}", directory.display()));
+        if directory.join(crate::freeing::LABEL).exists() {
+            return Err(bad_input(format!(
+                "{} holds output that was freed, and may be its only copy; add --free, or use another directory",
+                directory.display()
+            )));
+        }
         let absolute = std::path::absolute(directory).map_err(refused)?;
         let missing = absolute.ancestors().take_while(|path| !path.exists()).count();
         let directories = absolute.ancestors().take(missing + 1).map(Path::to_owned).collect();
@@ -137,7 +143,7 @@ pub enum Durability {
 }
 
 impl Durability {
-    fn ensure(self, paths: &[PathBuf]) -> Result<()> {
+    pub(crate) fn ensure(self, paths: &[PathBuf]) -> Result<()> {
         let Self::Synced = self else { return Ok(()) };
         let sync = |path: &PathBuf| {
             File::open(path).and_then(|file| file.sync_all()).with_context(|| path.display().to_string())

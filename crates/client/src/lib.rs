@@ -17,6 +17,7 @@
 mod client;
 mod damage;
 mod export;
+mod freeing;
 mod history;
 mod jobs;
 mod mending;
@@ -31,6 +32,7 @@ mod tests;
 pub use client::Client;
 pub use damage::Damage;
 pub use export::{Durability, SinkFiles};
+pub use freeing::Freed;
 pub use history::Cursor;
 pub use kahn_protocol::ledger;
 pub use output::Selection;

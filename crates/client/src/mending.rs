@@ -122,7 +122,7 @@ impl Client {
                 }
                 _ => _ = self.poll(name).await?,
             }
-            if Instant::now() >= until {
+            if Instant::now() >= until || *has_asked && self.job(name)?.pause.is_none() {
                 let cause =
                     self.status(name)?.cause.unwrap_or("it is still replaying, or has a backlog on disk");
                 bail!("job `{name}` has not come to a stand, and goes on as it was: {cause}");

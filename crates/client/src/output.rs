@@ -1,6 +1,6 @@
 //! Reading saved output: ahead of need, in bounded memory, and checked before any of it is handed over.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,12 +31,38 @@ pub struct Selection {
     pub sinks: BTreeSet<ProcessId>,
     /// The offsets in each sink's output.
     pub bytes: Range<u64>,
+    /// Later starts for some of them.
+    pub starts: BTreeMap<ProcessId, u64>,
 }
 
 impl Selection {
     /// All of every sink.
     pub fn all(job: &Job) -> Self {
-        Self { sinks: job.sinks.keys().copied().collect(), bytes: 0..u64::MAX }
+        Self { sinks: job.sinks.keys().copied().collect(), bytes: 0..u64::MAX, starts: BTreeMap::new() }
+    }
+
+    /// Less what has been freed. Reading that is otherwise an error.
+    pub fn kept(self, job: &Job) -> Self {
+        let starts = self.sinks.iter().map(|&sink| (sink, job.first_kept(sink)));
+        Self { starts: starts.filter(|&(_, first)| first > 0).collect(), ..self }
+    }
+
+    /// The first offset that is wanted of a sink.
+    pub fn start(&self, sink: ProcessId) -> u64 {
+        self.starts.get(&sink).map_or(self.bytes.start, |&start| {
+            start.clamp(self.bytes.start, self.bytes.end.max(self.bytes.start))
+        })
+    }
+
+    fn check_kept(&self, job: &Job) -> Result<()> {
+        match self.sinks.iter().find(|&&sink| self.start(sink) < job.first_kept(sink).min(self.bytes.end)) {
+            Some(&sink) => Err(bad_input(format!(
+                "sink `{}` has been freed below byte {}",
+                job.sinks[&sink].name,
+                job.first_kept(sink)
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// All of the sinks with these names. A name with `*` for each number, like `beam_*`, stands for a stage.
@@ -60,7 +86,7 @@ impl Selection {
         let within =
             |offset: u64| (offset.clamp(segment.from.bytes, segment.to.bytes) - segment.from.bytes) as usize;
         if self.sinks.contains(&segment.sink) {
-            within(self.bytes.start)..within(self.bytes.end)
+            within(self.start(segment.sink))..within(self.bytes.end)
         } else {
             0..0
         }
@@ -74,8 +100,8 @@ impl Selection {
 
     /// Less the sinks that have saved nothing of it.
     fn within(&self, job: &Job) -> Self {
-        let sinks = self.sinks.iter().filter(|id| job.sinks[id].position.bytes > self.bytes.start);
-        Self { sinks: sinks.copied().collect(), bytes: self.bytes.clone() }
+        let sinks = self.sinks.iter().filter(|&id| job.sinks[id].position.bytes > self.start(*id));
+        Self { sinks: sinks.copied().collect(), ..self.clone() }
     }
 
     fn pick(&self, chapter: &Chapter, from: Cursor) -> Picked<Read> {
@@ -83,7 +109,7 @@ impl Selection {
         let items: Vec<Read> = outputs.iter().flat_map(|saved| self.reads_of(saved)).collect();
         let size = |read: &Read| size_of::<Read>() + read.object.len() + size_of_val(&read.segments[..]);
         let begun: BTreeSet<_> = (outputs.iter().flat_map(|saved| &saved.segments))
-            .filter(|segment| segment.from.bytes <= self.bytes.start)
+            .filter(|segment| segment.from.bytes <= self.start(segment.sink))
             .map(|segment| segment.sink)
             .collect();
         let needs_earlier = numbers.start > from.0 && !self.sinks.is_subset(&begun);
@@ -148,6 +174,7 @@ impl Client {
         each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
         if *cursor == Cursor::default() {
+            selection.check_kept(job)?;
             return self.read_on(job, selection, cursor, &mut Progress::from_start(selection), each).await;
         }
         let mut progress = Progress::default();
@@ -211,6 +238,7 @@ impl Client {
         mut each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
         self.patience = Patience::ENDLESS;
+        selection.check_kept(self.job(name)?)?;
         let (mut cursor, mut progress) = (Cursor::default(), Progress::from_start(selection));
         loop {
             let job = self.job(name)?;

@@ -72,6 +72,8 @@ pub struct StopStatus<'a> {
 pub struct SinkStatus {
     /// How many bytes.
     pub saved_bytes: u64,
+    /// How many of the first have been freed, and can no longer be read.
+    pub freed_bytes: u64,
     /// Their CRC-32.
     pub crc32: u32,
     /// Whether its input has ended, and all of it is saved.
@@ -127,12 +129,18 @@ impl Client {
         };
         let stall =
             stall.map(|(cause, since)| StallStatus { cause, since, seconds: (unix_time() - since).max(0.0) });
-        let sinks = job.sinks.values().map(|sink| {
+        let sinks = job.sinks.iter().map(|(&number, sink)| {
             let (ended, stuck) = (sink.ending == Some(Ending::Ended), sink.ending == Some(Ending::Stuck));
             let position = sink.position;
             (
                 sink.name.as_str(),
-                SinkStatus { saved_bytes: position.bytes, crc32: position.crc, ended, stuck },
+                SinkStatus {
+                    saved_bytes: position.bytes,
+                    freed_bytes: job.first_kept(number),
+                    crc32: position.crc,
+                    ended,
+                    stuck,
+                },
             )
         });
         Ok(Status {

@@ -107,6 +107,7 @@ fn submit(folder: &str) -> Change {
         lockstep: false,
         can_stop: true,
         can_set: true,
+        tails: vec![],
     };
     Change::Submit(JOB.into(), submission, JobOptions::default())
 }

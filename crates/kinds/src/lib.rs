@@ -21,7 +21,7 @@ pub use joining::{Gather, Merge, Select};
 pub use kahn_network::ByteSize;
 use kahn_process::Registry;
 pub use params::Weights;
-pub use sink::Sink;
+pub use sink::{Sink, Tail};
 pub use sources::{Count, Live, LiveAntenna, Random};
 pub use splitting::{Deal, Fork, Switch};
 
@@ -29,7 +29,7 @@ pub use splitting::{Deal, Fork, Switch};
 pub fn register(registry: &mut Registry) {
     registry.add::<Count>().add::<Random>().add::<Live>();
     registry.add::<Map>().add::<Add>().add::<Zip>();
-    registry.add::<Filter>().add::<Slice>().add::<Repeat>().add::<Sink>();
+    registry.add::<Filter>().add::<Slice>().add::<Repeat>().add::<Sink>().add::<Tail>();
     registry.add::<Fork>().add::<Deal>().add::<Switch>();
     registry.add::<Gather>().add::<Select>().add::<Merge>();
 }

@@ -14,7 +14,7 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
     macro_rules! add {
         ($($kind:ident)*) => { $(registry.add::<Timed<general::$kind>>();)* };
     }
-    add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Fork Deal Switch Gather Select Merge);
+    add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Tail Fork Deal Switch Gather Select Merge);
     registry.add::<Timed<Churn>>().trust_all();
     Arc::new(registry)
 });

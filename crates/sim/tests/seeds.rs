@@ -43,6 +43,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "looks at a job that the store holds up",
         "log compactions",
         "spills",
+        "objects of tails deleted",
         "mends after a pause",
         "mends that changed output",
         "settings that changed output",

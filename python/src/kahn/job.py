@@ -176,10 +176,14 @@ class Job:
         offset: int = 0,
         length: int | None = None,
         sync: bool = True,
+        free: bool = False,
     ) -> None:
-        """Writes these sinks, or all, as `NAME.bin`. `offset` and `length` count bytes within each."""
+        """Writes these sinks, or all, as `NAME.bin`. `offset` and `length` count bytes within each.
+
+        With `free` it adds what is new to the files, and then frees that in the store.
+        """
         names = sinks if isinstance(sinks, str) else ",".join(sinks)
-        self._call("export", directory, sink=names or None, offset=offset, length=length, no_sync=not sync)
+        self._call("export", directory, sink=names or None, offset=offset or None, length=length, no_sync=not sync, free=free)
 
 
 def _row_type(dtype: DTypeLike) -> np.dtype[Any]:

@@ -37,6 +37,7 @@ class SinkStatus:
     crc32: int
     ended: bool
     stuck: bool
+    freed_bytes: int = 0
 
 
 @dataclass(frozen=True)
@@ -53,7 +54,7 @@ class Status:
     @classmethod
     def from_json(cls, json: Mapping[str, Any]) -> Self:
         sinks = {
-            name: SinkStatus(sink["saved_bytes"], sink["crc32"], sink["ended"], sink["stuck"])
+            name: SinkStatus(sink["saved_bytes"], sink["crc32"], sink["ended"], sink["stuck"], sink["freed_bytes"])
             for name, sink in json["sinks"].items()
         }
         return cls(json["name"], json["state"], json["cause"], json["stopped_at"], sinks, json)

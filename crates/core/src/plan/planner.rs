@@ -292,6 +292,7 @@ impl Planner<'_> {
                 (
                     Beyond::Store {
                         saved: sink.position,
+                        is_tail: sink.tail.as_ref().is_some_and(|tail| tail.keep.is_some()),
                         ending: sink.ending,
                         consumed: sink.consumed.clone(),
                     },

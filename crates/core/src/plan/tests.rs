@@ -44,6 +44,7 @@ fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
         lockstep: false,
         can_stop: true,
         can_set: true,
+        tails: vec![],
     };
     let mut ledger = Ledger::default();
     let changes = vec![Change::Submit(graph.name.clone(), submission, JobOptions::default())];

@@ -14,7 +14,7 @@ use kahn_protocol::control::{News, Part};
 use kahn_protocol::ledger::{
     Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
-use kahn_protocol::plan::WorkerPlan;
+use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
@@ -65,6 +65,8 @@ pub(super) struct Uploads {
     pub pacing: Pacing,
     output: BTreeMap<ProcessId, (Segment, Pack)>,
     output_charged: u64,
+    /// The sinks whose objects are deleted as they age, and so are shared with no other.
+    tails: Vec<ProcessId>,
     ended: Vec<(ProcessId, SinkPosition, Ending)>,
     open: Option<OpenPart>,
     pub states: LargeStates,
@@ -73,6 +75,15 @@ pub(super) struct Uploads {
     /// In order of queue.
     committed: Vec<PieceEntry>,
     in_order: VecDeque<Upload>,
+}
+
+fn tails(shard: &ShardPlan) -> impl Iterator<Item = ProcessId> {
+    let is_tail = |&end: &u32| matches!(shard.ends[end as usize].beyond, Beyond::Store { is_tail: true, .. });
+    shard
+        .processes
+        .iter()
+        .filter(move |process| process.outputs.iter().any(is_tail))
+        .map(|process| process.id)
 }
 
 impl Uploads {
@@ -87,6 +98,7 @@ impl Uploads {
             pacing: Pacing::new(&plan.workers, plan.index),
             output: BTreeMap::new(),
             output_charged: 0,
+            tails: plan.shards.iter().flat_map(tails).collect(),
             ended: vec![],
             open: None,
             states: LargeStates::default(),
@@ -265,6 +277,12 @@ impl Uploads {
     }
 
     fn send_output(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
+        for (segment, pack) in Vec::from_iter(self.tails.iter().filter_map(|tail| self.output.remove(tail))) {
+            let output = SavedObject { object: String::new(), start: 0, segments: vec![segment] };
+            let name = output_object(&self.output_folder, self.worker, io.number());
+            let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering: None };
+            self.put(io, run, requests, pack, request, Some(News::Output(Some(output), vec![])));
+        }
         let (mut pack, mut segments) = (Pack::default(), vec![]);
         for (segment, bytes) in std::mem::take(&mut self.output).into_values() {
             segments.push(segment);

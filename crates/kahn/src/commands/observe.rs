@@ -145,6 +145,9 @@ async fn report_gains(client: &Client, name: &str) -> Result<()> {
 /// Tells of the pulses, the gains and, if the whole observation ran at one go on `cores`, of its speed.
 async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) -> Result<()> {
     let job = client.job(name)?;
+    if !job.freed.is_empty() {
+        return Ok(());
+    }
     let candidates: Vec<Candidate> = saved(client, name, "candidates", 0).await?;
     let pulses: Vec<_> = candidates.iter().filter(|candidate| candidate.confirmed == 1).collect();
     print(format!("\nband: {band}"))?;

@@ -1,11 +1,11 @@
 //! `cat` and `export`: reading what sinks have saved.
 
-use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use kahn_client::{Cursor, Durability, Selection, bad_input};
+use kahn_client::ledger::Job;
+use kahn_client::{Cursor, Durability, Freed, Selection, bad_input};
 use kahn_network::ByteSize;
 use kahn_process::engine::Ending;
 
@@ -14,17 +14,30 @@ use crate::terminal::{Output, counted, note, state_name};
 
 #[derive(Args)]
 struct ByteRange {
-    /// Leave out this many bytes at the start of a sink's output
-    #[arg(long, value_name = "SIZE", default_value = "0")]
-    offset: ByteSize,
+    /// Leave out this many bytes at the start of a sink's output [default: those that have been freed]
+    #[arg(long, value_name = "SIZE")]
+    offset: Option<ByteSize>,
     /// Take at most this many bytes of a sink's output
     #[arg(long, value_name = "SIZE")]
     length: Option<ByteSize>,
 }
 
 impl ByteRange {
-    fn bytes(&self) -> Range<u64> {
-        self.offset.0..self.length.map_or(u64::MAX, |length| self.offset.0.saturating_add(length.0))
+    fn of(&self, sinks: Selection, job: &Job) -> Selection {
+        let start = self.offset.map_or(0, |offset| offset.0);
+        let selection = Selection {
+            bytes: start..self.length.map_or(u64::MAX, |length| start.saturating_add(length.0)),
+            ..sinks
+        };
+        if self.offset.is_some() || self.length.is_some() {
+            return selection;
+        }
+        let selection = selection.kept(job);
+        if let Some((sink, first)) = selection.starts.first_key_value() {
+            let others = if selection.starts.len() > 1 { ", and others' likewise" } else { "" };
+            note(format!("the first {first} bytes of `{}` have been freed{others}", job.sinks[sink].name));
+        }
+        selection
     }
 }
 
@@ -45,7 +58,7 @@ impl Cat {
     pub async fn run(self) -> Result<()> {
         let mut client = self.job.open().await?;
         let job = client.job(&self.job.name)?;
-        let selection = Selection { bytes: self.range.bytes(), ..Selection::named(job, &[&self.sink])? };
+        let selection = self.range.of(Selection::named(job, &[&self.sink])?, job);
         if selection.sinks.len() > 1 {
             return Err(bad_input(format!(
                 "`{}` is several sinks; name one, or use `kahn export`",
@@ -75,21 +88,36 @@ pub struct Export {
     /// Don't wait until the files are safe from a power cut
     #[arg(long)]
     no_sync: bool,
+    /// Add to the files what is new, and then free it in the store
+    #[arg(long, conflicts_with_all = ["no_sync", "offset", "length"])]
+    free: bool,
     #[command(flatten)]
     range: ByteRange,
 }
 
 impl Export {
     pub async fn run(self) -> Result<()> {
-        let client = self.job.open().await?;
+        let mut client = self.job.open().await?;
         let job = client.job(&self.job.name)?;
-        let sinks =
+        let mut sinks =
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
+        if self.free {
+            // A tail frees itself, and so could leave a gap in its file.
+            sinks.sinks.retain(|sink| job.sinks[sink].tail.is_none());
+            let Freed { exported, lingering } =
+                client.export_and_free(&self.job.name, sinks, &self.directory).await?;
+            note(format!("{} is exported and freed", ByteSize(exported)));
+            if lingering > 0 {
+                note(format!(
+                    "{} of freed output is still in the store, in objects with recent or kept output",
+                    ByteSize(lingering)
+                ));
+            }
+            return Ok(());
+        }
         let unended = sinks.sinks.iter().filter(|id| job.sinks[id].ending != Some(Ending::Ended)).count();
         let durability = if self.no_sync { Durability::Scratch } else { Durability::Synced };
-        client
-            .export_as(job, &Selection { bytes: self.range.bytes(), ..sinks }, &self.directory, durability)
-            .await?;
+        client.export_as(job, &self.range.of(sinks, job), &self.directory, durability).await?;
         let state = state_name(job.state);
         match unended {
             0 => {}

@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod endings;
+mod freeing;
 mod gate;
 mod holders;
 mod live;

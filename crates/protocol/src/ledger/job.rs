@@ -56,6 +56,9 @@ pub struct Job {
     /// A sink's number is its process's in the job's first graph. After a mend, this has that of each.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sink_numbers: BTreeMap<ProcessId, ProcessId>,
+    /// By sink: how far a user has had its output freed. It stays in the log when the sinks are archived.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub freed: BTreeMap<ProcessId, u64>,
     /// How often it has been mended.
     #[serde(default)]
     pub mends: u32,
@@ -109,11 +112,34 @@ pub struct Sink {
     /// How far it has read, if it may write outside the store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub consumed: Option<super::Consumed>,
+    /// The offset below which it has let go of its output, as a tail.
+    #[serde(default)]
+    pub freed: u64,
+    /// Set if it keeps only its last output.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tail: Option<super::Tail>,
 }
 
 impl Sink {
     pub(crate) fn new(name: String) -> Self {
-        Self { name, position: SinkPosition::default(), ending: None, consumed: None }
+        Self { name, position: SinkPosition::default(), ending: None, consumed: None, freed: 0, tail: None }
+    }
+
+    /// Has it keep what a submission says of its process.
+    pub(crate) fn keep_as(&mut self, submission: &Submission, process: ProcessId) {
+        let keep = submission
+            .tails
+            .binary_search_by_key(&process, |(id, _)| *id)
+            .ok()
+            .map(|at| submission.tails[at].1);
+        if keep.is_some() || self.tail.is_some() {
+            self.tail.get_or_insert_default().keep = keep;
+        }
+    }
+
+    fn save(&mut self, to: SinkPosition, object: &str, time: f64) {
+        let freed = self.tail.as_mut().and_then(|tail| tail.add((time, to.bytes, object), self.freed));
+        (self.position, self.freed) = (to, freed.unwrap_or(self.freed));
     }
 }
 
@@ -147,8 +173,13 @@ impl Chapter {
 
 impl Job {
     pub(super) fn new(submission: &Submission, options: JobOptions) -> Self {
+        let sink = |(id, name): &(ProcessId, String)| {
+            let mut sink = Sink::new(name.clone());
+            sink.keep_as(submission, *id);
+            (*id, sink)
+        };
         Self {
-            sinks: submission.sinks.iter().map(|(id, name)| (*id, Sink::new(name.clone()))).collect(),
+            sinks: submission.sinks.iter().map(sink).collect(),
             submission: Submission { sinks: vec![], ..submission.clone() },
             options,
             state: JobState::Waiting,
@@ -173,6 +204,7 @@ impl Job {
             settings_reached: BTreeMap::new(),
             settings: vec![],
             sink_numbers: BTreeMap::new(),
+            freed: BTreeMap::new(),
             mends: 0,
             pause: None,
             stopping: None,
@@ -180,6 +212,11 @@ impl Job {
             recent: Chapter::default(),
             usage: None,
         }
+    }
+
+    /// The offset from which the sink with this number can be read.
+    pub fn first_kept(&self, sink: ProcessId) -> u64 {
+        self.sinks[&sink].freed.max(self.freed.get(&sink).copied().unwrap_or(0))
     }
 
     /// Where its sources end, once that is settled.
@@ -229,6 +266,7 @@ impl Job {
             JobChange::AskToPause(changed) if is_live => {
                 self.pause.get_or_insert(super::Pause { changed: changed.clone(), is_ready: false });
             }
+            JobChange::Free(offsets) => raise(&mut self.freed, offsets),
             JobChange::EndPause if is_live && self.pause.is_some() => self.end_pause(time),
             JobChange::Mend(mend) if !self.state.is_final() => self.mend((**mend).clone(), time),
             JobChange::Begin(run) if is_live => {
@@ -303,6 +341,13 @@ impl Job {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = true);
                 self.apply_in_run(&RunChange::Hold("it stands still, to be mended".into()), time);
             }
+            RunChange::Dropped(offsets) => {
+                for (number, offset) in offsets {
+                    if let Some(tail) = self.sinks.get_mut(number).and_then(|sink| sink.tail.as_mut()) {
+                        tail.objects.retain(|(_, end, _)| end > offset);
+                    }
+                }
+            }
             RunChange::Paced => self.is_paced = true,
             RunChange::Aged(seconds) => self.least_age = self.least_age.max(*seconds),
             RunChange::Swept(run) => drop(self.strays.remove(run)),
@@ -318,7 +363,9 @@ impl Job {
                 };
                 if output.segments.iter().all(follows) {
                     for segment in &output.segments {
-                        self.sinks.entry(segment.sink).and_modify(|sink| sink.position = segment.to);
+                        self.sinks
+                            .entry(segment.sink)
+                            .and_modify(|sink| sink.save(segment.to, &output.object, time));
                     }
                     self.strays.entry(self.run).or_default().note_saved(&output.object);
                     self.recent.outputs.push(output);

@@ -8,6 +8,7 @@ mod job;
 mod mend;
 mod record;
 mod strays;
+mod tails;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ pub use self::job::{Chapter, Job, Sink};
 pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;
 pub use self::strays::{Strays, output_folder, output_object};
+pub use self::tails::{Keep, Tail};
 use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.

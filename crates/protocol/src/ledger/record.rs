@@ -74,6 +74,8 @@ pub enum JobChange {
     EndPause,
     /// It goes on with another network.
     Mend(Box<super::Mend>),
+    /// A user has exported these sinks up to these offsets, and wants that freed.
+    Free(Vec<(ProcessId, u64)>),
     /// A new run begins, and the last can commit no more.
     Begin(RunId),
     /// Something that counts only if this run is the latest.
@@ -134,6 +136,8 @@ pub enum RunChange {
     Light(Option<LightCheckpoint>),
     /// It stands still at its checkpoint, as a user has asked.
     Standing,
+    /// The objects of these [tails](super::Tail), by number, are deleted up to these offsets.
+    Dropped(Vec<(ProcessId, u64)>),
     /// One of its sources follows the clock.
     Paced,
     /// Nothing that is about to be committed depends on these sources beyond these positions.
@@ -174,6 +178,9 @@ pub struct Submission {
     pub code: BTreeMap<String, u64>,
     /// Its sinks and their names. A job keeps these in [`Job::sinks`](super::Job::sinks) instead.
     pub sinks: Vec<(ProcessId, String)>,
+    /// Those of them that keep only their last output.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tails: Vec<(ProcessId, super::Keep)>,
     /// Its live sources and their names.
     pub live_sources: Vec<(ProcessId, String)>,
     /// As in its network.
@@ -203,6 +210,10 @@ impl Submission {
             kinds: kinds.values().map(|kind| (kind.name.to_owned(), kind.version)).collect(),
             code: graph.processes.iter().flat_map(|it| registry.code_for(&it.kind, &it.params)).collect(),
             sinks: having(|role| role == Role::Sink),
+            tails: graph
+                .sinks()
+                .filter_map(|id| Some((id, super::Keep::of(graph.process(id), registry)?)))
+                .collect(),
             live_sources: having(|role| matches!(role, Role::Live { .. })),
             lockstep: network.lockstep,
             can_stop: true,

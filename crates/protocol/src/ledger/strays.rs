@@ -57,6 +57,15 @@ pub fn output_object(folder: &str, worker: u32, number: u64) -> String {
     format!("{folder}/{worker}-{number}")
 }
 
+impl super::Job {
+    /// Whether no more of an object of output will be saved. Workers that share one commit their parts apart.
+    pub fn is_settled(&self, object: &str) -> bool {
+        let open = self.strays.get(&self.run).into_iter().flat_map(|strays| &strays.checkpoints);
+        let mut folders = open.map(|&number| output_folder(&self.submission.folder, self.run, number) + "/");
+        self.state.has_stopped() || !folders.any(|folder| object.starts_with(&folder))
+    }
+}
+
 fn maker(object: &str) -> Option<(u32, u64)> {
     let (worker, number) = object.rsplit_once('/')?.1.split_once('-')?;
     Some((worker.parse().ok()?, number.split('.').next()?.parse().ok()?))

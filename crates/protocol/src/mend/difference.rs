@@ -171,6 +171,7 @@ impl<'a> Difference<'a> {
             let unused = || sinks.keys().next_back().map_or(0, |last| last + 1);
             let number = self.before[id as usize].map_or_else(unused, |old| job.sink_number(old));
             let sink = sinks.entry(number).or_insert_with(|| Sink::new(name(&id)));
+            sink.keep_as(self.new.submission, id);
             if self.affected.contains(&id) {
                 sink.consumed = None;
                 seam.sinks.insert(name(&id), sink.position.bytes);

@@ -118,6 +118,8 @@ pub enum Beyond {
     Store {
         /// How much of it is saved already.
         saved: SinkPosition,
+        /// Whether only its end is kept, so that it needs objects of its own.
+        is_tail: bool,
         /// Set if that is all of it.
         ending: Option<Ending>,
         /// How far it had read in an earlier run, if it may write outside the store.

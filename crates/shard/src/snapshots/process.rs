@@ -129,7 +129,7 @@ impl Snapshots {
                     || unread.saturating_mul(end.footprint.sizes.heaviest()) <= TRIFLING_WEIGHT
                     || unread.saturating_mul(each.max(1)) <= allowed
             });
-            let is_reached = is_reached && !self.queues[input].is_spilled(queue);
+            let is_reached = is_reached && (self.is_frozen || !self.queues[input].is_spilled(queue));
             if !is_reached && !end.feedback && end.is_channel() {
                 return false;
             }

@@ -169,6 +169,7 @@ impl Checker<'_> {
                 self.tally.add("waits for workers", 1)
             }
             RunChange::Hold(_)
+            | RunChange::Dropped(_)
             | RunChange::Standing
             | RunChange::Reached(_)
             | RunChange::SettingsReached(_)
@@ -306,9 +307,14 @@ impl Checker<'_> {
             Some(ledger::decode(&read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
         };
         let chapters: Vec<Chapter> = std::iter::successors(Some(job.recent.clone()), earlier).collect();
-        let mut lengths = vec![0; self.right.outputs.len()];
+        let (mut lengths, mut dropped) = (vec![0; self.right.outputs.len()], 0);
         for output in chapters.iter().rev().flat_map(|chapter| &chapter.outputs) {
-            self.check_output(output, objects);
+            if output.segments.iter().any(|segment| segment.to.bytes > job.first_kept(segment.sink)) {
+                self.check_output(output, objects);
+            } else {
+                assert!(job.sinks[&output.segments[0].sink].tail.is_some(), "output is freed unasked");
+                dropped += u64::from(!objects.contains_key(&output.object));
+            }
             for segment in &output.segments {
                 let length = std::mem::replace(&mut lengths[segment.sink as usize], segment.to.bytes);
                 assert_eq!(length, segment.from.bytes, "sink {} has a gap or an overlap", segment.sink);
@@ -318,6 +324,7 @@ impl Checker<'_> {
             lengths.into_iter().eq(self.right.outputs.iter().map(|bytes| bytes.len() as u64)),
             "output is lost"
         );
+        self.tally.add("objects of tails deleted", dropped);
         self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
         self.tally
     }

@@ -226,6 +226,9 @@ impl Builder<'_> {
                     let slice = self.add("slice", json!({ "take": take }), [stream]);
                     self.add("sink", json!({}), [slice]);
                 }
+                _ if self.network.processes.len().is_multiple_of(3) => {
+                    drop(self.add("tail", json!({ "bytes": 200, "seconds": 2 }), [stream]))
+                }
                 _ => drop(self.add("sink", json!({}), [stream])),
             }
         }

@@ -79,6 +79,10 @@ impl World<'_> {
                     "it stands still, but {why:#}"
                 );
                 if job.pause.is_none() && !job.state.has_stopped() {
+                    // The leader may give a pause up, and so does the user in the end.
+                    if self.random.u32(..8) == 0 {
+                        return false;
+                    }
                     self.change_job(index, JobChange::AskToPause(difference.affected()));
                 }
                 self.mishaps.disturb(self.now);

@@ -8,7 +8,7 @@ use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::{RunChange, RunId, output_folder};
-use kahn_protocol::time::Time;
+use kahn_protocol::time::{SECOND, Time};
 
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::leader::scope::Scope;
@@ -32,8 +32,12 @@ impl Obsolete {
     }
 }
 
+const FOLLOWING_SECONDS: f64 = 2.0;
+
 enum Step {
     Trim,
+    /// The objects of tails, up to these offsets.
+    Tails(Vec<(ProcessId, u64)>),
     Checkpoints(Obsolete),
     /// A dead run's uncommitted output, and the checkpoints whose folders have yet to be looked in.
     Output(RunId, Vec<u64>),
@@ -49,6 +53,7 @@ pub(super) struct Cleanup {
     /// When it last began on old checkpoints, and how long that last took.
     began: Time,
     pub duration: Time,
+    tails_due: Time,
 }
 
 impl Cleanup {
@@ -98,9 +103,39 @@ impl Cleanup {
         self.begin(scope, &used, Obsolete::Before(last.run, last.number, objects));
     }
 
+    /// Now and then, deletes what tails have freed, once their followers have had time to read it.
+    pub fn drop_tails(&mut self, scope: &mut Scope) {
+        let is_under_way = || self.requests.pending().any(|(step, ..)| matches!(step, Step::Tails(_)));
+        if scope.io.now >= self.tails_due && !scope.job.submission.tails.is_empty() && !is_under_way() {
+            self.tails_due = scope.io.now + SECOND;
+            self.drop_tails_until(scope, scope.io.unix - FOLLOWING_SECONDS);
+        }
+    }
+
+    fn drop_tails_until(&mut self, scope: &mut Scope, time: f64) {
+        let (mut names, mut offsets) = (vec![], BTreeMap::new());
+        for (&number, sink) in &scope.job.sinks {
+            let objects = sink.tail.iter().flat_map(|tail| &tail.objects);
+            for (_, end, name) in
+                objects.take_while(|&&(saved_at, end, _)| end <= sink.freed && saved_at <= time)
+            {
+                names.push(name.clone());
+                offsets.insert(number, *end);
+            }
+        }
+        if !names.is_empty() {
+            self.requests.ask(
+                scope.io,
+                Request::Delete { names },
+                Step::Tails(offsets.into_iter().collect()),
+            );
+        }
+    }
+
     /// Every sink has ended.
     pub fn finish(&mut self, scope: &mut Scope) {
         self.cancel(scope.io);
+        self.drop_tails_until(scope, f64::MAX);
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let used =
             self.ended_sources.keys().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
@@ -135,6 +170,7 @@ impl Cleanup {
         let mut names = if let Reply::Names(names) = reply { names } else { vec![] };
         match step {
             Step::Trim => {}
+            Step::Tails(offsets) => scope.commit(RunChange::Dropped(offsets)),
             Step::Checkpoints(obsolete) => {
                 names.retain(|name| obsolete.includes(name));
                 if names.is_empty() {

@@ -359,6 +359,9 @@ impl Job {
 
     pub fn advance(&mut self, scope: &mut Scope) {
         self.cleanup.advance(scope.io);
+        if matches!(self.state, State::Placed(_)) {
+            self.cleanup.drop_tails(scope);
+        }
         let has_ended = || scope.job.sinks.values().all(|sink| sink.ending.is_some());
         if matches!(self.state, State::Preparing(_) | State::Placed(_))
             && !has_ended()

@@ -77,12 +77,14 @@ impl Job {
                 scope.commit(RunChange::Standing);
             }
         }
-        if let Some(rescue) = self.rescue.take_if(|rescue| is_ready || now >= rescue.until) {
+        let is_hopeless = !is_ready && self.placed().is_some_and(|run| run.cannot_stand);
+        if let Some(rescue) = self.rescue.take_if(|rescue| is_ready || is_hopeless || now >= rescue.until) {
             self.fail(scope, rescue.cause);
             return true;
         }
-        // Whoever asked has gone.
-        if self.rescue.is_none() && now >= *self.pause_until.get_or_insert(now + LONGEST_PAUSE) {
+        if self.rescue.is_none()
+            && (is_hopeless || now >= *self.pause_until.get_or_insert(now + LONGEST_PAUSE))
+        {
             self.leave_state(State::Stopping);
             scope.commits.push(scope.name, kahn_protocol::ledger::JobChange::EndPause);
             return true;

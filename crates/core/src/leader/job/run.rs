@@ -77,6 +77,8 @@ pub(super) struct Run {
     /// The last checkpoint before its processes were frozen, and whether the log knows that they stand at a later one.
     pub frozen_after: Option<u64>,
     pub is_standing: bool,
+    /// No checkpoint can be taken while they are, since a backlog is on disk.
+    pub cannot_stand: bool,
     /// The first process to fail, and how far it had come.
     pub failed_at: Option<(ProcessId, u64)>,
     pub findings: Findings,
@@ -115,6 +117,7 @@ impl Run {
             settings: Settings::default(),
             frozen_after: None,
             is_standing: false,
+            cannot_stand: false,
             failed_at: None,
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
@@ -260,6 +263,7 @@ impl Run {
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
             Notice::Spoiled(checkpoint) => {
+                self.cannot_stand |= self.frozen_after.is_some_and(|after| checkpoint > after);
                 if self.checkpoints.abandon(now, checkpoint) {
                     self.roster.direct(scope.io, &Directive::Abandon(checkpoint));
                 }
