@@ -15,6 +15,8 @@ use crate::direct::{self, Buffer, PAGE};
 /// A file has its length from the start, since writes that extend one cannot overlap. It is closed once all of it has
 /// been dropped, which frees it even where the file system cannot free a part.
 const FILE_BYTES: u64 = 1 << 30;
+/// Freeing waits for every read and write of its file, so it is done for this much at once, or a sixteenth of what is needed.
+const FREED_AT_ONCE: u64 = 64 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// A series of such files in one directory.
@@ -22,6 +24,8 @@ pub struct Scratch {
     directory: PathBuf,
     /// The one that is being filled, and its end.
     open: Mutex<Option<(Arc<File>, u64)>>,
+    /// The bytes that are needed, and the scraps that are not.
+    spent: Mutex<(u64, Vec<Scrap>)>,
 }
 
 /// Some bytes in one of them.
@@ -44,7 +48,7 @@ impl Default for Bounce {
 impl Scratch {
     /// It makes no file until the first write.
     pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), open: Mutex::default() }
+        Self { directory: directory.into(), open: Mutex::default(), spent: Mutex::default() }
     }
 
     /// Writes some parts, back to back.
@@ -59,12 +63,30 @@ impl Scratch {
         });
         let written = bounce.0.write(&file, offset, placed);
         let scrap = Scrap { file, offset, length, checksum: checksum.finalize() };
+        self.spent.lock().expect("no holder panics").0 += length;
         match written {
             Ok(_) => Ok(scrap),
             Err(error) => {
-                scrap.free();
+                self.free(scrap);
                 Err(error)
             }
+        }
+    }
+
+    /// Gives a scrap's room back to the file system, soon.
+    pub fn free(&self, scrap: Scrap) {
+        let mut due = {
+            let (needed, spent) = &mut *self.spent.lock().expect("no holder panics");
+            *needed -= scrap.length;
+            spent.push(scrap);
+            let is_due =
+                spent.iter().map(|scrap| scrap.length).sum::<u64>() >= FREED_AT_ONCE.min(*needed / 16);
+            if is_due { std::mem::take(spent) } else { return }
+        };
+        due.sort_by_key(|scrap| (Arc::as_ptr(&scrap.file), scrap.offset));
+        for row in due.chunk_by(|one, next| Arc::ptr_eq(&one.file, &next.file) && one.end() == next.offset) {
+            let (first, flags) = (&row[0], FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+            _ = fallocate(&*first.file, flags, first.offset, row[row.len() - 1].end() - first.offset);
         }
     }
 
@@ -107,10 +129,8 @@ impl Scrap {
         self.length
     }
 
-    /// Gives its room back to the file system.
-    pub fn free(self) {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        _ = fallocate(&*self.file, flags, self.offset, self.length.next_multiple_of(PAGE as u64));
+    fn end(&self) -> u64 {
+        self.offset + self.length.next_multiple_of(PAGE as u64)
     }
 }
 

@@ -112,9 +112,9 @@ impl Spiller {
                         Ok(batch) => DiskReply::Read(id, batch),
                         Err(error) => DiskReply::Lost(error.to_string()),
                     });
-                    scrap.free();
+                    spilled.scratch.free(scrap);
                 }
-                DiskRequest::Free(id) => take(id).0.free(),
+                DiskRequest::Free(id) => spilled.scratch.free(take(id).0),
             }
             memory::tidy();
         }
