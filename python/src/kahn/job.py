@@ -183,7 +183,15 @@ class Job:
         With `free` it adds what is new to the files, and then frees that in the store.
         """
         names = sinks if isinstance(sinks, str) else ",".join(sinks)
-        self._call("export", directory, sink=names or None, offset=offset or None, length=length, no_sync=not sync, free=free)
+        self._call(
+            "export",
+            directory,
+            sink=names or None,
+            offset=offset or None,
+            length=length,
+            no_sync=not sync,
+            free=free,
+        )
 
 
 def _row_type(dtype: DTypeLike) -> np.dtype[Any]:

@@ -54,7 +54,9 @@ class Status:
     @classmethod
     def from_json(cls, json: Mapping[str, Any]) -> Self:
         sinks = {
-            name: SinkStatus(sink["saved_bytes"], sink["crc32"], sink["ended"], sink["stuck"], sink["freed_bytes"])
+            name: SinkStatus(
+                sink["saved_bytes"], sink["crc32"], sink["ended"], sink["stuck"], sink["freed_bytes"]
+            )
             for name, sink in json["sinks"].items()
         }
         return cls(json["name"], json["state"], json["cause"], json["stopped_at"], sinks, json)
