@@ -303,3 +303,19 @@ def test_classes_of_one_name_stay_apart_in_one_interpreter(shared):
     job = shared.submit(network)
     job.wait(60)
     assert job.read("out", "<u8").tolist() == [111, 112, 113]
+
+
+def test_each_file_imports_its_own_neighbours(shared, tmp_path):
+    network, stages = kahn.Network("neighbours"), []
+    for offset in ["1", "10"]:
+        (tmp_path / offset).mkdir()
+        (tmp_path / offset / "scale.py").write_text(SCALE)
+        (tmp_path / offset / "scaling.py").write_text("FACTOR = 1\n")
+        (tmp_path / offset / "helper.py").write_text(f"OFFSET = {offset}\ndef shifted(value): return value\n")
+        stages += [
+            network.add(f"add{offset}", "python", file=tmp_path / offset / "scale.py", parameters={"sign": 1})
+        ]
+    network.chain(network.add("numbers", "count", tokens=2), *stages, network.add("out", "sink"))
+    job = shared.submit(network)
+    job.wait(60)
+    assert job.read("out", "<u8").tolist() == [11, 12]

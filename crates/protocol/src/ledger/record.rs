@@ -241,8 +241,17 @@ impl Submission {
                 (own != version).then(|| format!("has version {own} of the kind `{kind}`, not {version}"))
             }
         });
-        of_kinds
+        self.unmet_need(code)
+            .map(|need| format!("lacks {need}"))
+            .or(of_kinds)
             .or_else(|| Some(format!("has other code for the kind `{}`", self.kind_with_other_code(code)?)))
+    }
+
+    /// Something of its kinds' [environments](kahn_process::Environment) that is not among these fingerprints. A flag
+    /// comes first, since a worker without it has looked for nothing else.
+    pub fn unmet_need(&self, code: &BTreeMap<String, u64>) -> Option<&str> {
+        let unmet = self.code.iter().filter(|&(need, &own)| own == 0 && !code.contains_key(need));
+        unmet.map(|(need, _)| need.as_str()).min_by_key(|need| !need.starts_with("--"))
     }
 
     /// One of its kinds that has other code in a build with these fingerprints.

@@ -80,9 +80,16 @@ def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:
     return found[name](**parameters)
 
 
-@functools.cache
+_FIRST_PATH = sys.path.copy()
+
+
+@functools.lru_cache(1)
 def _stages_in(file: str) -> dict[str, type[Stage]]:
-    sys.path.insert(0, str(Path(file).parent))
+    # An earlier file's neighbours may have the same names as this one's.
+    for name, module in list(sys.modules.items()):
+        if _is_own(name, getattr(module, "__file__", None)):
+            del sys.modules[name]
+    sys.path[:] = [str(Path(file).parent), *_FIRST_PATH]
     names = runpy.run_path(file, run_name="__stage__")
     classes = {name: value for name, value in names.items() if inspect.isclass(value)}
     return {name: it for name, it in classes.items() if issubclass(it, Stage) and hasattr(it, "fire")}

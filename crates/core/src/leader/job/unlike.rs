@@ -9,8 +9,8 @@ const MOST_NAMED: usize = 4;
 /// What some workers lack of the job's [environment](kahn_process::Environment), if it must wait for lack of others.
 pub(super) fn what_workers_lack(scope: &Scope) -> Option<String> {
     let job = scope.job;
-    let needs = || job.submission.code.iter().filter(|&(_, &code)| code == 0).map(|(need, _)| need);
-    needs().next()?;
+    // Most jobs have no needs at all.
+    job.submission.unmet_need(&BTreeMap::new())?;
     let profiles = || scope.members.iter().map(|(_, member)| &member.profile);
     let wanted = job.options.workers.filter(|_| job.most_workers == 0 && job.workers.is_empty()).unwrap_or(1);
     if profiles().filter(|profile| profile.can_run(job)).count() >= wanted as usize {
@@ -20,9 +20,7 @@ pub(super) fn what_workers_lack(scope: &Scope) -> Option<String> {
     for profile in
         profiles().filter(|it| it.only_job.as_ref().is_none_or(|only| *only == job.submission.folder))
     {
-        // A worker that lacks the flag has not looked for anything else.
-        let missing = needs().filter(|&need| !profile.code.contains_key(need));
-        if let Some(need) = missing.min_by_key(|need| !need.starts_with("--")) {
+        if let Some(need) = job.submission.unmet_need(&profile.code) {
             lacking.entry(need).or_insert(profile.contact.address);
         }
     }
