@@ -46,7 +46,14 @@ they follow from one more sum. The stated errors are within 25% of the true ones
 - **A carrier in phase with the calibrator leaves no residual.** It shows in another way: the antennas seem to become louder and more sensitive at once, which no change of gain does.
 - **Channel 0 stays in the beams.** I first zeroed it at the antenna, which left a column of zeros in every filterbank file and made ratios of beams undefined.
 
-Weights cannot be taken back, so the two integrations after a gain jumps keep theirs. The products compare each applied gain with its own integration's solution, and flag those.
+## Hindsight
+
+At first the two integrations after a gain jumped kept their weights, and only the products flagged them: I had thought that weights could not be taken back. But the solver sees
+the jump in the very integration that it spoils, and weights are small, so they can wait in a queue until it has spoken. The limit, 20% and five standard errors, is far from the seeded
+sky's drift of 5%, and its bytes stay. A jump of 29° in one of six antennas costs it over 95% of its weight in those two.
+
+The gain table first wrote each station's mask on a port of its own. That doubled its outputs, and the busiest of 600 workers rose from 1.27 to 1.35 times the mean in the placement
+model. Forking the solutions that each station already gets costs nothing there.
 
 ## Long baselines
 

@@ -48,3 +48,13 @@ DADA was first told from VDIF by printable ASCII at the start, which refused a h
 The test is now the absence of control bytes: the length field of a VDIF frame of up to 1 MiB always holds one.
 
 The mutation test ran 500,000 seeds with no panic and no peak of 2 MiB.
+
+## No assumed rate, and real packets
+
+A VDIF file that stays within one second and states no rate was taken to be 2.5 MS/s, with a warning. Now whatever needs its rate refuses it.
+
+A real-valued packet is converted by itself. Using its neighbours would make the bytes depend on which packets a listener had heard, and journalling real samples would make every reader know of
+them. The filter's missing taps cost about one sample's power a frame: a tone sent through a capture in frames of 8,000 kept 99.98% of its power in its own bin.
+
+Counts of damaged frames were to leave the `recording` kind on a second port. But a source's position is the sum over its ports, so it would no longer stop in step with other sources. `observe --survey` reads
+the files instead.

@@ -2,6 +2,7 @@
 
 import os
 import re
+import resource
 import subprocess
 import sys
 import time
@@ -56,7 +57,12 @@ def describe(directory, settings, positions, **columns):
 
 
 def read_products(job, directory, positions):
-    write_uvh5(Observation(job), directory / "night.uvh5")
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))
+    try:
+        write_uvh5(Observation(job), directory / "night.uvh5")
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     data = UVData.from_file(directory / "night.uvh5", strict_uvw_antpos_check=True)
     assert data.get_pols() == ["xx", "yy", "xy", "yx"]
     assert list(data.telescope.antenna_names) == [f"Süd {n}" for n in range(len(positions))]

@@ -1,5 +1,6 @@
 //! A CSV file of antennas, as spreadsheets save it.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::Read as _;
 use std::path::Path;
@@ -55,9 +56,12 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
     let (mut columns, mut antennas) = (None::<Vec<_>>, Vec::new());
+    let decimal_mark = if delimiter == b',' { OnceCell::from('.') } else { OnceCell::new() };
     for record in reader.from_reader(text.as_bytes()).records() {
         let record = record?;
-        if record.iter().all(str::is_empty) || record[0].starts_with('#') {
+        let is_remark =
+            record[0].starts_with('#') && (columns.is_none() || record.iter().skip(1).all(str::is_empty));
+        if is_remark || record.iter().all(str::is_empty) {
             continue;
         }
         // The reader's own count is of the line where the last record ended.
@@ -71,7 +75,7 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
             None => columns = Some(columns_of(&record).context(line)?),
             Some(columns) => {
                 let origin = Some(format!("{} {line}", path.file_name().unwrap_or_default().display()));
-                let row = Row::new(columns, &record, delimiter != b',');
+                let row = Row::new(columns, &record, &decimal_mark);
                 let directory = path.parent().unwrap_or(path);
                 antennas
                     .push(Antenna { origin, ..row.and_then(|row| row.antenna(directory)).context(line)? });
@@ -106,26 +110,38 @@ fn columns_of(headings: &csv::StringRecord) -> Result<Vec<Option<&'static str>>>
 /// The cells of one line that are not empty.
 struct Row<'a> {
     cells: BTreeMap<&'static str, &'a str>,
-    has_decimal_commas: bool,
+    /// The table's, once a number has shown it. The other mark would part thousands.
+    decimal_mark: &'a OnceCell<char>,
 }
 
 impl<'a> Row<'a> {
     fn new(
         columns: &[Option<&'static str>],
         record: &'a csv::StringRecord,
-        has_decimal_commas: bool,
+        decimal_mark: &'a OnceCell<char>,
     ) -> Result<Self> {
+        ensure!(
+            !record[0].starts_with('#'),
+            "it starts with `#`; delete the line to leave the antenna out, or else the `#`"
+        );
         let cell = |(index, cell): (usize, &'a str)| {
             let column = columns.get(index).copied().flatten();
             Ok((column.with_context(|| format!("{cell:.40?} is in no named column"))?, cell))
         };
         let cells = record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).map(cell);
-        Ok(Self { cells: cells.collect::<Result<_>>()?, has_decimal_commas })
+        Ok(Self { cells: cells.collect::<Result<_>>()?, decimal_mark })
     }
 
     fn numeral(&self, column: &str) -> Result<String> {
         let cell = self.cells.get(column).with_context(|| format!("it has no `{column}`"))?.replace('−', "-");
-        Ok(if self.has_decimal_commas { cell.replace(',', ".") } else { cell })
+        for mark in cell.chars().filter(|&letter| ".,".contains(letter)) {
+            let usual = self.decimal_mark.get_or_init(|| mark);
+            ensure!(
+                *usual == mark,
+                "`{column}` is {cell:.40?}, but the table's decimal mark is `{usual}`; leave out marks between thousands"
+            );
+        }
+        Ok(cell.replace(',', "."))
     }
 
     fn number(&self, column: &str) -> Result<f64> {

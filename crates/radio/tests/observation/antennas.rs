@@ -60,6 +60,8 @@ fn a_bad_table_is_refused_by_line_and_cause() {
         ("up", "east", "\"east\" is there twice"),
         ("90.5", "90,5", "line 3: \"0\" is in no named column"),
         ("90.5", "\"1,090\"", "line 3: `east` is \"1,090\""),
+        ("Ås", "#", "line 2: it starts with `#`"),
+        (TABLE, "e\tn\tu\n0.5\t1,090\t0", "the table's decimal mark is `.`"),
         ("-4", "", "line 3: it has no `north`"),
         (",7,", ",11,", "a.csv line 2 and a.csv line 3 both have the number 11"),
         (",7,", ",7.5,", "not a whole number"),

@@ -72,14 +72,17 @@ class _Batch:
         self.calibrated = observation.calibrated(integrations.start, integrations.stop)
         self._first_row = integrations.start * observation.manifest.input_pairs
         self._cleanup, channels = ExitStack(), range(observation.manifest.channels)
-        paths = self._cleanup.enter_context(observation.visibility_files(integrations, channels, scratch))
-        self._files = [self._cleanup.enter_context(path.open("rb", buffering=0)) for path in paths]
+        self._paths = self._cleanup.enter_context(
+            observation.visibility_files(integrations, channels, scratch)
+        )
 
     def sums(self, rows: range) -> NDArray[np.complex64]:
         """`[channel][row]`, where rows count pairs of inputs from the observation's first integration."""
-        sums = np.empty((len(self._files), len(rows)), VISIBILITY)
-        for file, channel in zip(self._files, sums, strict=True):
-            os.preadv(file.fileno(), [channel.data], (rows.start - self._first_row) * VISIBILITY.itemsize)
+        sums = np.empty((len(self._paths), len(rows)), VISIBILITY)
+        # One at a time, as there may be more channels than a program may have open files.
+        for path, channel in zip(self._paths, sums, strict=True):
+            with path.open("rb", buffering=0) as file:
+                os.preadv(file.fileno(), [channel.data], (rows.start - self._first_row) * VISIBILITY.itemsize)
         return sums
 
     def close(self) -> None:
