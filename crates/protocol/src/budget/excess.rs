@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{Account, Budget, MIB};
+use super::{Budget, MIB};
 
 /// The charge for one process's undeclared memory, which goes back when it is dropped.
 ///
@@ -12,9 +12,11 @@ use super::{Account, Budget, MIB};
 /// nothing else accounts for.
 #[derive(Debug)]
 pub struct Excess {
-    account: Account,
+    budget: Arc<Budget>,
     declared: u64,
     charged: u64,
+    /// Room for its state to double, or to be copied. Processes take turns at that, so only the worker's largest is reserved.
+    headroom: u64,
     /// The count at which it is next reviewed.
     review_at: u64,
 }
@@ -22,7 +24,7 @@ pub struct Excess {
 impl Excess {
     /// For a process that has declared so many bytes.
     pub fn new(budget: &Arc<Budget>, declared: u64) -> Self {
-        Self { account: Account::new(budget), declared, charged: 0, review_at: tolerated(declared) }
+        Self { budget: budget.clone(), declared, charged: 0, headroom: 0, review_at: tolerated(declared) }
     }
 
     /// The count beyond which spare capacity cannot explain a process's heap.
@@ -42,7 +44,7 @@ impl Excess {
 
     /// The size of a copy of its state that the charge pays for, if the process is far past its declaration.
     pub fn copy(&self) -> u64 {
-        if self.charged > Self::limit(self.declared) { self.charged / 3 } else { 0 }
+        if self.headroom > 0 { (self.headroom + self.declared) / 2 } else { 0 }
     }
 
     /// Whether the count has risen enough for a review.
@@ -55,22 +57,41 @@ impl Excess {
     pub fn review(&mut self, count: u64) -> Result<(), u64> {
         self.review_at = tolerated(self.declared.max(count));
         if self.charge_for(self.believed(count)) > self.charged {
-            self.account.budget().measure_resident();
+            self.budget.measure_resident();
         }
         let held = self.believed(count);
-        let charge = self.charge_for(held);
-        match charge.checked_sub(self.charged) {
-            Some(more) if !self.account.try_reserve(more) => return Err(held),
-            Some(_) => {}
-            None => self.account.release(self.charged - charge),
+        // A process that is far past its declaration is likely to go on. A copy of what it declared is reserved already.
+        let headroom = if held > Self::limit(self.declared) { 2 * held - self.declared } else { 0 };
+        if self.set_charges(self.charge_for(held), headroom) { Ok(()) } else { Err(held) }
+    }
+
+    /// Returns whether there was room.
+    fn set_charges(&mut self, charge: u64, headroom: u64) -> bool {
+        if (charge, headroom) == (self.charged, self.headroom) {
+            return true;
         }
-        self.account.budget().undeclared.fetch_add(charge.wrapping_sub(self.charged), SeqCst);
-        self.charged = charge;
-        Ok(())
+        let budget = &self.budget;
+        let mut all = budget.headrooms.lock().expect("nothing panics with this lock");
+        let mut after = all.clone();
+        if let Ok(own) = after.binary_search(&self.headroom) {
+            after.remove(own);
+        }
+        after.extend((headroom > 0).then_some(headroom));
+        after.sort_unstable();
+        let [old, new] =
+            [(self.charged, &*all), (charge, &after)].map(|(own, all)| own + all.last().unwrap_or(&0));
+        let replace =
+            |reserved: u64| Some(reserved - old + new).filter(|&sum| new <= old || sum <= budget.limit);
+        if budget.reserved.fetch_update(SeqCst, SeqCst, replace).is_err() {
+            return false;
+        }
+        budget.undeclared.fetch_add(new.wrapping_sub(old), SeqCst);
+        (*all, self.charged, self.headroom) = (after, charge, headroom);
+        true
     }
 
     fn believed(&self, count: u64) -> u64 {
-        let budget = self.account.budget();
+        let budget = &self.budget;
         // A state is reserved twice, for the copy that saving it makes. While spare capacity could explain the
         // count, that copy is taken to be resident.
         let copies = if count > Self::limit(self.declared) { 2 } else { 1 };
@@ -79,19 +100,15 @@ impl Excess {
         count.min(budget.resident().saturating_sub(others))
     }
 
-    /// A process that is far past its declaration is likely to go on, so it needs room for a container to double.
     fn charge_for(&self, held: u64) -> u64 {
-        if held > Self::limit(self.declared) {
-            3 * held - 2 * self.declared
-        } else {
-            held.saturating_sub(tolerated(self.declared))
-        }
+        let is_far_past = held > Self::limit(self.declared);
+        held.saturating_sub(if is_far_past { self.declared } else { tolerated(self.declared) })
     }
 }
 
 impl Drop for Excess {
     fn drop(&mut self) {
-        self.account.budget().undeclared.fetch_sub(self.charged, SeqCst);
+        self.set_charges(0, 0);
     }
 }
 

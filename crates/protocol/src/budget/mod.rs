@@ -11,9 +11,9 @@ mod staging;
 #[cfg(test)]
 mod tests;
 
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,8 @@ pub struct Budget {
     is_exhausted: AtomicBool,
     /// The part of `reserved` that processes hold beyond their declarations.
     undeclared: AtomicU64,
+    /// Those of the processes that are far past their declarations, in order of size.
+    headrooms: Mutex<Vec<u64>>,
     /// What the program takes, outside the budget.
     program: u64,
     resident: AtomicU64,

@@ -57,3 +57,16 @@ fn the_memory_that_is_advised_gives_the_budget() {
         assert!((limit..limit + 64 * MIB).contains(&Budget::for_worker(advised, 32).limit()), "{limit}");
     }
 }
+
+#[test]
+fn states_that_outgrow_their_declarations_share_the_room_to_double() {
+    let budget = Arc::new(Budget::new(1000 * MIB, 0));
+    budget.note_resident(1000 * MIB);
+    let [mut first, mut second, mut third] = [(); 3].map(|()| Excess::new(&budget, 0));
+    assert_eq!([first.review(200 * MIB), second.review(200 * MIB), third.review(150 * MIB)], [Ok(()); 3]);
+    assert_eq!((budget.room(), first.review(220 * MIB)), (50 * MIB, Err(220 * MIB)));
+    drop((first, second));
+    assert_eq!(budget.room(), 550 * MIB);
+    drop(third);
+    assert_eq!(budget.room(), budget.limit());
+}
