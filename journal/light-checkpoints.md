@@ -116,9 +116,52 @@ At full size and real time the job ran at about the speed of the sky, 4 s behind
   That rule has not been run on those machines.
 - A job used to count as paced once a source had waited for the clock, which one that starts behind never does. Now its kinds are asked.
 
+## Why parts grew in a job that was behind
+
+After moves on 400 machines, parts grew from 22 to 80 MB and took up to 27 s. Workers now log what a part holds and which process it waited for
+last. That was read on one machine, for 90 antennas on 30 workers held to two or three cores, which made 0.15 to 0.4 of real time, and for 30 antennas on 16.
+
+| cause | how it was known | change |
+| --- | --- | --- |
+| Placement, and any move, may part an antenna from its fork or gate. Rewinding worked only within a shard, so the dump queue was copied | parts of 8 to 13 MB, nearly all tokens for a `gate` | a rewindable writer says so to its far readers, and they tell it how far back to go |
+| A gate with under four blocks had "no backlog", though it was waiting for a verdict | the same, in each run's first checkpoint | a queue whose reader waits for another input is a backlog at any length |
+| The allowance for flowing queues grew by 1 MiB a second without end, and shortened nothing | 9 MB for a `packer` after 15 s, and 250 MB in all | it stops at 1.5 MiB |
+| A queue that stood for 2 s could be saved up to 64 MiB at once, so any hiccup of the job was answered with copying | read in the code: 64 MiB and the usual 12.6 MB make 80 | 4 MiB for each further second of standing |
+| Older snapshots expired after 20 s. Dump queues of 76 MiB are 15 s of sky, or 25 s at 0.6 of real time, so the checkpoint then waited for the gate | read in the code; it fits the 27 s | a snapshot that a backlog needs stays for up to 120 s |
+
+| single runs | before | after |
+| --- | --- | --- |
+| 90 antennas: largest part, and all parts, in steady state | 6.8 to 10.8 MB, 80 to 280 MB | 3.1 to 3.4 MB, 73 to 76 MB |
+| 30 antennas on 16 workers: largest part | 7.9 to 13.1 MB | 1.8 to 3.0 MB |
+
+The changes went in together. The last two causes were not reproduced.
+
+**They did not get quicker, and need not.** The last process was always a dump sink, at the far end of the pipeline. A checkpoint that saves no tokens
+has its sources at or before the sky that its sinks are at, so it takes as long as the sky does to cross the queues: 12 to 19 s in these runs. But when it
+commits, its sinks' snapshots are new. One that was taken at once, from older snapshots of everything, would be just as far back. Only saving the queues
+gains anything, and that is what a job that is behind cannot afford. Nothing waits for a light checkpoint.
+
+**Safety does not rest on the readers' requests.** They are hints, sent twice a second when they change. A process gives an older snapshot only once every
+input has a marker that is itself from an older one, and no later. Otherwise it takes a later snapshot, or a fresh one.
+
+**Checksums for nothing.** A profile showed the gates hashing every raw block that they read past their markers, 2.3% of all CPU. The sum is only compared with
+a fresh snapshot's, so it is now left out after an older one.
+
+## Ten deaths at once
+
+| copies | a part is lost with its copies, for ten of 400 | bytes sent |
+| --- | --- | --- |
+| pairs | 1 in 9 | once |
+| groups of three | 1 in 700 | twice |
+| all on 24 spares | 1 in 5 | once, and no busy worker receives any |
+| **two pairings by turns, keeping two checkpoints** | the last one 1 in 9, and both 1 in 75 | once |
+
+The first and last rows are drawn in a test, and the others are sums. Bytes are the whole cost on real machines, so the last was built. Its price is a third part in
+memory, and a replay that is one period longer one time in nine.
+
 ## Not done
 
 - A rewound writer's replay is not compared by checksum, since its readers had passed the snapshot before they could know to sum.
-- Placement doesn't know that parting a source from its backlog has a price.
+- Nothing is copied incrementally: a standing backlog that cannot be rewound, or output that a slow store has yet to take, is sent again each time.
 - A durable checkpoint is still taken four times a second for a small job, which makes its light ones mostly redundant.
 - Replaying only what was lost was not built. It is worth trying only if catching up is what misses a target on separate machines.
