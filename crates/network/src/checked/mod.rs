@@ -118,7 +118,7 @@ impl Process for Checked {
         let saved = self.process.save_within(most)?;
         if saved.len() <= SMALL_STATE_BYTES {
             self.process.can_restore(&saved).context(UNRESTORABLE)?;
-        } else if !std::mem::replace(&mut self.has_restored_large, true) {
+        } else if !self.has_restored_large {
             self.restore(&saved).context(UNRESTORABLE)?;
         }
         Ok(saved)
@@ -129,6 +129,7 @@ impl Process for Checked {
     }
 
     fn restore(&mut self, saved: &[u8]) -> Result<()> {
+        self.has_restored_large |= saved.len() > SMALL_STATE_BYTES;
         self.heap.measure_unlimited(|| self.process.restore(saved))
     }
 
