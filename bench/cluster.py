@@ -86,9 +86,11 @@ class Cluster:
         )
         return [int(line.split()[1]) * 1024 for line in lines if line.startswith(field)]
 
-    def cpu_seconds(self) -> tuple[float, float]:
+    def cpu_seconds(self, some: slice = slice(None)) -> tuple[float, float]:
         """The live workers' user and system time so far."""
-        stats = [Path(f"/proc/{w.pid}/stat").read_text().rpartition(")")[2].split() for w in self.workers]
+        stats = [
+            Path(f"/proc/{w.pid}/stat").read_text().rpartition(")")[2].split() for w in self.workers[some]
+        ]
         ticks = os.sysconf("SC_CLK_TCK")
         return sum(int(stat[11]) for stat in stats) / ticks, sum(int(stat[12]) for stat in stats) / ticks
 

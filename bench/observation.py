@@ -78,6 +78,8 @@ def observe(options: argparse.Namespace, truth: Json, network: Json) -> tuple[fl
         seconds = status["stopped_at"] - status["origin"]
         cores = options.workers * options.threads
         report_usage(status["usage"], *workers.cpu_seconds(), seconds * cores)
+        each = (sum(workers.cpu_seconds(slice(index, index + 1))) for index in range(len(workers.workers)))
+        print("workers' CPU, in %:", *sorted(round(100 * cpu / seconds / options.threads) for cpu in each))
         report_growths(growths)
         check_pulses(workers, truth)
         if options.pace:

@@ -228,7 +228,7 @@ impl Lanes {
     ) {
         let lane = &self.lanes[index];
         let (due, firing) = hosted.take_turn(self, mail, |id| {
-            process.store(id, Relaxed);
+            process.0.store(id, Relaxed);
             crash::enter(Some((run, id)));
         });
         crash::enter(None);

@@ -20,6 +20,10 @@ const NO_PROCESS: u32 = u32::MAX;
 const LONGEST_STINT: Time = 30 * MILLISECOND;
 const WORK_PER_BREAK: Time = 15;
 
+/// A process's id. Its lane writes it for every burst, so it shares no cache line with another lane's.
+#[repr(align(128))]
+pub(super) struct Entered(pub AtomicU32);
+
 pub(super) struct Entry {
     /// `None` while a thread has it.
     hosted: Option<Box<Hosted>>,
@@ -29,7 +33,7 @@ pub(super) struct Entry {
     /// Its time on the lane. The least goes first.
     used: Time,
     /// The process whose code the thread that has it last entered.
-    process: Arc<AtomicU32>,
+    process: Arc<Entered>,
     /// The process that was in that code at the last look, and when to name it.
     suspect: Option<(u32, Time)>,
     /// The one that has been named, until it returns.
@@ -43,7 +47,7 @@ pub(super) struct Taken {
     pub run: RunId,
     pub hosted: Box<Hosted>,
     pub mail: Vec<Mail>,
-    pub process: Arc<AtomicU32>,
+    pub process: Arc<Entered>,
 }
 
 #[derive(Default)]
@@ -75,13 +79,13 @@ impl Breaks {
 
 impl Entry {
     fn new(hosted: Box<Hosted>, _scope: ScopeOwner) -> Self {
-        let (hosted, process) = (Some(hosted), Arc::new(AtomicU32::new(NO_PROCESS)));
+        let (hosted, process) = (Some(hosted), Arc::new(Entered(AtomicU32::new(NO_PROCESS))));
         Self { hosted, inbox: vec![], due: 0, used: 0, process, suspect: None, named: None, _scope }
     }
 
     fn take(&mut self, run: RunId) -> Option<Taken> {
         let hosted = self.hosted.take()?;
-        self.process.store(NO_PROCESS, Relaxed);
+        self.process.0.store(NO_PROCESS, Relaxed);
         Some(Taken { run, hosted, mail: std::mem::take(&mut self.inbox), process: self.process.clone() })
     }
 
@@ -180,7 +184,7 @@ impl Schedule {
     pub fn take_hung(&mut self, now: Time) -> Vec<(RunId, u32, bool)> {
         let mut hung = vec![];
         for (&run, entry) in &mut self.entries {
-            let process = if entry.hosted.is_some() { NO_PROCESS } else { entry.process.load(Relaxed) };
+            let process = if entry.hosted.is_some() { NO_PROCESS } else { entry.process.0.load(Relaxed) };
             if let Some(named) =
                 entry.named.take_if(|named| entry.suspect != Some((process, NEVER)) || *named != process)
             {

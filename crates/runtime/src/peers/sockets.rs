@@ -3,7 +3,6 @@
 //! Lanes ask the kernel themselves. Waking an I/O thread, which then woke the lane, cost more than reading the
 //! socket did, and tokens that another core has written are dearer to use.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
@@ -26,8 +25,8 @@ pub(crate) struct Sockets {
     interruption: OwnedFd,
     /// Only one thread polls at a time, so that an interruption reaches the one that waits.
     is_polled: AtomicBool,
-    /// By key, for as long as their connections are open.
-    rings: Mutex<BTreeMap<u64, Weak<Rings>>>,
+    /// With their keys, for as long as their connections are open.
+    rings: Mutex<Vec<(u64, Weak<Rings>)>>,
 }
 
 /// The right to poll once.
@@ -52,14 +51,14 @@ impl Sockets {
 
     /// As [`Sockets::add`], for a connection whose bytes go through shared memory.
     pub(super) fn add_rings(&self, rings: &Arc<Rings>, key: u64) -> io::Result<()> {
-        lock(&self.rings).insert(key, Arc::downgrade(rings));
+        lock(&self.rings).push((key, Arc::downgrade(rings)));
         // A lane that is already asleep has not said so in these rings.
         self.interrupt();
         self.add(rings.socket(), key)
     }
 
     fn for_all_rings(&self, mut act: impl FnMut(u64, &Rings)) {
-        lock(&self.rings).retain(|&key, rings| rings.upgrade().map(|rings| act(key, &rings)).is_some());
+        lock(&self.rings).retain(|(key, rings)| rings.upgrade().map(|rings| act(*key, &rings)).is_some());
     }
 
     pub fn is_polled(&self) -> bool {
