@@ -41,6 +41,16 @@ impl Progress {
         Self { next, ..Self::default() }
     }
 
+    /// How many selected bytes are saved and not yet handed over, or `u64::MAX` if that is not known.
+    pub fn bytes_to_come(&self, job: &Job, selection: &Selection) -> u64 {
+        let to_come = |sink| {
+            Some(
+                job.sinks[sink].position.bytes.min(selection.bytes.end).saturating_sub(*self.next.get(sink)?),
+            )
+        };
+        selection.sinks.iter().map(to_come).sum::<Option<u64>>().unwrap_or(u64::MAX)
+    }
+
     pub fn is_damaged(&self, sink: ProcessId) -> bool {
         self.damage.sinks.contains_key(&sink)
     }

@@ -13,6 +13,8 @@ use crate::{Client, Cursor, Damage, Selection, bad_input};
 
 /// Small appends are gathered, since a file is open only while it is written.
 const BUFFER_BYTES: usize = 32 << 10;
+/// Very many files share this much.
+const ALL_BUFFER_BYTES: usize = 64 << 20;
 /// A file system commits syncs that wait together as one.
 const SYNCS_AT_ONCE: usize = 16;
 
@@ -112,10 +114,13 @@ impl SinkFiles {
 
     /// Adds bytes to a sink's file.
     pub fn append(&mut self, sink: ProcessId, bytes: &[u8]) -> Result<()> {
+        let most = BUFFER_BYTES.min(ALL_BUFFER_BYTES / self.files.len().max(1));
         let file = self.files.get_mut(&sink).context("no file was made for the sink")?;
-        if file.buffer.len() + bytes.len() > BUFFER_BYTES {
+        if file.buffer.len() + bytes.len() > most {
             return file.write_after_buffer(bytes);
         }
+        // Growing step by step would leave the allocator a copy of every size.
+        file.buffer.reserve_exact(most - file.buffer.len());
         file.buffer.extend_from_slice(bytes);
         Ok(())
     }

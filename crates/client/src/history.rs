@@ -10,8 +10,9 @@ use crate::Client;
 use crate::damage::is_damage;
 
 /// What was picked from chapters on the way back is kept up to about this size. The rest is read again.
-const MOST_BYTES_KEPT: usize = if cfg!(test) { 1000 } else { 64 << 20 };
+const MOST_BYTES_KEPT: usize = if cfg!(test) { 1000 } else { 16 << 20 };
 const MOST_CHAPTERS_AHEAD: usize = 16;
+const STRIDE_AFTER_CHAPTERS: usize = 7;
 
 /// How far a reader has got in one job's events, or in its output. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,8 +79,8 @@ impl Client {
     }
 
     /// What `pick` wants of the job's chapters, oldest first. They are linked from the newest, so this first
-    /// walks back as far as it must, taking more at a time the further it goes. Each names many before it,
-    /// so a damaged one is stepped over.
+    /// walks back as far as it must: chapter by chapter at first, and then by the furthest that each names. Those
+    /// in between are read only if the stream gets to them. A damaged one is stepped over.
     pub(crate) async fn replay<T: Send + 'static>(
         &self,
         job: &Job,
@@ -87,26 +88,38 @@ impl Client {
     ) -> Result<impl Stream<Item = Result<Found<T>>>> {
         let recent = pick(&job.recent);
         let mut next = if recent.needs_earlier { job.recent.predecessors() } else { vec![] };
-        let (mut closed, mut kept_bytes, mut first) = (vec![], 0, Some(recent.numbers.start));
-        while !next.is_empty() {
+        let mut closed: Vec<(Extent, Option<Found<T>>)> = vec![];
+        let mut kept_bytes = 0;
+        let mut keep = |picked: Picked<T>| {
+            kept_bytes += picked.bytes;
+            (kept_bytes <= MOST_BYTES_KEPT || picked.bytes == 0).then_some(Ok(picked))
+        };
+        while let Some(furthest) = next.last().cloned() {
+            if closed.len() >= STRIDE_AFTER_CHAPTERS
+                && let Ok((picked, predecessors)) = self.read_chapter(&furthest, pick.clone()).await?
+                && (picked.needs_earlier || predecessors.is_empty())
+            {
+                closed.extend(
+                    std::mem::replace(&mut next, predecessors).into_iter().map(|extent| (extent, None)),
+                );
+                *closed.last_mut().expect("the furthest is there") = (furthest, keep(picked));
+                continue;
+            }
             let batch = next[..next.len().min(1 + closed.len())].to_vec();
             let read = |extent: Extent| async {
                 anyhow::Ok((self.read_chapter(&extent, pick.clone()).await?, extent))
             };
-            let mut chapters = stream::iter(batch).map(read).buffered(usize::MAX);
+            let mut chapters = stream::iter(batch).map(read).buffered(MOST_CHAPTERS_AHEAD);
             while !next.is_empty()
                 && let Some((chapter, extent)) = chapters.try_next().await?
             {
                 let kept = match chapter {
                     Ok((picked, predecessors)) => {
-                        let follows_on = first.is_none_or(|first| picked.numbers.end == first);
-                        ensure!(follows_on, "the job's chapters do not follow on");
-                        (first, kept_bytes) = (Some(picked.numbers.start), kept_bytes + picked.bytes);
                         next = if picked.needs_earlier { predecessors } else { vec![] };
-                        (kept_bytes <= MOST_BYTES_KEPT || picked.bytes == 0).then_some(Ok(picked))
+                        keep(picked)
                     }
                     Err(cause) => {
-                        (first, next) = (None, next.split_off(1));
+                        next = next.split_off(1);
                         Some(Err(cause))
                     }
                 };
@@ -123,7 +136,17 @@ impl Client {
             }
         };
         let closed = stream::iter(closed.into_iter().rev()).map(again).buffered(MOST_CHAPTERS_AHEAD);
-        Ok(closed.chain(stream::iter([Ok(Ok(recent))])))
+        let mut end = None;
+        let follows_on = move |found: Result<Found<T>>| {
+            let numbers = found.as_ref().ok().and_then(|found| Some(found.as_ref().ok()?.numbers.clone()));
+            let before = std::mem::replace(&mut end, numbers.as_ref().map(|numbers| numbers.end));
+            ensure!(
+                before.zip(numbers).is_none_or(|(end, numbers)| numbers.start == end),
+                "the job's chapters do not follow on"
+            );
+            found
+        };
+        Ok(closed.chain(stream::iter([Ok(Ok(recent))])).map(follows_on))
     }
 
     async fn read_chapter<T: Send + 'static>(

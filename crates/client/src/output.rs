@@ -104,7 +104,7 @@ impl Selection {
         Self { sinks: sinks.copied().collect(), ..self.clone() }
     }
 
-    fn pick(&self, chapter: &Chapter, from: Cursor) -> Picked<Read> {
+    fn pick(&self, chapter: &Chapter, from: Cursor, first_output: u64) -> Picked<Read> {
         let (numbers, outputs) = from.unread(chapter.first_output, &chapter.outputs);
         let items: Vec<Read> = outputs.iter().flat_map(|saved| self.reads_of(saved)).collect();
         let size = |read: &Read| size_of::<Read>() + read.object.len() + size_of_val(&read.segments[..]);
@@ -112,7 +112,7 @@ impl Selection {
             .filter(|segment| segment.from.bytes <= self.start(segment.sink))
             .map(|segment| segment.sink)
             .collect();
-        let needs_earlier = numbers.start > from.0 && !self.sinks.is_subset(&begun);
+        let needs_earlier = numbers.start > from.0.max(first_output) && !self.sinks.is_subset(&begun);
         Picked { numbers, bytes: items.iter().map(size).sum(), items, needs_earlier }
     }
 
@@ -142,6 +142,11 @@ struct Read {
 }
 
 impl Read {
+    /// About what it takes while it is fetched. Short segments take more to describe than to hold.
+    fn memory(&self) -> u64 {
+        self.range.end - self.range.start + 3 * size_of_val(&self.segments[..]) as u64
+    }
+
     /// Returns each segment's bytes, or why they are damaged.
     async fn fetch(self, store: Store, patience: Patience) -> Result<Vec<(Segment, Result<Bytes, String>)>> {
         let Self { object, range: whole, segments } = self;
@@ -191,7 +196,10 @@ impl Client {
         mut each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let (wanted, from) = (Arc::new(selection.within(job)), *cursor);
-        let chapters = self.replay(job, move |chapter: &Chapter| wanted.pick(chapter, from)).await?;
+        let first_output = wanted.sinks.iter().map(|id| job.sinks[id].first_output).min().unwrap_or(0);
+        let mut unasked = progress.bytes_to_come(job, selection);
+        let chapters =
+            self.replay(job, move |chapter: &Chapter| wanted.pick(chapter, from, first_output)).await?;
         let reads = chapters.map_ok(|chapter| {
             let reads = chapter.map(|picked| picked.items.into_iter().map(Ok).collect());
             stream::iter(reads.unwrap_or_else(|cause| vec![Err(cause)])).map(anyhow::Ok)
@@ -199,7 +207,8 @@ impl Client {
         let mut reads = std::pin::pin!(reads.try_flatten().fuse());
         let (mut ahead, mut bytes_ahead) = (VecDeque::new(), 0);
         while progress.damage.sinks.len() < selection.sinks.len() {
-            while ahead.len() < MOST_READS_AHEAD
+            while unasked > 0
+                && ahead.len() < MOST_READS_AHEAD
                 && bytes_ahead < MOST_BYTES_AHEAD
                 && let Some(read) = reads.try_next().await?
             {
@@ -207,7 +216,10 @@ impl Client {
                     Ok(read)
                         if read.segments.iter().all(|(segment, _)| progress.is_damaged(segment.sink)) => {}
                     Ok(read) => {
-                        let length = read.range.end - read.range.start;
+                        let selected =
+                            read.segments.iter().map(|(segment, _)| selection.part_of(segment).len() as u64);
+                        unasked = unasked.saturating_sub(selected.sum());
+                        let length = read.memory();
                         bytes_ahead += length;
                         ahead
                             .push_back((length, tokio::spawn(read.fetch(self.store.clone(), self.patience))));

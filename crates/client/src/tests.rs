@@ -179,6 +179,30 @@ async fn a_damaged_object_is_named_and_never_read_as_data() -> Result<()> {
 }
 
 #[tokio::test]
+async fn the_start_of_a_sink_needs_few_chapters_whenever_it_began() -> Result<()> {
+    let ((directory, mut client), mut chapters) = (with_job(2).await?, vec![]);
+    for number in 0..200 {
+        save(&mut client, &["early", "late"][..1 + usize::from(number >= 100)]).await?;
+        close_chapter(&mut client).await?;
+        chapters.extend(client.job(JOB)?.recent.previous.clone());
+    }
+    // Opening a pipe that nobody writes would hang, so these must not even be tried.
+    for unneeded in [50, 150] {
+        let path = directory.path().join("objects").join(&chapters[unneeded].object);
+        fs::remove_file(&path)?;
+        assert!(std::process::Command::new("mkfifo").arg(path).status()?.success());
+    }
+    let job = client.job(JOB)?;
+    for (sink, expected) in job.sinks.keys().zip(["earlyear", "latelate"]) {
+        let (selection, mut text) =
+            (Selection { sinks: [*sink].into(), bytes: 0..8, ..Selection::all(job) }, String::new());
+        client.read_output(job, &selection, &mut Cursor::default(), gather(&mut text)).await?;
+        assert_eq!(text, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_damaged_chapter_costs_only_its_own_bytes() -> Result<()> {
     let (directory, mut client) = with_job(1).await?;
     let mut chapters = vec![];

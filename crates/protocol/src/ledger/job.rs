@@ -107,6 +107,9 @@ pub struct Sink {
     pub name: String,
     /// How much is saved.
     pub position: SinkPosition,
+    /// None of the job's outputs before the one with this number holds any of it.
+    #[serde(default)]
+    pub first_output: u64,
     /// Set once that is all.
     pub ending: Option<Ending>,
     /// How far it has read, if it may write outside the store.
@@ -122,7 +125,15 @@ pub struct Sink {
 
 impl Sink {
     pub(crate) fn new(name: String) -> Self {
-        Self { name, position: SinkPosition::default(), ending: None, consumed: None, freed: 0, tail: None }
+        Self {
+            name,
+            position: SinkPosition::default(),
+            first_output: 0,
+            ending: None,
+            consumed: None,
+            freed: 0,
+            tail: None,
+        }
     }
 
     /// Has it keep what a submission says of its process.
@@ -362,10 +373,14 @@ impl Job {
                     self.sinks.get(&segment.sink).is_some_and(|sink| sink.position == segment.from)
                 };
                 if output.segments.iter().all(follows) {
+                    let number = self.recent.first_output + self.recent.outputs.len() as u64;
                     for segment in &output.segments {
-                        self.sinks
-                            .entry(segment.sink)
-                            .and_modify(|sink| sink.save(segment.to, &output.object, time));
+                        self.sinks.entry(segment.sink).and_modify(|sink| {
+                            if segment.from.bytes == 0 {
+                                sink.first_output = number;
+                            }
+                            sink.save(segment.to, &output.object, time);
+                        });
                     }
                     self.strays.entry(self.run).or_default().note_saved(&output.object);
                     self.recent.outputs.push(output);
