@@ -18,6 +18,8 @@ from cluster import Cluster, Json, cluster, cpu_model
 
 MASK, G = 2**64 - 1, 0x9E3779B97F4A7C15
 STAGES = 10
+# A fan's check covers one token in so many, since Python would take far longer than the job.
+SAMPLED = 101
 # A new worker first wins an election and times its kinds, which is no part of starting a job.
 WARM_UP_SECONDS = 0.5
 
@@ -68,10 +70,17 @@ def fan(ports: int, tokens: int, size: int) -> Json:
         "count": {"kind": "count", "tokens": tokens, "size": size, **first},
         "switch": {"kind": "switch", **first},
         "merge": {"kind": "merge", **second},
-        "zip": {"kind": "zip", "counts": [tokens], **second},
+        "filter": {"kind": "filter", "modulus": SAMPLED, "high": 1, **second},
+        "zip": {"kind": "zip", "counts": [len(range(0, tokens, SAMPLED))], **second},
         "sink": {"kind": "sink", **second},
     }
-    joins = [("control", "switch.0"), ("count", "switch.1"), ("merge", "zip"), ("zip", "sink")]
+    joins = [
+        ("control", "switch.0"),
+        ("count", "switch.1"),
+        ("merge", "filter"),
+        ("filter", "zip"),
+        ("zip", "sink"),
+    ]
     joins += [(f"switch.{port}", f"merge.{port}") for port in range(ports)]
     return {"name": "job", "processes": processes, "channels": [{"from": a, "to": b} for a, b in joins]}
 
@@ -134,9 +143,12 @@ def main() -> None:
         )
     elif options.shape == "fan":
         with cluster(options.threads) as workers:
-            run(workers, fan(options.ports, tokens, size), digest(range(tokens), size))
-            cpu = sum(workers.cpu_seconds())
-        print(f"{2 * tokens / cpu / 1e6:.1f} M hops a CPU-second")
+            run(workers, fan(options.ports, tokens, size), digest(range(0, tokens, SAMPLED), size))
+            cpu, kinds = sum(workers.cpu_seconds()), workers.status("job")["usage"]["kinds"]
+        # A run of under a second reports no kinds.
+        own = {name: 1e3 * kind["firings"] / max(1, kind["nanoseconds"]) for name, kind in kinds.items()}
+        rates = ", ".join(f"{name} {own[name]:.1f}" for name in ("switch", "merge") if name in own)
+        print(f"{tokens / cpu / 1e6:.1f} M tokens a CPU-second; M firings a second of their own: {rates}")
     else:
         cores = sorted(os.sched_getaffinity(0))
         with cluster(0) as workers:
