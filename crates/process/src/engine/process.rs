@@ -1,6 +1,7 @@
 //! A running process, with its kind erased.
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -149,7 +150,9 @@ impl<K: Kind> Instance<K> {
         elapsed: Duration,
     ) -> Result<K::Input, Blocked> {
         let mut reads = Reads { queues, ports, halted: None };
-        let input = self.kind.read(&self.state, &mut reads);
+        // A value that unwinding may drop is kept in memory, and moving it from there stalls the processor. Only a
+        // panic in `due` would leak this one.
+        let input = self.kind.read(&self.state, &mut reads).map(ManuallyDrop::new);
         let halted = reads.halted;
         // Reading comes before pacing, so that a source with nothing more to give ends without delay.
         let not_due = || {
@@ -159,9 +162,10 @@ impl<K: Kind> Instance<K> {
         match (input, halted.or_else(not_due)) {
             (Ok(input), None) => {
                 ports.consume(queues);
-                Ok(input)
+                Ok(ManuallyDrop::into_inner(input))
             }
-            (_, blocked) => {
+            (input, blocked) => {
+                drop(input.map(ManuallyDrop::into_inner));
                 ports.rewind(queues);
                 Err(blocked.expect("`read` returned a `Halt` from an earlier firing"))
             }

@@ -144,25 +144,26 @@ impl Queue {
 
     #[inline(always)]
     pub(super) fn push_whole(&mut self, buffer: Buffer) {
+        self.pushed += 1;
+        self.written_weight += self.weigh(buffer.len());
+        // Where the deque cannot grow, the segment is built in place. Moving one there would stall the processor.
         if self.segments.len() == self.segments.capacity()
             || matches!(self.segments.back(), Some(Segment::Page { .. }))
         {
-            self.prepare_for_whole();
+            self.push_whole_with_room(buffer);
+        } else {
+            self.segments.push_back(Segment::Whole(buffer));
         }
-        self.pushed += 1;
-        self.written_weight += self.weigh(buffer.len());
-        // Filled in place: a segment that is built first and then moved stalls the processor.
-        *self.segments.push_back_mut(Segment::Hole) = Segment::Whole(buffer);
     }
 
     #[inline(never)]
-    fn prepare_for_whole(&mut self) {
+    fn push_whole_with_room(&mut self, buffer: Buffer) {
         let _uncounted = uncounted();
         if let Some(Segment::Page { bytes, .. }) = self.segments.back_mut() {
             bytes.shrink_to_fit();
             self.page_bytes = 64;
         }
-        self.segments.reserve(1);
+        self.segments.push_back(Segment::Whole(buffer));
     }
 
     #[inline(always)]
