@@ -34,6 +34,7 @@ mod message;
 mod outbox;
 mod pausing;
 mod processes;
+mod relay;
 mod restore;
 mod route;
 mod run;

@@ -1,7 +1,7 @@
 //! What only the shard's own thread does, because it runs kinds' code: restoring, firing, saving and closing.
 //!
 //! There are two ways to fire. A quick process fires many times in a burst, and a slow one once, outside the
-//! shard, so that other threads can attend to the shard meanwhile.
+//! shard, so that other threads can attend to the shard meanwhile. `relay` has a short cut for some bursts.
 
 use std::time::Duration;
 
@@ -80,7 +80,7 @@ impl Shard {
                 break;
             };
             entering(self.processes[process].id);
-            if !self.may_fire(process) {
+            if !self.may_fire(process) || self.relay(process, clock, &entering) {
                 continue;
             }
             if self.processes[process].firing_time < QUANTUM {
@@ -171,7 +171,7 @@ impl Shard {
 
     /// If a ready process may not fire, this also sets what it waits for.
     #[inline]
-    fn may_fire(&mut self, index: ProcessIndex) -> bool {
+    pub(crate) fn may_fire(&mut self, index: ProcessIndex) -> bool {
         if self.block_if_overfull(index)
             || self.processes[index].firings_before_setting(self.channels.queues()) == 0
                 && !self.pass_setting(index)
@@ -209,6 +209,12 @@ impl Shard {
     }
 
     #[inline]
+    pub(crate) fn most_firings(&self, index: ProcessIndex) -> u64 {
+        let (process, queues) = (&self.processes[index], self.channels.queues());
+        QUANTUM_FIRINGS.min(process.firings_allowed(queues)).min(process.firings_before_setting(queues))
+    }
+
+    #[inline]
     fn fire_burst(&mut self, index: ProcessIndex, clock: &impl Clock) {
         let (began, process) = (self.now, &self.processes[index]);
         let most = if self.snapshots.is_saving_inputs(index)
@@ -217,8 +223,7 @@ impl Shard {
         {
             1
         } else {
-            let queues = self.channels.queues();
-            QUANTUM_FIRINGS.min(process.firings_allowed(queues)).min(process.firings_before_setting(queues))
+            self.most_firings(index)
         };
         let bytes = match process.outputs().next() {
             _ if !process.ports.inputs.is_empty() => STAGE_BURST_BYTES,
@@ -288,7 +293,7 @@ impl Shard {
     }
 
     /// Tells a process's neighbours what it read and wrote, and decides what it waits for next.
-    fn settle(&mut self, process: ProcessIndex, blocked: Option<Blocked>) {
+    pub(crate) fn settle(&mut self, process: ProcessIndex, blocked: Option<Blocked>) {
         self.settle_inputs(process);
         while let Some(queue) = self.processes.pop_written(process) {
             self.note_tokens(queue);

@@ -75,7 +75,8 @@ impl Process for Checked {
     }
 
     fn edits_in_place(&self) -> bool {
-        self.process.edits_in_place()
+        // A sample must see every firing.
+        self.sample.is_none() && self.process.edits_in_place()
     }
 
     fn edit(&mut self, token: &mut [u8]) {

@@ -352,13 +352,18 @@ impl Ports {
         }
     }
 
-    /// Notes firings that each passed a token from the only input to the only output.
+    /// Notes firings that each passed a token of up to this length from the only input to the only output, and whether
+    /// the queue of each was used for that.
     #[inline(always)]
-    pub(crate) fn note_passed(&mut self, len: usize, firings: u64) {
+    pub fn note_edited(&mut self, len: usize, firings: u64, (used_input, used_output): (bool, bool)) {
         self.firings += firings;
         self.outputs[0].check_length(0, len);
-        self.list_written(0);
-        list(&mut self.consumed, 0, &mut self.inputs[0].listed);
+        if used_output {
+            self.list_written(0);
+        }
+        if used_input {
+            list(&mut self.consumed, 0, &mut self.inputs[0].listed);
+        }
     }
 
     /// Has [`Ports::pop_written`] return an output.

@@ -194,7 +194,7 @@ impl<K: Kind> Process for Instance<K> {
                     self.kind.edit(&mut self.state, token)
                 })
             {
-                ports.note_passed(len, count);
+                ports.note_edited(len, count, (true, true));
                 firings += count as u32;
                 allowance =
                     if to.weight() > to.pause_above { 0 } else { allowance - len as i64 * count as i64 };

@@ -251,6 +251,22 @@ impl Processes {
         *open == 0
     }
 
+    #[inline]
+    pub fn edits_in_place(&self, index: ProcessIndex) -> bool {
+        self.all[index].instance.as_ref().is_some_and(|instance| instance.edits_in_place())
+    }
+
+    /// Runs a kind's code, so the caller must guard it.
+    #[inline]
+    pub fn edit(&mut self, index: ProcessIndex, token: &mut [u8]) {
+        self.all[index].instance.as_mut().expect("the process is open, and in the shard").edit(token);
+    }
+
+    #[inline]
+    pub fn ports_mut(&mut self, index: ProcessIndex) -> &mut Ports {
+        &mut self.all[index].ports
+    }
+
     /// An input from which it has taken tokens since that was last returned.
     #[inline]
     pub fn pop_consumed(&mut self, index: ProcessIndex) -> Option<QueueIndex> {

@@ -38,13 +38,17 @@ impl Queue {
         &mut self,
         to: &mut Queue,
         most: u64,
-        edit: impl FnMut(&mut [u8]),
+        mut edit: impl FnMut(&mut [u8]),
     ) -> Option<(usize, u64)> {
         if self.summed_from < u64::MAX {
             return None;
         }
-        if let Segment::Whole(_) = self.segments.front()? {
-            return self.pass_long_on(to, edit);
+        if self.can_pop_long() {
+            let mut buffer = self.pop_long();
+            let len = buffer.len();
+            edit(buffer.make_mut());
+            to.push(buffer.into());
+            return Some((len, 1));
         }
         let Run::Packed { len: len @ 1.., count, bytes } = self.runs().next()? else { return None };
         let room = to.pause_above.saturating_sub(to.weight()) / to.weigh(len);
@@ -53,7 +57,11 @@ impl Queue {
         // A well-filled page that holds just these tokens moves as it is, if that leaves no gap behind it.
         let is_page = matches!(&self.segments[0], Segment::Page { bytes: page, .. }
             if page[RUN_HEADER_BYTES..].as_ptr_range() == tokens.as_ptr_range() && 2 * page.len() > page.capacity());
-        if is_page && to.pushed == to.head {
+        let leaves_gap = match to.segments.back() {
+            Some(Segment::Page { bytes, .. }) => bytes.capacity() - bytes.len() >= len,
+            _ => to.pushed < to.head,
+        };
+        if is_page && !leaves_gap {
             let Some(Segment::Page { mut bytes, last_run }) = self.pop_segment() else { unreachable!() };
             bytes[RUN_HEADER_BYTES..].chunks_exact_mut(len).for_each(edit);
             let _uncounted = uncounted();
@@ -64,24 +72,15 @@ impl Queue {
                 (Cursor::default(), count, count * self.weigh(len));
             self.remove_taken();
         } else {
-            let mut tokens = tokens.to_vec();
+            let mut at = self.front;
+            self.run_at(&mut at);
+            let Segment::Page { bytes, .. } = &mut self.segments[at.segment] else { unreachable!() };
+            let tokens = &mut bytes[at.run + RUN_HEADER_BYTES + at.passed * len..][..len * count as usize];
             tokens.chunks_exact_mut(len).for_each(edit);
-            to.append(std::iter::once(Run::Packed { len, count: count as usize, bytes: &tokens }));
+            to.append(std::iter::once(Run::Packed { len, count: count as usize, bytes: tokens }));
             self.drop_below(self.head + count);
         }
         Some((len, count))
-    }
-
-    #[inline(always)]
-    fn pass_long_on(&mut self, to: &mut Queue, mut edit: impl FnMut(&mut [u8])) -> Option<(usize, u64)> {
-        if to.pushed < to.head {
-            return None;
-        }
-        let mut buffer = self.pop_long();
-        let len = buffer.len();
-        edit(buffer.make_mut());
-        to.push_whole(buffer);
-        Some((len, 1))
     }
 
     #[inline(always)]

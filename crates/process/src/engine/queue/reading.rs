@@ -85,9 +85,31 @@ impl Queue {
         }
     }
 
+    /// Whether the first token is long, and may leave without a read phase.
+    #[inline(always)]
+    pub fn can_pop_long(&self) -> bool {
+        self.summed_from == u64::MAX && matches!(self.segments.front(), Some(Segment::Whole(_)))
+    }
+
+    /// Whether a token may go straight from its writer to its reader.
+    #[inline]
+    pub fn can_be_bypassed(&self) -> bool {
+        self.summed_from == u64::MAX && self.pushed == self.head
+    }
+
+    /// Counts long tokens that have done so, after which the reader is blocked again.
+    #[inline]
+    pub fn note_bypassed(&mut self, tokens: u64, bytes: u64) {
+        let weight = bytes.max(tokens * self.lightest);
+        (self.pushed, self.head) = (self.pushed + tokens, self.head + tokens);
+        self.written_weight += weight;
+        self.consumed_weight += weight;
+        self.want_next();
+    }
+
     /// Removes the first token, which must be long.
     #[inline(always)]
-    pub(super) fn pop_long(&mut self) -> Buffer {
+    pub fn pop_long(&mut self) -> Buffer {
         let Some(Segment::Whole(buffer)) = self.pop_segment() else {
             unreachable!("the first token is long")
         };
