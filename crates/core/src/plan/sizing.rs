@@ -1,11 +1,11 @@
 //! The capacities and windows with which a run's queues start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kahn_network::GraphChannel;
 use kahn_network::placement::Slot;
+use kahn_network::{GraphChannel, ProcessId};
 use kahn_protocol::budget::discretionary;
-use kahn_protocol::plan::{Beyond, EndPlan, ShardPlan, largest_where};
+use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, ShardPlan, largest_where};
 
 use super::Planner;
 
@@ -48,6 +48,22 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
     }
 }
 
+/// What is known of one worker's ports.
+struct Ports<'a> {
+    /// From [`Planner::port_limits`].
+    limits: &'a [u64],
+    /// The processes over three quarters of whose outputs go to other shards.
+    scatterers: BTreeSet<ProcessId>,
+}
+
+fn scatterers(shard: &ShardPlan) -> impl Iterator<Item = ProcessId> {
+    let is_far = |&&end: &&u32| matches!(shard.ends[end as usize].beyond, Beyond::Reader(_));
+    let scatters = move |process: &&ProcessPlan| {
+        4 * process.outputs.iter().filter(is_far).count() > 3 * process.outputs.len()
+    };
+    shard.processes.iter().filter(scatters).map(|process| process.id)
+}
+
 impl Planner<'_> {
     /// A writer's ports share its rate, so each of many needs less to cover a round trip. Any more would only be
     /// seconds of work waiting. Returns the most weight for each channel, by its part of the writer's traffic.
@@ -71,25 +87,28 @@ impl Planner<'_> {
     }
 
     /// The share that an end would like, and whether it was stated. A busy one asks for `percent` of its time.
-    fn wish(&self, end: &EndPlan, ports: &[u64], percent: u64) -> Option<(bool, u64)> {
+    fn wish(&self, end: &EndPlan, ports: &Ports, percent: u64) -> Option<(bool, u64)> {
         let (channel, heaviest) = (|| self.channel(end.channel), end.footprint.sizes.heaviest());
         let busy = |(seconds, most): (f64, u64)| {
             most.min((channel().traffic * seconds * percent as f64 / 100.0) as u64)
         };
-        let remote =
-            || REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(ports[end.channel as usize]);
+        let remote = || {
+            REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(ports.limits[end.channel as usize])
+        };
         match end.beyond {
             Beyond::Store { .. } | Beyond::Journal { .. } => None,
             Beyond::Reader(_) => Some((false, remote())),
             _ if let Some(stated) = channel().capacity => Some((true, stated)),
             Beyond::Writer { .. } => Some((false, remote())),
+            // As much as both ends of its siblings have, or this one reader would keep all the workers in step.
+            Beyond::Nothing if ports.scatterers.contains(&channel().writer) => Some((false, 2 * remote())),
             Beyond::Nothing => Some((false, LOCAL_CAPACITY.max(busy(BUSY_LOCAL)))),
         }
     }
 
     /// How much of their time all busy channels can have. Cutting down the largest instead would take from the
     /// busiest, whose windows set the job's pace.
-    fn busy_percent(&self, shards: &[&mut ShardPlan], ports: &[u64], allowed: u64) -> u64 {
+    fn busy_percent(&self, shards: &[&mut ShardPlan], ports: &Ports, allowed: u64) -> u64 {
         largest_where(100, |percent| {
             let grant = |end: &EndPlan| match self.wish(end, ports, percent) {
                 Some((false, wish)) => end.footprint.grant(wish),
@@ -103,7 +122,8 @@ impl Planner<'_> {
     /// Where that is too little the largest are cut down first; growth restores any that prove needed.
     /// A writer's end is given its window as a share, until [`agree_on_windows`].
     pub(super) fn size_queues(&self, mut shards: Vec<&mut ShardPlan>, ports: &[u64], room: u64) {
-        let mut left = discretionary(room);
+        let scatterers = shards.iter().flat_map(|shard| scatterers(shard)).collect();
+        let (ports, mut left) = (&Ports { limits: ports, scatterers }, discretionary(room));
         for stated in [false, true] {
             let allowed = match (stated, self.job.options.detect) {
                 (false, _) => (left / 2).min(room / 8),
