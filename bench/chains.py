@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Measures the runtime's own cost: chains of light stages on one worker, and a fan or a corner turn between several.
+The shape `jobs` is many slow jobs at once.
 
 Each chain or lane ends in a `zip` that reduces all its tokens to one word, which is checked.
 """
@@ -118,11 +119,28 @@ def run(workers: Cluster, network: Json, expected: int) -> tuple[float, float]:
     return status["origin"] - submitted, status["stopped_at"] - status["origin"]
 
 
+def slow_jobs(workers: Cluster, count: int) -> float:
+    """Returns the cores that they take, once all are running."""
+    processes = {"count": {"kind": "count", "rate": 100}, "sink": {"kind": "sink"}}
+    for job in range(count):
+        workers.submit(
+            {"name": f"job_{job}", "processes": processes, "channels": [{"from": "count", "to": "sink"}]}
+        )
+    time.sleep(2)
+    began, before = time.time(), sum(workers.cpu_seconds())
+    time.sleep(5)
+    cores = (sum(workers.cpu_seconds()) - before) / (time.time() - began)
+    if workers.status(f"job_{count - 1}")["sinks"]["sink"]["saved_bytes"] < 5 * 100 * 8:
+        sys.exit("a job fell behind")
+    return cores
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("shape", choices=["chains", "fan", "turn"])
+    parser.add_argument("shape", choices=["chains", "fan", "turn", "jobs"])
     parser.add_argument("--chains", type=int, default=1500)
     parser.add_argument("--kind", choices=["add", "map", "filter", "slice", "zip"], default="add")
+    parser.add_argument("--jobs", type=int, default=200, help="of 100 tokens a second each")
     parser.add_argument("--ports", type=int, default=4, help="of a fan")
     parser.add_argument("--size", type=int, default=4096, help="bytes in a token")
     parser.add_argument("--tokens", type=int, default=20_000, help="tokens in each chain or lane")
@@ -141,6 +159,9 @@ def main() -> None:
         print(
             f"{hops * size / 1e9:.1f} GB/s, {hops / 1e6:.1f} M hops/s, {hops * seconds / cpu / 1e6:.1f} M a CPU-second"
         )
+    elif options.shape == "jobs":
+        with cluster(1, options.threads, "8GiB") as workers:
+            print(f"{slow_jobs(workers, options.jobs):.2f} cores")
     elif options.shape == "fan":
         with cluster(options.threads) as workers:
             run(workers, fan(options.ports, tokens, size), digest(range(0, tokens, SAMPLED), size))
