@@ -12,5 +12,16 @@ and `kahn status` both call it. Stalls come from the open stall in the log, so t
   than the server's 14 s, so the two can differ on a job that is barely gaining, or that loses a packet now and then.
 - Four verdicts were too few. A job that loses an antenna keeps up perfectly, and one whose night has not begun is
   neither stalled nor healthy.
-- The limit is the first of: a stage whose processes fire 80% of the time, threads that do, sinks that wait for the
-  store in both samples, and the last full link. The 80% and the 10 s that count as behind are chosen, not measured.
+- The limit is the first of: a stage whose processes fire 80% of the time, a machine that is 1.5 times as busy as the
+  median, threads that fire 80% of the time, sinks that wait for the store in both samples, four ready processes for each
+  thread, and the last full link. These figures, and the 10 s that count as behind, are chosen, not measured.
+- Time in firings alone misled. Two threads that were plainly short fired for 52% of the time, since moving tokens and
+  other programs took the rest, and the verdict blamed a link. Counting the processes that are ready to run mended that.
+
+**Events that told the wrong story.**
+
+- A night that had not begun logged 25 stalls. Its antennas now log none before their first token. The stall stays in the
+  status, so an antenna that never starts while others do is still named. Other live sources keep their events, since for them
+  nothing says that silence is expected.
+- A leader with no processes could die without a trace, since the run went on. It now leaves a `resume` that names it.
+- A job that failed before its first firing had no `resume` when it was mended.

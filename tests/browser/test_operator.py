@@ -130,6 +130,18 @@ def test_a_failure_and_the_resume_after_its_repair_are_in_the_timeline(scene, pa
     expect(page.locator("#episodes .resume")).to_have_count(1)
 
 
+@pytest.mark.deployed
+def test_a_leader_that_is_lost_is_named(scene, page):
+    scene.submit("night", *ENDLESS, "--workers=2")
+    workers = {f"127.0.0.1:{scene.free_port()}": None for _ in range(2)}
+    workers = {address: scene.worker(f"--listen={address}") for address in workers}
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("running")
+    leader = page.locator("#worker-table td", has_text="leads").inner_text().split()[0]
+    workers[leader].kill()
+    expect(page.locator("#episodes")).to_contain_text(leader)
+
+
 def test_run_shows_its_last_state_before_its_server_ends(scene, page):
     # `split` waits on itself, which stops the job once the clock has ended.
     processes = {"clock": {"kind": "live", "size": 8}, "split": {"kind": "fork"}}

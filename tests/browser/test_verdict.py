@@ -98,3 +98,20 @@ def test_a_machine_that_holds_the_others_up_is_named(scene, page):
     scene.worker(), scene.worker()
     page.goto(scene.watch())
     expect_verdict(scene, page, "lopsided", "falling_behind", r"limited by the machine 127.0.0.1:\d+, which")
+
+
+def test_a_night_that_has_not_started_is_not_stalled(scene, page):
+    antenna = '{{ position = [{}, 0, 0], input = {{ kind = "live" }} }}'
+    site = "latitude = 0\nlongitude = 0\nstart = 2027-01-05T14:00:00Z\nbeams = [{ ra = 0, dec = 0 }]"
+    (scene.directory / "array.toml").write_text(
+        f"{site}\nantennas = [{antenna.format(0)}, {antenna.format(9)}]"
+    )
+    scene.start("observe", "--array=array.toml", "--workers=1", "--threads=1")
+    scene.eventually(lambda: '"stall":{' in scene.run("status", "observation", "--json").stdout)
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "observation", "waiting", "no input has come yet")
+    assert scene.run("events", "observation").stdout == ""
+
+    # Once the night has begun, an antenna that has not is a stall.
+    scene.feed("observation", "antenna_0")
+    expect_verdict(scene, page, "observation", "stalled", "`antenna_1` has been quiet")

@@ -62,6 +62,8 @@ pub(super) struct Members {
     by_link: BTreeMap<Link, Member>,
     links: BTreeMap<WorkerId, Link>,
     lost: BTreeMap<WorkerId, (Loss, Time)>,
+    /// The leader before this one, if it was lost.
+    pub lost_leader: Option<(Contact, Loss)>,
     standby: Option<Link>,
     reviewed_at: Time,
     heartbeat_at: Time,
@@ -81,6 +83,7 @@ impl Members {
             by_link: BTreeMap::new(),
             links: BTreeMap::new(),
             lost: lost.into_iter().map(|(contact, loss)| (contact.id, (loss, now))).collect(),
+            lost_leader: lost,
             standby: None,
             reviewed_at: now,
             heartbeat_at: now,

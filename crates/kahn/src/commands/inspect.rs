@@ -10,7 +10,7 @@ use kahn_client::{Client, Cursor};
 use kahn_network::{ByteSize, Network};
 use kahn_process::Registry;
 use kahn_runtime::Overview;
-use kahn_watch::{Lag, Loss, Outline, Sample, Trend, Verdict, Views, unfit_workers};
+use kahn_watch::{Health, Lag, Loss, Outline, Sample, Trend, Verdict, Views, unfit_workers};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -101,7 +101,7 @@ impl Status {
             ("cause", status.cause.map(String::from)),
             (
                 "stall",
-                status.stall.map(|stall| match status.cause {
+                status.stall.filter(|_| verdict.health != Health::Waiting).map(|stall| match status.cause {
                     Some(_) => format!("for {:.0} s", stall.seconds),
                     None => format!("for {:.0} s: {}", stall.seconds, stall.cause),
                 }),

@@ -230,6 +230,10 @@ impl Lifecycle {
         };
         let (length, paused_ms) = (before + (now - since), milliseconds(before + (now - since)));
         match reason {
+            Reason::Takeover if let Some((leader, loss)) = scope.members.lost_leader => {
+                let cause = format!("the leader {} {loss}, and {cause}", leader.address);
+                scope.record(EventKind::Resume { paused_ms, cause });
+            }
             Reason::Takeover if length < STALL => {}
             Reason::Takeover | Reason::Resubmission => scope.record(EventKind::Resume { paused_ms, cause }),
             Reason::Move => scope.record(EventKind::Move { paused_ms, cause }),

@@ -1,12 +1,16 @@
 //! Putting what the detector found into names and words.
 
+use kahn_network::placement::station_of;
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
 use kahn_protocol::ledger::{FullReport, WaitReport};
-use kahn_protocol::time::{SECOND, milliseconds};
+use kahn_protocol::time::{SECOND, Time, milliseconds};
 
 use crate::leader::job::roster::Roster;
 use crate::leader::job::store_waits::StoreWaits;
+
+/// Allows for a run's start, and for a finding's way to the leader.
+const REPORT_DELAY: Time = 3 * SECOND;
 
 pub(in crate::leader::job) struct Describer<'a> {
     pub graph: &'a Graph,
@@ -58,6 +62,18 @@ impl Describer<'_> {
         }
     }
 
+    /// Whether the chain ends at a live antenna that has been quiet since the job began, as all are before dusk. Any other
+    /// source that is quiet from the start is a stall.
+    pub fn awaits_night(&self, chain: &Chain, job_age: Time) -> bool {
+        let ChainEnd::Process(source, Activity::Quiet, quiet_for) = chain.end else { return false };
+        let (process, processes) = (self.graph.process(source), &self.graph.processes);
+        process.kind == "live"
+            && quiet_for + REPORT_DELAY >= job_age
+            && chain.hops.iter().all(|hop| hop.position == 0)
+            && self.store_waits.cause_for(source).is_none()
+            && (station_of(process).is_some() || processes.iter().any(|other| other.kind == "instrument"))
+    }
+
     fn cause(&self, end: ChainEnd) -> String {
         match end {
             ChainEnd::InFlight => "tokens or credit are on their way".into(),
@@ -79,7 +95,9 @@ impl Describer<'_> {
                     }
                     Activity::Running => format!("`{name}` is running"),
                     Activity::Quiet => format!("the source `{name}` has been quiet for {seconds:.1} s"),
-                    Activity::Saving => format!("`{name}` has waited {seconds:.1} s for the store"),
+                    Activity::Saving => format!(
+                        "`{name}` has waited {seconds:.1} s for the store, or for its state to be saved"
+                    ),
                     Activity::Spilling => format!("`{name}` waits for a backlog on its worker's disk"),
                     Activity::HeldUpBy(other) => {
                         format!("process `{}` has not returned for {seconds:.1} s", self.name(other))

@@ -98,6 +98,10 @@ impl Findings {
                 let cause = format!("sink `{}` waits: {}{memory}", describe.name(sink), describe.end(&chain));
                 let since = scope.io.unix - waited as f64 / 1e9;
                 self.open_stalls.begin(Stall { sink, since, cause: cause.clone() });
+                let age = scope.job.origin.map_or(0.0, |origin| scope.io.unix - origin);
+                if describe.awaits_night(&chain, (age * 1e9) as Time) {
+                    return self.open_stalls.keep_out_of_events(sink);
+                }
                 let mut names = describe.chain(&chain);
                 if names.first() != Some(&describe.name(sink)) {
                     names.insert(0, describe.name(sink));

@@ -1,6 +1,6 @@
 //! The stalls that last, and folding their reports when one cause holds up a thousand sinks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
 use kahn_protocol::ledger::{EventKind, RunChange, Stall};
@@ -18,16 +18,24 @@ const FOLD: Time = SECOND;
 pub(super) struct OpenStalls {
     by_sink: BTreeMap<ProcessId, Stall>,
     logged: Option<Stall>,
+    /// The sinks whose latest stall had no event, and so needs none at its end.
+    eventless: BTreeSet<ProcessId>,
 }
 
 impl OpenStalls {
     /// An adopted run goes on with the stall that the log has.
     pub fn new(logged: Option<Stall>) -> Self {
-        Self { by_sink: logged.iter().map(|stall| (stall.sink, stall.clone())).collect(), logged }
+        let by_sink = logged.iter().map(|stall| (stall.sink, stall.clone())).collect();
+        Self { by_sink, logged, eventless: BTreeSet::new() }
     }
 
     pub fn begin(&mut self, stall: Stall) {
+        self.eventless.remove(&stall.sink);
         self.by_sink.insert(stall.sink, stall);
+    }
+
+    pub fn keep_out_of_events(&mut self, sink: ProcessId) {
+        self.eventless.insert(sink);
     }
 
     pub fn end(&mut self, sink: ProcessId) {
@@ -44,7 +52,9 @@ impl OpenStalls {
         }
         let longest = self.by_sink.values().min_by(|one, other| one.since.total_cmp(&other.since)).cloned();
         scope.commit(RunChange::Stalled(longest.clone()));
-        if let (Some(ended), None) = (std::mem::replace(&mut self.logged, longest), &self.logged) {
+        if let (Some(ended), None) = (std::mem::replace(&mut self.logged, longest), &self.logged)
+            && !self.eventless.contains(&ended.sink)
+        {
             let paused_ms = ((scope.io.unix - ended.since).max(0.0) * 1e3).round();
             scope.record(EventKind::Resume {
                 paused_ms,
