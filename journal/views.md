@@ -20,4 +20,7 @@ flags. Its price is delay: an antenna reports every 10 s and the merge waits for
 **The verdict.** Alarms are a second, cheap method, so that `status` and a scrape don't draw a waterfall. `bad data` ranks just above
 `healthy`: among 1,200 antennas one is always dead, and that must not hide a job that is falling behind.
 
-**Cost.** The workers do nothing for it. `bench/watching.py` counts the server's time.
+**Cost.** The workers do nothing for it. With ten pages open the server takes 0.04 cores for 12 antennas, 0.05 for 120 and 0.07 for 240
+(`bench/watching.py`, a development build on a crowded machine), against 0.005 before. I had guessed that the arithmetic would be the cost. A profile
+put a third in system calls, mostly to wake threads, as each block of a beam is an object of its own, and no function of ours above 2%.
+Not measured: the full array, and the store's side, which is about ten small reads a second.

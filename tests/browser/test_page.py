@@ -44,6 +44,7 @@ def test_an_observation_and_its_recovery(scene, page):
     expect(page.locator("#worker-table tr").last).to_contain_text(re.compile(r"MiB\d+ MiB\d+%"))
     boxes = [frame.bounding_box() for frame in page.locator(".stage .frame").all()]
     assert 10 < len(boxes) < 50
+    assert page.locator("#graph").evaluate("graph => graph.scrollWidth === graph.clientWidth")
     for one, other in itertools.combinations(boxes, 2):
         assert abs(one["x"] - other["x"]) >= one["width"] or abs(one["y"] - other["y"]) >= one["height"]
 

@@ -13,6 +13,8 @@ mod retries;
 #[path = "commands/scene.rs"]
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod scene;
+#[path = "own_kinds/views.rs"]
+mod views;
 
 use std::process::ExitCode;
 
@@ -248,6 +250,7 @@ fn main() -> ExitCode {
         heaps::register(&mut registry);
         retries::register(&mut registry);
         mistakes::register(&mut registry);
+        views::register(&mut registry);
         if std::env::var_os(DOOMED).is_some() {
             start_doomed_thread();
         }
@@ -260,6 +263,7 @@ fn main() -> ExitCode {
         })
     };
     let tests = vec![
+        test("a_view_raises_an_alarm", views::an_alarm_is_in_the_verdict_and_a_panic_is_not_fatal),
         test("a_count_outside_the_state_fails", || {
             mistakes::fails_at_a_checkpoint("OwnField", "keep in `State`")
         }),

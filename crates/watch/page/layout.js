@@ -6,6 +6,8 @@ const GAP = 16;
 const WAYPOINT = 6;
 const MARGIN = 48;
 const SWEEPS = 24;
+// Rows stay within this, or within the widest of them, so that the picture need not shrink.
+const USUAL_WIDTH = 800;
 
 // Returns each stage's centre, and each link's points from top to bottom.
 export function layOut(count, links) {
@@ -76,18 +78,21 @@ function rowsOf(order, edges) {
 // Moves each node towards its neighbours, sweeping down and up, and keeps the tidiest result.
 function arrange(rows) {
   const nodes = rows.flat();
-  rows.forEach((row) => pack(row, () => 0));
+  const room = Math.max(USUAL_WIDTH, ...rows.map(widthOf));
+  rows.forEach((row) => pack(row, room, () => room / 2));
   let best = { cost: Infinity };
   for (let sweep = 0; sweep < SWEEPS; sweep++) {
     const sides = sweep % 4 < 2 ? [sweep % 2 ? "below" : "above"] : ["above", "below"];
     for (const row of sweep % 2 ? rows.toReversed() : rows) {
-      pack(row, (node) => mean(sides.flatMap((side) => node[side])) ?? node.x);
+      pack(row, room, (node) => mean(sides.flatMap((side) => node[side])) ?? node.x);
     }
     const cost = rows.reduce((total, row) => total + untidiness(row), 0);
     if (cost < best.cost) best = { cost, places: nodes.map((node) => node.x) };
   }
   nodes.forEach((node, index) => (node.x = best.places[index]));
 }
+
+const widthOf = (row) => row.reduce((total, node) => total + node.width + GAP, 0);
 
 const mean = (nodes) =>
   nodes.length ? nodes.reduce((total, node) => total + node.x, 0) / nodes.length : null;
@@ -102,7 +107,7 @@ function untidiness(row) {
 }
 
 // Puts a row's nodes as near to where they want to be as they fit: those that would overlap move as a block.
-function pack(row, wanted) {
+function pack(row, room, wanted) {
   const wishes = new Map(row.map((node) => [node, wanted(node)]));
   row.sort((left, right) => wishes.get(left) - wishes.get(right));
   const blocks = [];
@@ -119,7 +124,9 @@ function pack(row, wanted) {
     }
     blocks.push(block);
   }
-  for (const { nodes, pull } of blocks) nodes.forEach((node) => (node.x += pull / nodes.length));
+  for (const { nodes, pull } of blocks) {
+    nodes.forEach((node) => (node.x += Math.min(Math.max(pull / nodes.length, 0), room - edge)));
+  }
 }
 
 // Links leave and enter a box side by side, in the order of where they go.

@@ -43,12 +43,13 @@ export function showWorkers({ workers, leader_trouble }, jobName) {
   byId("worker-map").style.setProperty("--cell", `${size}px`);
   show(
     "workers-title",
-    leader_trouble ? `Workers: ${leader_trouble}` : counted(workers.length, "worker"),
+    leader_trouble ? "No leader answers" : counted(workers.length, "worker"),
     spares > 0 && `, ${number(spares)} idle`,
   );
   show("worker-map", workers.map(cell));
   show(
     "worker-table",
+    leader_trouble && html("span", { class: "muted" }, leader_trouble),
     worst.length > 0 && table(["Highest", "Granted", "Resident", "Busy", "Sends"], worst.map(row)),
   );
 }

@@ -42,7 +42,7 @@ fn pulses(saved: &mut dyn Saved) -> Result<Figure> {
     let which = if unread > 0 { "the last " } else { "" };
     Ok(Figure {
         title: "Pulses".into(),
-        note: format!("{} confirmed, of {which}{} candidates", pulses.len(), candidates.len()),
+        note: format!("candidates confirmed: {} of {which}{}", pulses.len(), candidates.len()),
         chart: Chart::Table {
             headings: ["At", "Beam", "DM", "S/N"].map(String::from).into(),
             rows: pulses.into_iter().take(PULSES_LISTED).map(row).collect(),
