@@ -100,6 +100,10 @@ impl Agenda {
         (self.idle_time, self.idle_since) = (self.idle_time(now), is_idle.then_some(now));
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.idle_since.is_some()
+    }
+
     /// The time for which it has had nothing to fire.
     pub fn idle_time(&self, now: Time) -> Time {
         self.idle_time + self.idle_since.map_or(0, |since| now.saturating_sub(since))

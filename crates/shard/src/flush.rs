@@ -54,8 +54,8 @@ struct Destination {
     queues: Vec<QueueIndex>,
     bytes: u64,
     due: Time,
-    /// A message waits only while the shard is busy.
-    leaves_when_idle: bool,
+    /// When they leave if the shard has nothing else to do.
+    idle_due: Time,
     is_in_use: bool,
 }
 
@@ -74,7 +74,7 @@ struct Sender {
     sent_at: Option<Time>,
     /// About the longest recent time between two of its sends.
     gap: Time,
-    /// How long it waits even in an idle shard.
+    /// How long it waits in an idle shard.
     wait: Time,
     /// When its last wait ended, if nothing came in half of that wait's length.
     vain_until: Option<Time>,
@@ -108,6 +108,8 @@ impl Sender {
         let is_harmful = 2 * silence < self.wait;
         if self.trust > 0 {
             self.trust -= u32::from(is_harmful);
+            // A stream that has slowed needs a longer wait to gather anything.
+            self.wait = if is_harmful { self.wait } else { self.wait.max(3 * self.gap) };
         } else {
             self.retry_at = now + self.backoff();
             (self.wait, self.backoffs) = (0, MOST_DOUBLINGS.min(self.backoffs + u32::from(is_harmful)));
@@ -145,7 +147,9 @@ pub(crate) struct Flush {
     urgent: Vec<usize>,
     /// No other destination is due before this.
     next_due: Time,
-    any_leaves_when_idle: bool,
+    next_idle_due: Time,
+    /// Whether the shard was idle at the last release.
+    is_idle: bool,
     longest_wait: Time,
     counted_at: Time,
 }
@@ -160,7 +164,8 @@ impl Flush {
             senders: IndexVec::new(),
             urgent: vec![],
             next_due: NEVER,
-            any_leaves_when_idle: false,
+            next_idle_due: NEVER,
+            is_idle: false,
             longest_wait: WAIT_PER_DESTINATION,
             counted_at: 0,
         };
@@ -183,8 +188,8 @@ impl Flush {
         let slot = if slot.worker == self.slot.worker { slot } else { Slot { thread: 0, ..slot } };
         *self.by_slot.entry(slot).or_insert_with(|| {
             let (messages, queues) = (vec![], vec![]);
-            let (bytes, due, leaves_when_idle, is_in_use) = (0, NEVER, false, false);
-            self.destinations.push(Destination { messages, queues, bytes, due, leaves_when_idle, is_in_use });
+            let (bytes, due, idle_due, is_in_use) = (0, NEVER, NEVER, false);
+            self.destinations.push(Destination { messages, queues, bytes, due, idle_due, is_in_use });
             self.destinations.len() - 1
         })
     }
@@ -243,10 +248,9 @@ impl Flush {
                 sender.note_send(now, longest_wait);
                 let destination = &mut self.destinations[index];
                 destination.is_in_use = true;
-                destination.leaves_when_idle |= sender.wait == 0;
-                self.any_leaves_when_idle |= sender.wait == 0;
-                let wait = if sender.wait == 0 { longest_wait } else { sender.wait };
-                self.set_due(index, now + wait);
+                destination.idle_due = destination.idle_due.min(now + sender.wait);
+                self.next_idle_due = self.next_idle_due.min(destination.idle_due);
+                self.set_due(index, now + longest_wait);
             }
         }
     }
@@ -266,38 +270,42 @@ impl Flush {
         }
     }
 
-    /// When [`Flush::release`] next has something to do in a busy shard.
+    /// When [`Flush::release`] next has something to do, if the shard stays as busy or idle as it was.
     pub fn next_due(&self) -> Time {
-        if self.urgent.is_empty() { self.next_due } else { 0 }
+        let due = if self.is_idle { self.next_due.min(self.next_idle_due) } else { self.next_due };
+        if self.urgent.is_empty() { due } else { 0 }
     }
 
     /// Lets go of every destination's messages that cannot wait for the next call, which is expected by `until`.
     pub fn release(&mut self, now: Time, until: Time, is_idle: bool, out: &mut Vec<(Slot, Message)>) {
-        if self.next_due <= until || (is_idle && self.any_leaves_when_idle) {
-            self.next_due = NEVER;
-            self.any_leaves_when_idle &= !is_idle;
+        self.is_idle = is_idle;
+        if self.next_due <= until || (is_idle && self.next_idle_due <= until) {
+            (self.next_due, self.next_idle_due) = (NEVER, NEVER);
             for index in 0..self.destinations.len() {
-                match self.destinations[index] {
-                    Destination { due, leaves_when_idle, .. }
-                        if due <= until || (is_idle && leaves_when_idle) =>
-                    {
-                        self.set_due(index, 0)
-                    }
-                    Destination { due, .. } => self.next_due = self.next_due.min(due),
+                let Destination { due, idle_due, .. } = self.destinations[index];
+                if due <= until || (is_idle && idle_due <= until) {
+                    self.set_due(index, 0);
+                } else {
+                    (self.next_due, self.next_idle_due) =
+                        (self.next_due.min(due), self.next_idle_due.min(idle_due));
                 }
             }
         }
         for index in self.urgent.drain(..) {
             let destination = &mut self.destinations[index];
-            (destination.bytes, destination.due, destination.leaves_when_idle) = (0, NEVER, false);
+            (destination.bytes, destination.due, destination.idle_due) = (0, NEVER, NEVER);
             destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush(now));
             out.append(&mut destination.messages);
         }
         if now >= self.counted_at + COUNT_PERIOD {
             let in_use =
                 self.destinations.iter_mut().map(|destination| std::mem::take(&mut destination.is_in_use));
-            let in_use = in_use.filter(|&is_in_use| is_in_use).count().max(1) as Time;
-            (self.longest_wait, self.counted_at) = ((in_use * WAIT_PER_DESTINATION).min(LONGEST_WAIT), now);
+            let in_use = in_use.filter(|&is_in_use| is_in_use).count() as Time;
+            // A shard that has stood still will carry on as it was.
+            if in_use > 0 {
+                self.longest_wait = (in_use * WAIT_PER_DESTINATION).min(LONGEST_WAIT);
+            }
+            self.counted_at = now;
         }
     }
 }
@@ -374,6 +382,39 @@ mod tests {
             rig.idle_until(rig.now + pause * MILLISECOND);
         }
         assert!(rig.writes < 2000 * 256 / 4, "{} writes", rig.writes / 256);
+    }
+
+    #[test]
+    fn and_it_gathers_again_after_standing_still_or_slowing_down() {
+        for (pause, gap_before) in [(3 * SECOND, 105), (0, 2)] {
+            let mut rig = Rig::new(256);
+            let stream = |rig: &mut Rig, gap: Time| {
+                rig.writes = 0;
+                for _ in 0..600 {
+                    rig.send_to_all(1 << 10);
+                    rig.idle_until(rig.now + gap * MILLISECOND);
+                }
+            };
+            stream(&mut rig, gap_before);
+            for _ in 0..pause / SECOND {
+                rig.idle_until(rig.now + SECOND);
+                rig.release();
+            }
+            stream(&mut rig, 105);
+            assert!(rig.writes < 600 * 256 / 4, "{} writes", rig.writes / 256);
+        }
+    }
+
+    #[test]
+    fn a_busy_shard_holds_for_the_longest_wait_whatever_it_has_learnt() {
+        let (mut rig, mut out) = (Rig::new(256), vec![]);
+        rig.send_to_all(8);
+        rig.idle_until(rig.now + MILLISECOND);
+        rig.send_to_all(8);
+        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, false, &mut out);
+        assert!(out.is_empty() && rig.flush.next_due() >= rig.now + LONGEST_WAIT / 2);
+        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, true, &mut out);
+        assert_eq!(out.len(), 256);
     }
 
     #[test]

@@ -260,7 +260,7 @@ impl Shard {
     /// Does everything that is due, except what needs a kind's code.
     pub fn attend(&mut self, clock: &impl Clock) {
         self.do_due(clock);
-        self.flush(self.now, false);
+        self.flush(self.now, self.agenda.is_idle());
     }
 
     /// Issues credit, and lets go of the messages that cannot wait until this time.
