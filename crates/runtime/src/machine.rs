@@ -20,13 +20,13 @@ pub(crate) async fn report(threads: u32, mut runs: watch::Receiver<Runs>, inputs
     }
 }
 
-/// Also returns the number of cores. Programs of low priority count as idle time, since they give way.
+/// Also returns the number of cores. Time at a low priority is busy too, since lanes have one.
 fn parse(stat: &str) -> Option<(MachineTime, usize)> {
     let ticks = stat.lines().next()?.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
     let ticks: Vec<u64> = ticks.collect::<Option<_>>()?;
-    let [_, nice, _, idle, waiting, ..] = ticks[..] else { return None };
+    let [_, _, _, idle, waiting, ..] = ticks[..] else { return None };
     let (all, cores) = (ticks.iter().sum(), stat.lines().filter(|line| line.starts_with("cpu")).count() - 1);
-    Some((MachineTime { busy: all - nice - idle - waiting, all }, cores))
+    Some((MachineTime { busy: all - idle - waiting, all }, cores))
 }
 
 #[cfg(test)]
@@ -34,8 +34,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interrupts_and_stolen_time_are_busy() {
+    fn lanes_interrupts_and_stolen_time_are_busy() {
         let stat = "cpu  100 1 20 300 4 5 60 70 9 9\ncpu0 100 1 20 300 4 5 60 70 9 9\nintr 1\n";
-        assert_eq!(parse(stat), Some((MachineTime { busy: 255, all: 560 }, 1)));
+        assert_eq!(parse(stat), Some((MachineTime { busy: 256, all: 560 }, 1)));
     }
 }
