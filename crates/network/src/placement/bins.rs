@@ -43,6 +43,8 @@ pub(super) struct Bins<'a> {
     pub(super) speeds: &'a [f64],
     pub(super) total_speed: f64,
     loads: Vec<f64>,
+    /// The wide kinds whose writes each bin has paid for.
+    wide: BTreeSet<(usize, &'a str)>,
     pub(super) bin_of: Vec<Option<usize>>,
 }
 
@@ -57,7 +59,7 @@ impl<'a> Bins<'a> {
         tasks.iter().for_each(|task| task.pinned.iter().for_each(|&bin| loads[bin] += task.work));
         let bin_of = tasks.iter().map(|task| task.pinned).collect();
         let total_speed = speeds.iter().sum();
-        Self { tasks, neighbours, speeds, total_speed, loads, bin_of }
+        Self { tasks, neighbours, speeds, total_speed, loads, wide: BTreeSet::new(), bin_of }
     }
 
     pub(super) fn should_slice(&self, family: &[Cluster], total: f64) -> bool {
@@ -218,20 +220,27 @@ impl<'a> Bins<'a> {
     pub(super) fn place_each(&mut self, pieces: &[(f64, &[Bead])]) {
         let work = self.loads.iter().sum::<f64>() + pieces.iter().map(|piece| piece.0).sum::<f64>();
         let (level, mean_speed) = (work / self.total_speed, self.total_speed / self.speeds.len() as f64);
-        // Of bins of one speed only the least loaded can be the first.
+        // Of bins of one speed only the least loaded can be the first, unless another has paid for the piece's writes.
         let mut by_speed = BTreeMap::<u64, BTreeSet<_>>::new();
         for (bin, (speed, load)) in self.speeds.iter().zip(&self.loads).enumerate() {
             by_speed.entry(speed.to_bits()).or_default().insert((load.to_bits(), bin));
         }
         for &(work, line) in pieces {
-            let idlest = by_speed.values().filter_map(|bins| Some(bins.first()?.1));
-            let first = idlest.min_by_key(|&bin| ((self.loads[bin] + work) / self.speeds[bin]).to_bits());
+            let tasks = line.iter().map(|bead| &self.tasks[bead.task]);
+            let wide = tasks.filter(|task| task.writes > 0.0).max_by_key(|task| task.writes.to_bits());
+            let work = |bin| {
+                work + wide.filter(|it| !self.wide.contains(&(bin, it.kind))).map_or(0.0, |it| it.writes)
+            };
+            let idlest = by_speed.values().flat_map(|bins| bins.iter().take(wide.map_or(1, |_| usize::MAX)));
+            let first = idlest
+                .map(|&(_, bin)| bin)
+                .min_by_key(|&bin| ((self.loads[bin] + work(bin)) / self.speeds[bin]).to_bits());
             let mut savings = BTreeMap::from([(first.expect("there are bins"), 0.0)]);
             for (bin, saved) in line.iter().flat_map(|bead| self.placed_neighbours(bead)) {
                 *savings.entry(bin).or_default() += saved;
             }
             let price = |(bin, saved): (usize, f64)| {
-                let busy = (self.loads[bin] + work) / self.speeds[bin];
+                let busy = (self.loads[bin] + work(bin)) / self.speeds[bin];
                 (busy.max(level) * mean_speed - saved, busy, bin)
             };
             let best =
@@ -239,7 +248,8 @@ impl<'a> Bins<'a> {
             let (.., bin) = best.expect("the first to finish is a candidate");
             let alike = by_speed.entry(self.speeds[bin].to_bits()).or_default();
             alike.remove(&(self.loads[bin].to_bits(), bin));
-            self.assign(line, work, bin);
+            self.assign(line, work(bin), bin);
+            self.wide.extend(wide.map(|task| (bin, task.kind)));
             alike.insert((self.loads[bin].to_bits(), bin));
         }
     }

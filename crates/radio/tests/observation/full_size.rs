@@ -145,3 +145,19 @@ fn each_gate_shares_a_thread_with_its_antenna() {
         assert_eq!((0..1200).filter(is_apart).count(), 0, "on {workers} workers");
     }
 }
+
+/// A machine pays for a write to every correlator, however few packers share those writes.
+#[test]
+fn on_separate_machines_packers_keep_to_their_own_and_are_spread_evenly() {
+    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
+    for crossing in [8e-9, 10e-9, 12e-9] {
+        let hosts = vec![Host { crossing, ..Host::new(1, 2 << 30, 1.0) }; 400];
+        let slots = place(&graph, &vec![1 << 16; graph.processes.len()], &hosts).unwrap();
+        let mut counts = [[0; 2]; 400];
+        for (process, slot) in graph.processes.iter().zip(&slots) {
+            let kind = ["packer", "correlator"].iter().position(|kind| process.kind == *kind);
+            kind.into_iter().for_each(|kind| counts[slot.worker as usize][kind] += 1);
+        }
+        assert!(counts.iter().all(|counts| matches!(counts, [0..=3, 0] | [0, 1])), "at {crossing}");
+    }
+}

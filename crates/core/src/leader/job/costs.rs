@@ -80,8 +80,8 @@ impl Costs {
         Host { speed: expected.speed * self.speed(worker, now), crossing, ..expected }
     }
 
-    /// Until bytes have been priced, they are taken to be as dear as the map of antennas takes them to be. The later
-    /// stages then go where that has left room.
+    /// Until bytes between machines have been priced they are taken to be dear, since that mistake costs less. The
+    /// map of antennas does the same.
     pub fn presume_dear_bytes(&mut self) {
         self.crossing.get_or_insert(DEAR_CROSSING);
     }

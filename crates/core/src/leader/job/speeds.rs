@@ -9,8 +9,9 @@ use kahn_protocol::control::Timings;
 use crate::io::Link;
 use crate::leader::members::Member;
 
-/// A machine that keeps up this part of its model's best pace is taken to be like the others.
-const USUAL_PACE: f64 = 0.75;
+/// A machine that keeps up this part of its model's best pace is taken to be like the others. Virtual machines that
+/// start together fall this low on each other's account, and are no slower afterwards.
+const USUAL_PACE: f64 = 0.4;
 
 /// The speed of each worker's threads at this graph's mix of kinds.
 pub(super) fn expected(graph: &Graph, workers: &[(Link, &Member)]) -> Vec<f64> {
@@ -86,10 +87,10 @@ mod tests {
 
     #[test]
     fn a_machine_that_cannot_keep_up_its_models_pace_is_slower() {
-        let seen = [(1, 1.1), (2, 1.25), (3, 2.1), (4, 1.0), (4, 3.0), (4, 1.0)];
+        let seen = [(1, 1.1), (2, 1.25), (3, 4.1), (5, 2.1), (4, 1.0), (4, 3.0), (4, 1.0)];
         let machines = seen.map(|(machine, _)| IpAddr::from([10, 0, 0, machine]));
         let workers = seen.map(|(_, seconds)| Timings { sustained: Some(seconds), ..timings("a", 1.0, 1.0) });
-        assert_eq!(paces(&machines, &workers.each_ref()), [1.0, 1.0, 0.5, 1.0, 1.0, 1.0]);
+        assert_eq!(paces(&machines, &workers.each_ref()), [1.0, 1.0, 0.25, 1.0, 1.0, 1.0, 1.0]);
     }
 
     #[test]
