@@ -38,9 +38,6 @@ const UNEVEN_CALM: f64 = 4.0;
 const DOUBLINGS_FOR_HARM: f64 = 1.0;
 /// Slow machines are looked for in windows of this length, since a longer one would hide a change for long.
 const BRIEF: Time = 2 * SECOND;
-/// A job that follows a clock must win back what a move replays, and one that is held up has nothing to win it
-/// with. So it replays no more than this for an imbalance, unless a machine has slowed.
-const LONGEST_PACED_REPLAY: Time = 3 * SECOND;
 
 /// What a job's moves leave for its later runs.
 #[derive(Default)]
@@ -125,10 +122,14 @@ impl Balance {
         self.gauge.latest().processes.iter().map(|load| load.queued)
     }
 
-    /// The time that a move loses. A job that follows a clock falls behind by all that it replays.
-    fn price(&self, replay: Time, gain: f64) -> f64 {
-        let is_paced = self.gauge.recent().is_late().is_some();
-        self.start_time as f64 + replay as f64 * if is_paced { 1.0 } else { 1.0 - gain }
+    /// The time that a move loses. What a job did while it was held up takes it only as long as its threads were
+    /// busy, but one that keeps up with a clock falls behind by all that it replays.
+    fn price(&self, replay: Time) -> f64 {
+        let part = match self.verdict {
+            Verdict::Uneven { evenness, .. } if self.gauge.recent().is_late() != Some(false) => evenness,
+            _ => 1.0,
+        };
+        self.start_time as f64 + replay as f64 * part
     }
 
     /// Whether the imbalance will have paid for a move by then.
@@ -137,7 +138,7 @@ impl Balance {
         let gain = (1.0 - evenness) * mendable;
         self.gauge.recent().is_telling()
             && self.gauge.recent().span() >= self.start_time
-            && gain * (then - since) as f64 >= self.price(replay, gain) * self.history.doublings.exp2()
+            && gain * (then - since) as f64 >= self.price(replay) * self.history.doublings.exp2()
     }
 
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
@@ -183,8 +184,7 @@ impl Balance {
         let is_calm = self.gauge.recent().span() > 0 && self.gauge.recent().holdup().is_none();
         self.read_at = now + if is_calm { period.max(CALM_PERIOD) } else { period };
         let prices = CALM_PRICES * if matches!(self.verdict, Verdict::Even) { 1.0 } else { UNEVEN_CALM };
-        let calm =
-            (self.gauge.latest().at - before) as f64 / (prices * self.price(self.checkpoint_time, 0.0));
+        let calm = (self.gauge.latest().at - before) as f64 / (prices * self.price(self.checkpoint_time));
         self.history.doublings = (self.history.doublings - calm).max(0.0);
         match self.verdict {
             Verdict::Even => {}
@@ -256,11 +256,6 @@ impl Balance {
             let cause = format!("the last move left it with {:.0}% of its pace, and is undone", 100.0 * pace);
             return Some(Move { cause, layout: Some(layout) });
         }
-        let is_paced = self.gauge.recent().is_late().is_some();
-        if is_paced && self.slow.is_none() && now - began > LONGEST_PACED_REPLAY {
-            self.resign(now, now - began);
-            return None;
-        }
         self.consider(scope, roster, placement, pieces, now - began)
     }
 
@@ -301,7 +296,7 @@ impl Balance {
     /// Leaves the present imbalance alone for a while.
     fn resign(&mut self, now: Time, replay: Time) {
         let Verdict::Uneven { evenness, .. } = self.verdict else { return };
-        let resignation = LONGEST_RESIGNATION.min((RESIGNED_PRICES * self.price(replay, 0.0)) as Time);
+        let resignation = LONGEST_RESIGNATION.min((RESIGNED_PRICES * self.price(replay)) as Time);
         (self.verdict, self.resigned) = (Verdict::Even, (evenness, now + resignation));
     }
 
@@ -332,7 +327,9 @@ impl Balance {
             return None;
         }
         self.history.doublings = (self.history.doublings + 1.0).min(MOST_DOUBLINGS);
-        self.history.trial = Some(Trial::new(roster.layout.clone(), &window));
+        // A spare that proves no better is replaced in its turn. Going back would only return to a slow machine.
+        let is_untried = layout.slots != roster.layout.slots;
+        self.history.trial = is_untried.then(|| Trial::new(roster.layout.clone(), &window));
         let mut cause = format!("the mean thread was {:.0}% as busy as the busiest", 100.0 * evenness);
         let busiest = window.holdup().map(|worker| roster.layout.workers[worker]);
         if let Some(worker) = busiest.filter(|worker| placement.costs.is_slow(worker.id, now)) {

@@ -31,7 +31,7 @@ const STAYING_ALLOWANCE: f64 = 1.15;
 /// The least part of the time that a move must save.
 pub(super) const LEAST_GAIN: f64 = 0.08;
 /// A worker with this part of the busiest one's load would soon hold the job up in its place.
-const NEARLY_AS_BUSY: f64 = 0.75;
+const NEARLY_AS_BUSY: f64 = 0.6;
 /// What spreading the processes must save, where spares could take the slow workers' places instead.
 const GAIN_OVER_SPARES: f64 = 0.3;
 /// A job that could not be placed is tried again this often, and whenever workers or memory come.
@@ -229,16 +229,19 @@ impl Placement {
             worth(other).total_cmp(&worth(one)).then((one.0 == Link::Own).cmp(&(other.0 == Link::Own)))
         });
         let most = window.busiest().map_or(0.0, |(_, load)| load);
-        let busy = window.loads().filter(|(_, load)| *load >= most * NEARLY_AS_BUSY);
-        let mut busy = Vec::from_iter(BTreeSet::from_iter(busy.map(|(worker, _)| worker)));
-        busy.retain(|&worker| !self.has_antennas || chosen[worker].1.profile.listening.stations.is_empty());
-        busy.sort_by(|&one, &other| speed(chosen[one].1).total_cmp(&speed(chosen[other].1)));
-        for (worker, spare) in busy.into_iter().zip(spares) {
-            if speed(chosen[worker].1) < worth(&spare)
-                && spare.1.profile.threads == chosen[worker].1.profile.threads
-            {
-                chosen[worker] = spare;
-            }
+        let mut busy: Vec<_> = window.loads().filter(|(_, load)| *load >= most * NEARLY_AS_BUSY).collect();
+        // Of those that have no time left, the slowest is the furthest behind.
+        let urgency = |&(worker, load): &(usize, f64)| load / speed(chosen[worker].1);
+        busy.sort_by(|one, other| urgency(other).total_cmp(&urgency(one)));
+        let mut spares = spares.into_iter().peekable();
+        for (worker, _) in busy {
+            let (link, member) = chosen[worker];
+            let may_go =
+                taken.contains(&link) && (!self.has_antennas || member.profile.listening.stations.is_empty());
+            let is_better = |spare: &(Link, &Member)| {
+                may_go && speed(member) < worth(spare) && spare.1.profile.threads == member.profile.threads
+            };
+            chosen[worker] = spares.next_if(is_better).unwrap_or(chosen[worker]);
         }
         chosen
     }
@@ -340,9 +343,7 @@ impl Placement {
             self.shortage = Shortage::None;
         }
         let (trusted, all) = (Self::candidates(scope, false), Self::candidates(scope, true));
-        if self.has_antennas
-            && all.windows(2).any(|two| two[0].1.contact().address.ip() != two[1].1.contact().address.ip())
-        {
+        if all.windows(2).any(|two| two[0].1.contact().address.ip() != two[1].1.contact().address.ip()) {
             self.costs.presume_dear_bytes();
         }
         let has_suspects = trusted.len() < all.len();
