@@ -57,9 +57,11 @@ impl<'a> Bins<'a> {
         }
         let mut loads = vec![0.0; speeds.len()];
         tasks.iter().for_each(|task| task.pinned.iter().for_each(|&bin| loads[bin] += task.work));
+        let wide = tasks.iter().filter(|task| task.writes > 0.0);
+        let wide = wide.filter_map(|task| Some((task.pinned?, task.kind))).collect();
         let bin_of = tasks.iter().map(|task| task.pinned).collect();
         let total_speed = speeds.iter().sum();
-        Self { tasks, neighbours, speeds, total_speed, loads, wide: BTreeSet::new(), bin_of }
+        Self { tasks, neighbours, speeds, total_speed, loads, wide, bin_of }
     }
 
     pub(super) fn should_slice(&self, family: &[Cluster], total: f64) -> bool {
@@ -227,7 +229,9 @@ impl<'a> Bins<'a> {
         }
         for &(work, line) in pieces {
             let tasks = line.iter().map(|bead| &self.tasks[bead.task]);
-            let wide = tasks.filter(|task| task.writes > 0.0).max_by_key(|task| task.writes.to_bits());
+            let wide = tasks
+                .filter(|task| task.writes > TOLERANCE * level * mean_speed)
+                .max_by_key(|task| task.writes.to_bits());
             let work = |bin| {
                 work + wide.filter(|it| !self.wide.contains(&(bin, it.kind))).map_or(0.0, |it| it.writes)
             };
