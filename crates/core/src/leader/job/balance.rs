@@ -34,8 +34,6 @@ const MOST_DOUBLINGS: f64 = 8.0;
 const CALM_PRICES: f64 = 4.0;
 /// An uneven load takes this many times as long over that.
 const UNEVEN_CALM: f64 = 4.0;
-/// A move that had to be undone counts as this many more.
-const DOUBLINGS_FOR_HARM: f64 = 1.0;
 /// Slow machines are looked for in windows of this length, since a longer one would hide a change for long.
 const BRIEF: Time = 2 * SECOND;
 
@@ -44,6 +42,9 @@ const BRIEF: Time = 2 * SECOND;
 pub(super) struct History {
     /// How many times recent moves have doubled what the next must gain.
     doublings: f64,
+    /// Each move that was undone doubles it for good, except for a move off a slow machine. Otherwise a job could
+    /// make and undo the same move for ever.
+    undone: f64,
     /// The last move, until it is known whether it helped.
     trial: Option<Trial>,
 }
@@ -136,9 +137,10 @@ impl Balance {
     fn is_worth_moving(&self, then: Time, replay: Time) -> bool {
         let Verdict::Uneven { since, evenness, mendable } = self.verdict else { return false };
         let gain = (1.0 - evenness) * mendable;
+        let doublings = self.history.doublings + if self.slow.is_some() { 0.0 } else { self.history.undone };
         self.gauge.recent().is_telling()
             && self.gauge.recent().span() >= self.start_time
-            && gain * (then - since) as f64 >= self.price(replay) * self.history.doublings.exp2()
+            && gain * (then - since) as f64 >= self.price(replay) * doublings.exp2()
     }
 
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
@@ -245,7 +247,7 @@ impl Balance {
         }
         if let Verdict::Harmed(pace) = self.verdict {
             self.verdict = Verdict::Even;
-            self.history.doublings = (self.history.doublings + DOUBLINGS_FOR_HARM).min(MOST_DOUBLINGS);
+            self.history.undone += 1.0;
             placement.forget_costs();
             let layout = self
                 .history
