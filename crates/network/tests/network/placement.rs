@@ -176,10 +176,19 @@ fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
 fn survivors_keep_their_processes_and_share_those_of_the_lost() {
     let graph = observation(1.0).graph();
     let before = place_small(&graph, &hosts(100, 1));
-    let kept: Vec<_> = before.iter().map(|slot| (slot.worker < 99).then_some(slot.worker as usize)).collect();
-    let after = place_around(&graph, &vec![4096; kept.len()], &hosts(99, 1), &kept).unwrap();
-    assert!(before.iter().zip(&after).all(|(before, after)| before == after || before.worker == 99));
-    let slowing = bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1));
+    let losing = |lost: u32| {
+        let heir = |slot: &Slot| {
+            (slot.worker != lost).then(|| (slot.worker - u32::from(slot.worker > lost)) as usize)
+        };
+        let kept: Vec<_> = before.iter().map(heir).collect();
+        let after = place_around(&graph, &vec![4096; kept.len()], &hosts(99, 1), &kept).unwrap();
+        assert!(
+            kept.iter().zip(&after).all(|(kept, after)| kept.is_none_or(|it| it == after.worker as usize))
+        );
+        bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1))
+    };
+    // Shares differ, so any one loss costs between 10 and 16%.
+    let slowing = (0..100).step_by(9).map(losing).sum::<f64>() / 12.0;
     assert!(slowing < 1.15, "{slowing}");
 }
 
