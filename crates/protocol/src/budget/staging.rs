@@ -120,7 +120,7 @@ impl Budget {
     }
 
     /// Charges bytes that a run fetches from a light checkpoint. They may have all the room, as they are given back
-    /// before it starts.
+    /// before it starts, or if they are output, as soon as that is saved.
     pub fn stage_fetched_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
         let mut account = Account::new(self);
         let is_granted = bytes <= self.room() && account.try_claim(bytes, Claim::Needed);

@@ -107,7 +107,8 @@ impl Restoring {
         let unsaved = written.bytes.saturating_sub(from.bytes);
         let mut saved = length.checked_sub(unsaved).context("a part lacks unsaved output")? as usize;
         if unsaved > 0 {
-            let staged = budget.stage_light(unsaved).context("there is no memory for its unsaved output")?;
+            let staged =
+                budget.stage_fetched_light(unsaved).context("there is no memory for its unsaved output")?;
             let (mut batch, mut to) = (Batch::default(), from);
             for chunk in chunks {
                 let skipped = saved.min(chunk.len());
