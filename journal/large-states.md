@@ -34,4 +34,19 @@ take turns at that, so now only the worker's largest does.
 
 ## Measurements
 
-RESULTS
+Single runs in the dev profile, on 32 cores that other work kept at a load of 60 to 100, so the pauses are upper bounds.
+
+| job | result |
+| --- | --- |
+| the stage of 520 MiB, for 40 s, on a worker of 1,200 MiB | peak 1,075 MiB. Its own output paused five times: 0.5 to 1.5 s, and once 3.5 s, probably for the first checkpoint, which also reads the state back |
+| 8 MiB of floats, of which 100 change | 8.4 MB for the first checkpoint, and 50 kB for the seventeenth |
+| `examples/medians` with `tokens = 80000`: 2.6 GB in eight states that declare 16 MiB. Four workers of 4 GiB, and the fullest killed with no spare | the reference's bytes. The others peaked at 2,883, 2,605 and 601 MiB |
+| a SQLite sink with an open transaction, its worker paused for 12 s | one `stall`, and the right sum |
+
+In a profile of the keyed job, finding the chunks' ends took 18% of the CPU, hashing 7% and serializing 6%.
+
+## Not done
+
+- A process pauses for as long as serde takes, which for maps and integers is several times a plain copy. Those that wait for its tokens wait too.
+- A worker that has no room fails the job, even if another has some.
+- A light checkpoint copies a large state whole.

@@ -147,6 +147,12 @@ input has a marker that is itself from an older one, and no later. Otherwise it 
 **Checksums for nothing.** A profile showed the gates hashing every raw block that they read past their markers, 2.3% of all CPU. The sum is only compared with
 a fresh snapshot's, so it is now left out after an older one.
 
+## What a restart costs
+
+The full array on 100 workers of one machine, at a pace so low that it was idle, in the dev profile and at a load of 90. A kill paused it for 1.4 s. It cost the median worker
+0.02 s of CPU, and the leader 0.45 s. That is mostly planning the queues again, and over a quarter of the leader's profile is choosing their sizes. Nothing was changed.
+Keeping the plans of workers whose shares have not changed is the next step.
+
 ## Ten deaths at once
 
 | copies | a part is lost with its copies, for ten of 400 | bytes sent |
