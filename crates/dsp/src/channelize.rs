@@ -73,6 +73,10 @@ pub fn channelize(isa: Isa, history: &[Ci8], block: &[Ci8], out: &mut [Ci16]) {
     }
 }
 
+/// With more channels, their places in the output would push each other out of the cache before they are written. Each
+/// row then fetches only the next one's.
+const CACHED: usize = 512;
+
 /// For each column of a pass, the factor for each of its points.
 type Twiddles = Vec<[[i32; 2]; RADIX]>;
 
@@ -143,6 +147,9 @@ impl<const N: usize, const LAST: usize> Kernel for FilterBank<'_, N, LAST> {
                     let saturate = if N == 256 { Saturate::AtTheEnd } else { Saturate::Always };
                     for (k, value) in transform::<V, LAST>(&row[part * LAST..], saturate).iter().enumerate() {
                         let channel = (a + RADIX * part + N / LAST * k + N / 2) % N;
+                        if N > CACHED {
+                            lanes::prefetch(out, (channel + 1) * SPECTRA + first, V::WIDTH);
+                        }
                         let out = &mut out[channel * SPECTRA + first..][..V::WIDTH];
                         let [early, late] = value.re.interleave_i16(value.im);
                         early.store(out);
@@ -185,7 +192,7 @@ fn filter<V: Lanes, const N: usize>(
     let row_chunks = N / CHUNK;
     let chunks: &[[u8; 2 * CHUNK]] = bytemuck::cast_slice(samples);
     for (chunk, window) in tables.window[..row_chunks].iter().enumerate() {
-        for channel in chunk * CHUNK..(chunk + 1) * CHUNK {
+        for channel in (chunk * CHUNK..(chunk + 1) * CHUNK).filter(|_| N <= CACHED) {
             lanes::prefetch(out, channel * SPECTRA, V::WIDTH);
         }
         // Each chunk of a vector covers eight spectra, so that a row's next tap is simply the next row.
