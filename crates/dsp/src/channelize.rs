@@ -73,8 +73,7 @@ pub fn channelize(isa: Isa, history: &[Ci8], block: &[Ci8], out: &mut [Ci16]) {
     }
 }
 
-/// With more channels, their places in the output would push each other out of the cache before they are written. Each
-/// row then fetches only the next one's.
+/// With more channels, the places in the output would push each other out of the cache, so it is written past that.
 const CACHED: usize = 512;
 
 /// For each column of a pass, the factor for each of its points.
@@ -147,17 +146,20 @@ impl<const N: usize, const LAST: usize> Kernel for FilterBank<'_, N, LAST> {
                     let saturate = if N == 256 { Saturate::AtTheEnd } else { Saturate::Always };
                     for (k, value) in transform::<V, LAST>(&row[part * LAST..], saturate).iter().enumerate() {
                         let channel = (a + RADIX * part + N / LAST * k + N / 2) % N;
-                        if N > CACHED {
-                            lanes::prefetch(out, (channel + 1) * SPECTRA + first, V::WIDTH);
-                        }
                         let out = &mut out[channel * SPECTRA + first..][..V::WIDTH];
                         let [early, late] = value.re.interleave_i16(value.im);
-                        early.store(out);
-                        late.store(&mut out[V::WIDTH / 2..]);
+                        if N <= CACHED {
+                            early.store(out);
+                            late.store(&mut out[V::WIDTH / 2..]);
+                        } else {
+                            early.store_uncached(out);
+                            late.store_uncached(&mut out[V::WIDTH / 2..]);
+                        }
                     }
                 }
             }
         }
+        lanes::finish_uncached_stores();
     }
 }
 
