@@ -48,3 +48,30 @@ saturated block, and channel 0 is the first that anyone would flag. So a flagger
 - **Simulated tones between channels.** At 64 channels they were too weak to be flagged. That gave 606 candidates in a minute, and the verifier took a third of the time.
   They now keep to the channels' middles. Real interference of that sort would cost the same.
 - **Open files.** The UVH5 writer held one for each channel, and 1,024 is the usual limit.
+
+## Speed
+
+The aim was 70% of the default's operations a second. All of this was measured on a shared AMD EPYC with three times as many runnable
+threads as cores, so ratios move by 0.1 or more from run to run.
+
+The per-channel kernels are the same at any `N`. For the per-antenna ones, `examples/channel_counts` gave these ratios in its two quietest runs:
+
+| channels | 64 | 1,024 | 2,048 | 4,096 |
+| --- | --- | --- | --- | --- |
+| AVX2 | 0.95, 0.95 | 0.90, 0.96 | 0.84, 0.93 | 0.82, 0.90 |
+| AVX-512 | 0.89, 0.86 | 0.89, 0.81 | 0.66, 0.70 | 0.68, 0.67 |
+
+The filter bank fetched all its places in the output ahead. They are 4 KiB apart, so thousands of them push each other out of the cache. At 4,096 channels
+on AVX-512, a sample then took 2.1 to 2.4 ns. Fetching one row ahead took 1.85 ns, and writing past the cache 1.4 to 2.1, which is what stayed. Leaving out the fetch of the
+input made no clear difference. A block of 16 MiB no longer fits in any cache, and the default's does.
+
+Whole observations do worse. Before that change, for 64 inputs, 8 beams and 60 s on two threads, in seconds of CPU:
+
+| array | seconds | the default's, side by side | ratio |
+| --- | --- | --- | --- |
+| 32 antennas of two polarisations, 64 channels | 132 | 89 | 0.67 |
+| the same, 1,024 channels | 131 | 89 | 0.68 |
+| the same, 4,096 channels | 238 | 84 | 0.35 |
+
+These count samples, not operations: two polarisations save four times the beams, and 64 channels search four times as many values. At 4,096 channels the profile is flat. A
+seventh is the kernel clearing fresh pages, and the runtime's rounds over 16,000 processes weigh on so small an array. That row misses the aim.
