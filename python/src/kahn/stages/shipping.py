@@ -11,6 +11,7 @@ import pickle
 import runpy
 import site
 import sys
+import sysconfig
 import zlib
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
@@ -114,9 +115,15 @@ def unpack(code: str) -> Stage:
 
 def _is_own(name: str, file: str | None) -> bool:
     """Whether a module is the user's, and neither Python's nor an installed package's."""
-    installed = (*site.getsitepackages(), site.getusersitepackages(), sys.prefix + "/lib/")
     is_known = name.partition(".")[0] in {*sys.stdlib_module_names, "kahn", "__main__"}
-    return not (is_known or file is None or file.startswith(installed) or "/site-packages/" in file)
+    return not (is_known or file is None or file.startswith(_installed(tuple(sys.path))))
+
+
+@functools.cache
+def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
+    """The directories that packages are installed in, as by `pip install --target`."""
+    others = [entry for entry in path if entry and any(Path(entry).glob("*.dist-info"))]
+    return tuple(f"{entry}/" for entry in [sysconfig.get_path("stdlib"), *site.getsitepackages(), *others])
 
 
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
