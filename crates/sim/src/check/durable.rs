@@ -282,7 +282,7 @@ impl Checker<'_> {
 
     /// It is enough that the leader asks, since a store that is away doesn't keep a job from its end.
     pub fn note_trimming(&mut self, needed: &BTreeMap<String, u64>) {
-        self.used_up.retain(|&source| needed[&self.workload.graph.process(source).name] < u64::MAX);
+        self.used_up.retain(|&source, _| needed[&self.workload.graph.process(source).name] < u64::MAX);
     }
 
     pub fn allow_trimming(&self, source: &str, offset: u64) {

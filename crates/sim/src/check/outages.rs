@@ -37,7 +37,8 @@ impl Checker<'_> {
     }
 
     /// Another fault may keep the news from the log.
-    pub fn note_fault(&mut self) {
+    pub fn note_fault(&mut self, now: Time) {
+        self.used_up.retain(|_, at| *at + SECOND / 10 < now);
         self.outage.ignored = None;
     }
 

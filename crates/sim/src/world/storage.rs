@@ -78,7 +78,7 @@ impl World<'_> {
             let time = self.now + spread(&mut self.random, MILLISECOND, 4 * SECOND);
             self.mishaps.disturb(time);
             self.schedule(time, Event::Give { worker, input });
-        } else if is_flaky {
+        } else if is_flaky || is_slow {
             self.mishaps.disturb(reachable_at + delay);
         }
         if !fails || self.random.bool() {
