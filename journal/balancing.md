@@ -196,3 +196,9 @@ A second cluster of 400 tried that. A paced job moved twice for an imbalance, re
 balancing it ended 49 s behind. A job that is held up has no pace with which to win a replay back. So a paced job now replays at most 3 s for an imbalance, unless a
 machine has slowed (7feb84f). It then moved once, off a slow machine, and ended 20 s behind. That is one run each, and seven machines had been lost before the last, so
 the gain may be luck. A paced job whose checkpoints always take longer now keeps any imbalance that no slow machine causes.
+
+## Moves that replayed for ever
+
+Two of 40,000 seeds never ended: one was in its 310th run. A checkpoint that leaves a backlog out goes back to older snapshots, here to those with which the run had begun.
+A move is priced at the checkpoint's age, so each looked cheap, lost the whole run, and was then undone for having slowed the job. A true price would need the age of every snapshot.
+Instead a run may now be moved for balance only once it has been beyond all earlier ones for as long as it took to get there, so each run gets further by a fixed part.

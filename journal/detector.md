@@ -194,3 +194,22 @@ Each was put back alone, at 00a1e65 or just after, and seeds were run from 0.
 | free scouts | none of 15,000 seeds, whose shards seldom spend their allowance. The crate's test of a series runs without one |
 | a blocked root's inquiry | none of 12,000, for the same reason. The crate has a test of a long cycle that no sink waits on |
 | a trace starts at a far full queue | none of 12,000. The crate has a test of a queue 1,000 stages from its sink |
+
+Seeds are too small to spend an allowance, so `sim/src/drills/detection.rs` has networks that do. With them, these were put back one at a time, just after 4c46b21:
+
+| bug | caught by |
+| --- | --- |
+| junctions share no inquiry | a drill: a sink is left to starve |
+| no free scouts | a drill: 80 of 80 deadlocks were slow. A series alone did not do, since predictions broke 294 of its 306 |
+| a trace starts at the sink | a drill: a sink is left to starve |
+| no blocked root's inquiry | a drill, once its workers had so much memory that the cycle was promised some: the deadlock lasts |
+| a higher label doesn't ask again | seed 590 |
+| the proof doesn't compare its waits | seed 20 |
+| a kind's code runs on a thread that stands in | seed 1 |
+| a worker doesn't say that the store holds it up | seed 323 |
+| restored tokens are not reserved | seed 126 |
+| growth stops at a quarter of the budget | seed 7 |
+| a suspect is banned | a drill |
+| a new leader ends every run; an outage is timed from its start; unread input is freed | seeds 423, 458 and 70 |
+
+A light restore that must leave an eighth free was not caught in 300 s of seeds. It had shown in about 20 of a million.
