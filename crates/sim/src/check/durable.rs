@@ -57,8 +57,6 @@ impl Checker<'_> {
             let mut before_stale = None;
             match &change {
                 Change::Job(name, _) if *name != self.workload.network.name => continue,
-                // The leader takes the job up afresh, as after a stop.
-                Change::Job(_, JobChange::Mend(_) | JobChange::EndPause) => self.used_up.clear(),
                 Change::Job(_, JobChange::Begin(run)) => self.begun.push(*run),
                 Change::Job(_, JobChange::InRun(run, change))
                     if *run == self.job().run && !self.job().state.has_stopped() =>
