@@ -18,6 +18,7 @@ struct Draft {
 impl Draft {
     fn add(&mut self, kind: &str, params: Value, inputs: &[String]) -> String {
         let (id, Value::Object(mut params)) = (self.network.processes.len(), params) else { unreachable!() };
+        params.retain(|_, value| !value.is_null());
         params.insert("id".into(), json!([0, id]));
         let process = self.network.add_untyped(format!("p{id}"), kind, params);
         self.groups.pop().flatten().inspect(|group| self.network.group(group, [process]));

@@ -6,6 +6,7 @@ mod describe;
 mod drain;
 mod http;
 mod inspect;
+mod journalled;
 mod live;
 mod local_cluster;
 #[cfg(feature = "radio")]

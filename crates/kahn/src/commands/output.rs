@@ -91,6 +91,12 @@ pub struct Export {
     /// Add to the files what is new, and then free it in the store
     #[arg(long, conflicts_with_all = ["no_sync", "offset", "length"])]
     free: bool,
+    /// Instead of output, write the live input that the journal still holds, as DIR/SOURCE.bin
+    #[arg(long, conflicts_with_all = ["free", "sinks", "no_sync", "offset", "length"])]
+    input: bool,
+    /// Write an observation's input as DIR/antenna_N.vdif, which `observe --input DIR` plays
+    #[arg(long, requires = "input")]
+    vdif: bool,
     #[command(flatten)]
     range: ByteRange,
 }
@@ -99,6 +105,9 @@ impl Export {
     pub async fn run(self) -> Result<()> {
         let mut client = self.job.open().await?;
         let job = client.job(&self.job.name)?;
+        if self.input {
+            return super::journalled::export(&client, job, &self.directory, self.vdif).await;
+        }
         let mut sinks =
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
         if self.free {

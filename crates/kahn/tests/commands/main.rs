@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod endings;
+mod eventful;
 mod freeing;
 mod gate;
 mod holders;

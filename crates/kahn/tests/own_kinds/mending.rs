@@ -60,6 +60,9 @@ pub fn a_failed_job_goes_on_from_the_failing_firing() {
     scene.await_saved("job", "out", 8 * 699);
     feed(700..900);
     scene.expect(1, "wait job").complains_of(&["process `sum` failed"]);
+    scene.expect(0, "export job kept --input");
+    let kept: Vec<u64> = bytemuck::pod_collect_to_vec(&scene.files("kept")["fed.bin"]);
+    assert!(kept[0] <= 700 && kept.contains(&700) && kept.is_sorted_by(|one, next| one + 1 == *next));
     feed(900..1000);
 
     scene.write_network(&network("factor = 2"));

@@ -2,6 +2,7 @@
 
 from .backups import backups_and_moves_lose_nothing_unnoticed
 from .capture import capture_survives_a_machine
+from .changing import a_changing_night_loses_nothing
 from .crowd import wide_job_survives_faults
 from .damage import damage_is_never_data
 from .ingest import full_disk_damages_nothing, ingest_outlasts_the_job
@@ -38,6 +39,7 @@ TRIALS = {
         a_quiet_job_outlasts_its_workers,
         a_job_outlasts_a_wave_of_deaths,
         damaged_checkpoints_cost_only_time,
+        a_changing_night_loses_nothing,
         wide_deadlocks_end_in_time,
         wide_job_survives_faults,
     )

@@ -1,0 +1,97 @@
+//! `export --input`: the live input that a job's journal still holds.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kahn_client::ledger::Job;
+use kahn_client::{Client, bad_input};
+use kahn_ingest::Journal;
+use kahn_network::ByteSize;
+
+use crate::terminal::print;
+
+const READ_BYTES: u64 = 8 << 20;
+const PATIENCE: Duration = Duration::from_secs(20);
+
+struct Input<'a> {
+    journal: Journal,
+    folder: &'a str,
+    /// By source: the offsets that are held.
+    held: BTreeMap<String, Range<u64>>,
+}
+
+/// Writes each source's bytes to `NAME.bin`, or with `as_vdif` to `NAME.vdif`. It replaces no file, and frees nothing.
+pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool) -> Result<()> {
+    ensure!(!job.submission.live_sources.is_empty(), bad_input("the job has no live source"));
+    let (journal, folder) = (Journal::new(client.store().clone()), &job.submission.folder);
+    let progress = journal.progress(folder).await?;
+    let held =
+        progress.into_iter().map(|(source, held)| (source, held.trimmed.min(held.durable)..held.durable));
+    let mut input = Input { journal, folder, held: held.collect() };
+    fs::create_dir_all(directory).map_err(|error| bad_input(format!("{}: {error}", directory.display())))?;
+    if as_vdif {
+        input.write_vdif(client, job, directory).await?;
+    } else {
+        for source in input.held.keys() {
+            let path = directory.join(format!("{source}.bin"));
+            let mut file =
+                File::create_new(&path).map_err(|error| bad_input(format!("{}: {error}", path.display())))?;
+            input.read(source, |bytes| Ok(file.write_all(bytes)?)).await?;
+            file.sync_all()?;
+        }
+    }
+    let line = |(source, held): (&String, &Range<u64>)| {
+        format!("{source}: {} from byte {}", ByteSize(held.end - held.start), held.start)
+    };
+    print(Vec::from_iter(input.held.iter().map(line)).join("\n"))
+}
+
+impl Input<'_> {
+    async fn read(&self, source: &str, mut each: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let Range { start: mut offset, end } = self.held[source];
+        while offset < end {
+            let length = READ_BYTES.min(end - offset);
+            let read =
+                self.journal.read_within(self.folder, source, offset, (length, length), PATIENCE).await;
+            let lacking = || {
+                format!(
+                    "`{source}` cannot be read from byte {offset}, so its file is cut short; is the job using it up?"
+                )
+            };
+            let (pieces, _) = read.with_context(lacking)?.with_context(lacking)?;
+            let bytes = pieces.concat();
+            ensure!(!bytes.is_empty(), lacking());
+            each(&bytes)?;
+            offset += bytes.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Recordings are played from their first samples, so all start at the same one.
+    #[cfg(feature = "radio")]
+    async fn write_vdif(&mut self, client: &Client, job: &Job, directory: &Path) -> Result<()> {
+        let band = super::observe::band_of(&client.network(job).await?);
+        let band = band.ok_or_else(|| bad_input("the job is not an observation"))?;
+        let first = self.held.values().map(|held| held.start).max().unwrap_or(0);
+        let first = first.next_multiple_of(2);
+        self.held.values_mut().for_each(|held| *held = first..(held.end & !1).max(first));
+        for source in self.held.keys() {
+            let path = directory.join(format!("{source}.vdif"));
+            let mut writer = kahn_recordings::Writer::create(&path, band.sample_rate as u32)
+                .map_err(|why| bad_input(format!("{why:#}")))?;
+            self.read(source, |bytes| writer.write(bytemuck::cast_slice(bytes))).await?;
+            writer.finish()?;
+        }
+        Ok(())
+    }
+
+    #[cfg(not(feature = "radio"))]
+    async fn write_vdif(&mut self, _: &Client, _: &Job, _: &Path) -> Result<()> {
+        Err(bad_input("this build has no radio kinds"))
+    }
+}
