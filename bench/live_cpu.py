@@ -36,21 +36,26 @@ def workers_threads(client: int) -> Threads:
 
 
 def night(folder: Path, flags: list[str], seconds: float) -> tuple[Threads, str]:
-    """Returns what the workers' threads used in a second, once their queues had filled, and the digest."""
+    """Returns what the workers' threads used for a second of sky, once their queues had filled, and the digest."""
     store = folder / "store"
     folder.mkdir()
     client = subprocess.Popen([KAHN, "observe", "--store", store, *flags], cwd=folder)
     time.sleep(WARM_UP)
-    before, began = workers_threads(client.pid), time.monotonic()
-    time.sleep(seconds - WARM_UP)
-    after, passed = workers_threads(client.pid), time.monotonic() - began
+    began = time.time()
+    before, after = workers_threads(client.pid), {}
+    # Up to the job's end, so that a job which is held up for a while is charged for all the same.
+    while client.poll() is None:
+        after |= workers_threads(client.pid)
+        time.sleep(0.1)
+    status = json.loads(kahn("status", "observation", "--store", store, "--json"))
+    passed = (status.get("antennas_start") or status["origin"]) + seconds - began
     threads = {}
     for thread, (name, running, turns) in after.items():
         _, ran, had = before.get(thread, (name, 0, 0))
         threads[thread] = (name, round((running - ran) / passed), round((turns - had) / passed))
     if client.wait():
         raise SystemExit(client.returncode)
-    return threads, digest(json.loads(kahn("status", "observation", "--store", store, "--json")))
+    return threads, digest(status)
 
 
 def main() -> None:

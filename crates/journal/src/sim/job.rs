@@ -194,7 +194,9 @@ impl Job {
             // The last ones are known to be released only to their owner.
             let (mut from, end) = (keep(), FIRST_BLOCK + blocks.len() as Block - 8);
             while from < end {
-                let (within, mut reached) = (RATE.positions(from).start..RATE.positions(end).start, from);
+                // A longer stretch could have more gaps than one answer lists.
+                let (within, mut reached) =
+                    (RATE.positions(from).start..RATE.positions(end.min(from + 150)).start, from);
                 for machine in 0..count {
                     let request = Request::Gaps { station: station as Station, within: within.clone() };
                     let Ok(Reply::Gaps(gaps, _)) = node.call(super::address(machine), request).await else {
