@@ -38,7 +38,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--antennas", type=int, default=10)
     parser.add_argument("--seconds", type=int, default=60)
-    parser.add_argument("--disk-size", default="3GB")
+    parser.add_argument("--disk-size", default="4GB")
     options = parser.parse_args()
     sky = [f"--antennas={options.antennas}", f"--seconds={options.seconds}"]
     with cluster(0, memory="2GiB") as workers:

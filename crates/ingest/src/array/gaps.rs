@@ -19,6 +19,7 @@ use super::{Array, Binding};
 
 /// An event counts every lost byte, but gives the place of at most so many gaps.
 const MOST_RANGES: usize = 4000;
+const FEW_RANGES: usize = 100;
 
 impl Array {
     /// Logs the gaps that the holders have for a job, and that its events still lack. Holders do that by themselves
@@ -79,8 +80,11 @@ impl Array {
             jobs.report(folder, |_| Some(alarm(cause.clone(), 0))).await?;
         }
 
+        let ranges: usize = found.values().map(|(gaps, _)| gaps.ranges.len()).sum();
+        let spell = if (1..FEW_RANGES).contains(&ranges) { job.logged.spell.saturating_add(1) } else { 0 };
         let bytes = found.iter().map(|(&station, (gaps, _))| (station, gaps.bytes));
-        let logged = Logged { to: within.end - binding.origin(), bytes: bytes.collect(), by, turns: 1 };
+        let logged =
+            Logged { to: within.end - binding.origin(), bytes: bytes.collect(), by, turns: 1, spell };
         log.change(|array| {
             let is_next = array.jobs.get(folder).is_some_and(|now| now.logged.to == job.logged.to);
             Ok(is_next.then(|| Change::Logged(folder.into(), logged.clone())))

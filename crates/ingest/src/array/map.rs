@@ -138,6 +138,8 @@ pub struct Logged {
     pub by: Option<SocketAddr>,
     /// It rises for as long as that one is at work, even if nothing is released.
     pub turns: u64,
+    /// How many turns in a row have found gaps, and few enough that a longer one could place them all.
+    pub spell: u32,
 }
 
 impl Bound {
@@ -193,9 +195,9 @@ impl State for Array {
                 let end = |job: &mut Bound| Arc::make_mut(&mut job.binding).length = Some(length);
                 self.jobs.entry(folder).and_modify(end);
             }
-            Change::Logged(folder, Logged { to, bytes, by, turns }) => {
+            Change::Logged(folder, Logged { to, bytes, by, turns, spell }) => {
                 let Some(Bound { logged, .. }) = self.jobs.get_mut(&folder) else { return };
-                (logged.to, logged.by, logged.turns) = (to, by, logged.turns + turns);
+                (logged.to, logged.by, logged.turns, logged.spell) = (to, by, logged.turns + turns, spell);
                 bytes
                     .into_iter()
                     .for_each(|(station, more)| *logged.bytes.entry(station).or_default() += more);

@@ -15,6 +15,9 @@ use crate::array::{AntennaMap, Array};
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
 /// Each turn asks every holder, and wakes each with a record in the array's log.
 const PERIOD_PER_MACHINE: Duration = Duration::from_millis(10);
+/// Turns get rarer while gaps go on, so that a dead antenna doesn't fill the night's events.
+const LONGEST_REST: Duration = Duration::from_secs(30);
+const PROMPT_TURNS: u32 = 5;
 const MISSED_TURNS: u32 = 3;
 /// Lost blocks must not make the disks keep all later ones.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
@@ -51,11 +54,13 @@ pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
             seen.retain(|folder, _| state.jobs.contains_key(folder));
             let Some(rank) = state.map.as_ref().and_then(|map| rank(map, me)) else { continue };
             for (folder, job) in state.jobs.iter().filter(|(_, job)| job.has_unlogged()) {
-                let (&Logged { to, by, turns, .. }, now) = (&job.logged, Instant::now());
+                let (&Logged { to, by, turns, spell, .. }, now) = (&job.logged, Instant::now());
                 let seen = seen.entry(folder.clone()).or_insert(Seen { turns: (turns, now), to: (to, now) });
                 let (idle, stuck) = (age(&mut seen.turns, turns), age(&mut seen.to, to));
+                let rest = LONGEST_REST.min(period * spell.saturating_sub(PROMPT_TURNS))
+                    * u32::from(job.needed.is_some());
                 let patience = period * (rank as u32 + if by.is_some() { MISSED_TURNS } else { 0 });
-                if by == Some(me) || idle >= patience {
+                if idle >= rest + if by == Some(me) { Duration::ZERO } else { patience } {
                     due.push((folder.clone(), stuck > GIVE_UP_AFTER));
                 }
             }

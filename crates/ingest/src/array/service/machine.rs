@@ -16,6 +16,7 @@ use crate::array::links::History;
 use crate::replica::encode;
 
 pub struct Machine {
+    address: SocketAddr,
     array: Array,
     pub(super) disk: Arc<Disk>,
     pub(super) jobs: Arc<Jobs>,
@@ -23,9 +24,9 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(array: Array, disk: Disk) -> Self {
+    pub fn new(address: SocketAddr, array: Array, disk: Disk) -> Self {
         let jobs = Jobs::new(array.0.links.store.clone()).into();
-        Self { array, disk: disk.into(), jobs, news: Arc::default() }
+        Self { address, array, disk: disk.into(), jobs, news: Arc::default() }
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -96,6 +97,6 @@ impl World for Machine {
     }
 
     fn notice(&self, station: Station, notice: Notice) {
-        self.news.take(station, notice);
+        self.news.take(self.address, station, notice);
     }
 }

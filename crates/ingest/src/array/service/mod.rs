@@ -67,7 +67,7 @@ impl Service {
         let (array, cluster) = (journal.array().clone(), journal.store.cluster_id().to_owned());
         let (disk, found) = tokio::task::spawn_blocking(move || open(&settings, &cluster)).await??;
         let plan = journal.troubles.persist(|| async { Ok(array.log().await?.view().state.plan()) }).await?;
-        let machine = Machine::new(array.clone(), disk);
+        let machine = Machine::new(address, array.clone(), disk);
         let holder = Arc::new(Holder::new(machine, address, memory / 2, plan, found));
         ensure!(array.0.links.here.set((address, holder.clone())).is_ok(), "it has a disk already");
 

@@ -1,6 +1,7 @@
 //! Passing a holder's troubles on: to its own log, and as events to the jobs that they touch.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -45,7 +46,7 @@ impl News {
         self.0.lock().expect("no holder panics")
     }
 
-    pub fn take(&self, station: Station, notice: Notice) {
+    pub fn take(&self, me: SocketAddr, station: Station, notice: Notice) {
         let Pending { stations, complaints, drops } = &mut *self.lock();
         let happened = stations.entry(station).or_default();
         let alarm = match notice {
@@ -64,9 +65,9 @@ impl News {
                 return happened.stall = Some((count, why));
             }
             Notice::DiskFull => {
-                "a worker's disk is full of samples that jobs keep, so it drops new ones".into()
+                format!("{me}'s disk is full of samples that jobs keep, so it drops new ones")
             }
-            Notice::DiskFailing(why) => format!("a worker's disk fails, so it drops samples: {why}"),
+            Notice::DiskFailing(why) => format!("{me}'s disk fails, so it drops samples: {why}"),
             Notice::GaveUp(absent) => {
                 format!(
                     "station {station} goes on without {absent:?}, on the word of holders that have restarted"
