@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Has three workers hold three antennas with no job, and prints what that costs in CPU time and in traffic between them.
+"""Has three workers hold six antennas with no job, and prints what that costs in CPU time and in traffic between them.
 
 Run it as `unshare --net bench/live_repair.py`, so that it counts only its own packets.
 """
@@ -14,7 +14,7 @@ from pathlib import Path
 
 from cluster import KAHN, cluster
 
-ANTENNAS = 3
+ANTENNAS = 6
 SKY_BYTES_A_SECOND = ANTENNAS * 5e6
 DATAGRAM_BYTES = 8060
 WARM_UP = 6
@@ -50,7 +50,8 @@ def main() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with cluster(0, memory="2GiB") as workers:
         for port in range(7400, 7403):
-            workers.flags = ["--listen", f"127.0.0.1:{port}", "--disk", str(workers.folder / str(port))]
+            disk = ["--disk", str(workers.folder / str(port)), "--disk-size", "400MB"]
+            workers.flags = ["--listen", f"127.0.0.1:{port}", *disk]
             workers.start_worker()
         time.sleep(3)
         shape = ["--antennas", ANTENNAS, "--listeners", options.listeners, "--lateness", options.lateness]
