@@ -20,8 +20,8 @@ from observation import BLOCK_SECONDS
 
 JOB = "observation"
 LISTENING = ("listen", "journal", "disk")
-# Seconds of sky in which queues fill, and memory is first touched.
-WARM_UP = 7
+# Seconds of sky in which queues fill, and at the end empty.
+EDGE = 7
 
 
 def cpu_seconds(workers: list[subprocess.Popen[bytes]]) -> tuple[float, float]:
@@ -37,7 +37,7 @@ def cpu_seconds(workers: list[subprocess.Popen[bytes]]) -> tuple[float, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--antennas", type=int, default=10)
-    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--seconds", type=int, default=50)
     parser.add_argument("--disk-size", default="4GB")
     options = parser.parse_args()
     sky = [f"--antennas={options.antennas}", f"--seconds={options.seconds}"]
@@ -58,7 +58,7 @@ def main() -> None:
         while (status := workers.status(JOB))["stopped_at"] is None:
             done = status["sinks"]["verdicts"]["saved_bytes"] * BLOCK_SECONDS
             phase = looks[sender.poll() is None]
-            if done > WARM_UP and (not phase or done > phase[-1][0]):
+            if EDGE < done < options.seconds - EDGE and (not phase or done > phase[-1][0]):
                 phase.append((done, time.time(), *cpu_seconds(workers.workers)))
                 print(f"{done:5.1f} s of sky done; disks: {json.dumps(status['disks'])}")
             time.sleep(0.5)
