@@ -98,6 +98,8 @@ pub struct Drafts {
     pub others: Vec<(Block, Digest)>,
     /// The share of recent samples that it got only from the owner.
     pub lacking: f32,
+    /// Whether its machine keeps being held up.
+    pub is_starved: bool,
 }
 
 impl Drafts {
@@ -112,6 +114,8 @@ impl Drafts {
 #[allow(missing_docs, reason = "only `Status` and `Gaps` are read outside this crate")]
 pub enum Reply {
     Process(u64),
+    /// The same, from one whose machine keeps being held up.
+    Starved(u64),
     Status(HolderStatus),
     Drafts(Drafts),
     Bytes(Bytes),

@@ -104,6 +104,8 @@ impl Reader {
             return Ok(Some(Bytes::new()));
         }
         let (mut keepers, helper) = (keepers(&history, index), self.known().helper);
+        // A source is away from its owner mostly because that machine is slow.
+        keepers[..3].rotate_left(1);
         keepers.sort_by_key(|&keeper| (Some(keeper) != self.here, Some(keeper) != helper));
         let (epoch, is_final, mut failure) = (history[index].id, index + 1 < history.len(), None);
         for keeper in keepers {

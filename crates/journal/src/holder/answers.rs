@@ -27,8 +27,13 @@ impl<W: World> Holder<W> {
     pub async fn answer(&self, request: Request) -> Result<Reply> {
         Ok(match request {
             Request::Hello => {
-                ensure!(self.lock().space.is_fit(), "its disk is failing");
-                Reply::Process(self.me.process)
+                let state = self.lock();
+                ensure!(state.space.is_fit(), "its disk is failing");
+                if state.is_starved() {
+                    Reply::Starved(self.me.process)
+                } else {
+                    Reply::Process(self.me.process)
+                }
             }
             Request::Status(within) => Reply::Status(self.status(within)),
             Request::Gaps { station, within } => {
@@ -112,9 +117,16 @@ impl<W: World> Holder<W> {
         if term.is_some_and(|term| self.is_out(state.shelf(station), term)) {
             return Reply::Fenced;
         }
-        let (over, shelf) = (over(state), state.shelf(station));
+        let (over, is_starved, shelf) = (over(state), state.is_starved(), state.shelf(station));
         let (digests, lacking) = (shelf.digests(from), shelf.lacking);
-        Reply::Drafts(Drafts { over, heard: shelf.heard(), others: shelf.others(&digests), digests, lacking })
+        Reply::Drafts(Drafts {
+            over,
+            heard: shelf.heard(),
+            others: shelf.others(&digests),
+            digests,
+            lacking,
+            is_starved,
+        })
     }
 
     /// A version of a block. One that is damaged is forgotten, so that it can be copied again.

@@ -89,6 +89,7 @@ impl<W: World> Holder<W> {
             let plan = &self.lock().plan;
             (plan.listeners.get(&station).cloned().unwrap_or_default(), plan.machines.clone())
         };
+        let listeners = candidates.clone();
         // A dead machine's stations then go to different ones.
         let turn = self.world.random() as usize % spares.len().max(1);
         spares.rotate_left(turn);
@@ -103,11 +104,26 @@ impl<W: World> Holder<W> {
         let greet = async |address| match timeout(GREETING_PATIENCE, self.world.call(address, Request::Hello))
             .await
         {
-            Ok(Ok(Reply::Process(process))) => Some(Member { address, process }),
+            Ok(Ok(Reply::Process(process))) => Some((Member { address, process }, false)),
+            Ok(Ok(Reply::Starved(process))) => Some((Member { address, process }, true)),
             _ => None,
         };
-        let answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
-        let chosen: Vec<_> = answers.filter_map(std::future::ready).take(3).collect().await;
+        let mut answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
+        let (mut chosen, mut starved) = (Vec::new(), Vec::new());
+        while chosen.len() < 3
+            && let Some(answer) = answers.next().await
+        {
+            answer
+                .into_iter()
+                .for_each(|(it, is_starved)| if is_starved { &mut starved } else { &mut chosen }.push(it));
+        }
+        // One that is starved is taken if there are too few others, or if none of them listens.
+        let listens = |member: &Member| listeners.contains(&member.address);
+        if let Some(at) = starved.iter().position(listens).filter(|_| !chosen.iter().any(listens)) {
+            chosen.insert(0, starved.remove(at));
+        }
+        chosen.extend(starved);
+        chosen.truncate(3);
         let count = chosen.len();
         chosen
             .try_into()

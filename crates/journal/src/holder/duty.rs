@@ -59,7 +59,7 @@ impl<W: World> Holder<W> {
                     },
                     None => {
                         let was_left_out = history.iter().flat_map(|it| it.holders).any(|it| it == self.me);
-                        if was_left_out {
+                        if was_left_out || last.is_some() && self.lock().is_starved() {
                             if returned_at.elapsed() > LONGEST_EXILE {
                                 exile.reset();
                             }
@@ -99,12 +99,13 @@ impl<W: World> Holder<W> {
         self.change_shelf(station, |shelf| shelf.fenced.extend(shelf.owned.take()));
     }
 
-    /// While it is slow or deaf, it would only hold the others up again. If they fail, their change asks it anyway.
+    /// While it is slow, deaf or starved, it would only hold the others up again. If they fail, their change asks it anyway.
     async fn await_health(&self, station: Station) {
         let is_well = |state: &mut State| {
             let shelf = state.shelf(station);
             shelf.wanted = 0;
-            (shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2).then_some(())
+            (shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2 && !state.is_starved())
+                .then_some(())
         };
         self.wait(station, LONGEST_EXILE, is_well).await;
     }

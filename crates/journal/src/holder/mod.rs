@@ -7,6 +7,7 @@ mod gaps;
 mod owner;
 mod shelf;
 mod space;
+mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -44,6 +45,8 @@ struct State {
     plan: Plan,
     shelves: BTreeMap<Station, Shelf>,
     space: Space,
+    /// Oldest first.
+    held_up_at: [Option<Instant>; starvation::HOLD_UPS],
 }
 
 impl State {
@@ -84,7 +87,12 @@ impl<W: World> Holder<W> {
         plan: Plan,
         found: impl IntoIterator<Item = (Label, Place)>,
     ) -> Self {
-        let mut state = State { plan: plan.clone(), shelves: BTreeMap::new(), space: Space::new(memory) };
+        let mut state = State {
+            plan: plan.clone(),
+            shelves: BTreeMap::new(),
+            space: Space::new(memory),
+            held_up_at: Default::default(),
+        };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         let (me, started) = (Member { address, process: world.random() }, Instant::now());
         let (wants_sync, has_new_station) = Default::default();
@@ -166,7 +174,7 @@ impl<W: World> Holder<W> {
                 }
             }
         };
-        futures_util::future::join(self.keep_writing(), serve).await.0
+        futures_util::future::join3(self.keep_writing(), serve, self.watch_for_hold_ups()).await.0
     }
 
     pub(crate) fn has_sealed(&self, station: Station, block: Block, epoch: u64) -> bool {

@@ -59,7 +59,7 @@ impl<W: World> Owner<'_, W> {
         let (mut released, mut slow_for) = (self.epoch.first_sealed, [Duration::ZERO; 3]);
         loop {
             let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
-            self.judge_hearing(released, &heard)?;
+            self.judge_health(released, &heard)?;
             let blocks = self.decidable(released, &heard)?;
             let decisions = try_join_all(blocks.clone().map(|block| self.decide(block, &heard))).await?;
             let Some(decisions) =
@@ -228,19 +228,24 @@ impl<W: World> Owner<'_, W> {
         Err(Ending::Change(None))
     }
 
-    fn judge_hearing(&self, released: Block, heard: &[Drafts]) -> Result<(), Ending> {
+    /// Replaces a holder that is deaf or starved.
+    fn judge_health(&self, released: Block, heard: &[Drafts]) -> Result<(), Ending> {
         let plan = &self.holder.lock().plan;
         let listens = |holder: &Member| {
             plan.listeners.get(&self.station).is_some_and(|all| all.contains(&holder.address))
         };
-        let listeners = self.epoch.holders.iter().zip(heard).filter(|(holder, _)| listens(holder));
-        let (sound, others): (Vec<_>, Vec<_>) = listeners.partition(|(_, drafts)| drafts.lacking < SOUND);
+        let is_sound = |drafts: &Drafts| drafts.lacking < SOUND && !drafts.is_starved;
+        let holders = || self.epoch.holders.iter().zip(heard);
+        let is_dispensable = |bad: &Member| {
+            let mut others = holders().filter(|(other, _)| *other != bad && listens(other)).peekable();
+            others.peek().is_some() && others.all(|(_, drafts)| is_sound(drafts))
+        };
         let may_change = released >= self.epoch.first_sealed + SHORTEST_TRIAL && plan.machines.len() > 3;
-        match others[..] {
-            [(deaf, drafts)] if drafts.lacking > DEAF && !sound.is_empty() && may_change => {
-                Err(Ending::Change(Some(deaf.address)))
-            }
-            _ => Ok(()),
+        let mut bad =
+            holders().filter(|(it, drafts)| drafts.is_starved || listens(it) && drafts.lacking > DEAF);
+        match bad.find(|(it, _)| may_change && is_dispensable(it)) {
+            Some((holder, _)) => Err(Ending::Change(Some(holder.address))),
+            None => Ok(()),
         }
     }
 

@@ -186,7 +186,7 @@ impl<W: World> Holder<W> {
         let capacity = self.world.capacity();
         loop {
             let number = {
-                let State { space, shelves, plan } = &mut *self.lock();
+                let State { space, shelves, plan, .. } = &mut *self.lock();
                 let is_short = space.free_bytes(capacity) < 2 * reserve(capacity);
                 let mut spent = space.segments.extract_if(.., |_, segment| !segment.is_kept(plan.keep));
                 let Some((number, segment)) = is_short.then(|| spent.next()).flatten() else { return };

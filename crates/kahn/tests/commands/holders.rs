@@ -224,6 +224,33 @@ fn with_two_listeners_a_silent_owner_leaves_no_gap() {
     night.assert_whole("night", antennas, start);
 }
 
+/// It is never silent for long enough to be taken for dead.
+#[test]
+fn an_owner_that_keeps_being_held_up_is_replaced_and_stays_out() {
+    let (night, start) = (Night::new(4, 3, ""), unix_second());
+    let antennas = night.send(20, "");
+    let lag = |worker: usize| {
+        let ask = async |_: &Client, journal: &Journal| {
+            journal.array().ask_holders([night.addresses[worker]], 0..0).await
+        };
+        let released = night.with_journal(ask).into_values().next()?.stations.get(&0)?.released;
+        Some(unix_second().saturating_sub(released / 10))
+    };
+    let owner = night.workers[0].as_ref().unwrap().id();
+    eventually("a first release", || lag(0).filter(|&lag| lag < 5));
+    eventually("the spare to hold, and the owner to stay out", || {
+        signal(owner, Signal::STOP);
+        std::thread::sleep(Duration::from_secs(1));
+        signal(owner, Signal::CONT);
+        (lag(0)? > 5 && lag(3)? < 3).then_some(())
+    });
+    antennas.expect(0);
+    night.submit("night", start, Some((unix_second() + 1 - start) as usize));
+    night.scene.expect(0, "wait night");
+    let (sent, saved) = night.sent_and_saved("night", 0);
+    assert!(saved.starts_with(&sent));
+}
+
 #[test]
 fn what_was_acknowledged_outlives_a_crash_of_all_and_the_loss_of_two_disks() {
     let (mut night, start) = (Night::new(3, 3, ""), unix_second());
