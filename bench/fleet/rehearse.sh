@@ -3,7 +3,7 @@
 #
 #   rehearse.sh REPORT WORKERS FAULTS [flags of fleet.measure]
 #
-# FAULTS is `none`, or some of kill,destroy,two,pause,leader,ten,partition, which come GAP seconds apart (default 25).
+# FAULTS is `none`, or some of kill,destroy,two,pause,leader,ten,partition,starve, which come GAP seconds apart (default 25).
 # There are two spare workers. With SENDERS=N the run is live: N more machines play the antennas, each worker has a
 # disk of DISK_SIZE (default 3GB), and the generators' bytes are compared at the end. Give --antennas, and only such
 # flags as `kahn observe` takes too.
@@ -91,6 +91,7 @@ for fault in ${faults//,/ }; do
     destroy) links add $((middle + 1)) && signal KILL $((middle + 1)) ;;
     two) links add $((middle - 2)) $((middle - 1)) && signal KILL $((middle - 2)) $((middle - 1)) ;;
     pause) signal STOP $((middle + 2)) && (sleep 10 && signal CONT $((middle + 2))) & ;;
+    starve) while signal STOP $((middle + 1)) && sleep 1.2 && signal CONT $((middle + 1)); do sleep 0.3; done & ;;
     leader) signal KILL "$(leader)" ;;
     ten) signal KILL $(seq $((middle + 3)) $((middle + 12))) ;;
     partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;

@@ -10,6 +10,8 @@ use crate::{Graph, GraphProcess};
 
 /// A byte that is heard in a datagram and journalled costs this much more than one between workers.
 const LISTENING_COST: f64 = 1.4;
+/// A holder with less than this part of the speed of an antenna's fastest is not given its source.
+const FAR_SLOWER: f64 = 0.6;
 
 /// The antennas that a worker listens to.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,14 +63,16 @@ struct Home {
     is_new: bool,
 }
 
-/// Pins each source to a holder: the one that it is `kept` on, or else the first. A source that comes to a holder
+/// Pins each source to a holder: the one that it is `kept` on, or else the first, but never a slow one. A source that comes to a holder
 /// brings its first stages, which `kept` gains. Returns whether anything is pinned.
 pub(super) fn pin(graph: &Graph, hosts: &[Host], tasks: &mut [Task], kept: &mut [Option<usize>]) -> bool {
     let (holders, mut homes) = (holders(graph, hosts), vec![None; kept.len()]);
     if holders.is_empty() {
         return false;
     }
-    for (source, holders) in holders {
+    for (source, mut holders) in holders {
+        let fastest = holders.iter().map(|&host| hosts[host].speed).fold(0.0, f64::max);
+        holders.retain(|&host| hosts[host].speed >= FAR_SLOWER * fastest);
         let staying = kept[source].filter(|worker| holders.contains(worker));
         let worker = *tasks[source].pinned.get_or_insert(staying.unwrap_or(holders[0]));
         homes[source] = Some(Home { worker, work: 0.0, is_new: staying.is_none() });
