@@ -234,10 +234,12 @@ impl Placement {
         let urgency = |&(worker, load): &(usize, f64)| load / speed(chosen[worker].1);
         busy.sort_by(|one, other| urgency(other).total_cmp(&urgency(one)));
         let mut spares = spares.into_iter().peekable();
-        for (worker, _) in busy {
+        for (worker, load) in busy {
             let (link, member) = chosen[worker];
-            let may_go =
-                taken.contains(&link) && (!self.has_antennas || member.profile.listening.stations.is_empty());
+            // A spare reads a listener's antennas over the network, which is no price to pay for a slight gain.
+            let listens = self.has_antennas && !member.profile.listening.stations.is_empty();
+            let is_dire = speed(member) < SLOW || load >= most * (1.0 - LEAST_GAIN);
+            let may_go = taken.contains(&link) && (!listens || is_dire);
             let is_better = |spare: &(Link, &Member)| {
                 may_go && speed(member) < worth(spare) && spare.1.profile.threads == member.profile.threads
             };
@@ -273,8 +275,7 @@ impl Placement {
             .for_each(|(index, bytes)| *bytes += window.process(index).queued / 2 * 3);
         let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
         let has_spares = workers.len() == present.workers.len() && workers != present.workers;
-        let same =
-            (has_spares && is_on_holders(graph, &present.slots, &hosts)).then(|| present.slots.clone());
+        let same = has_spares.then(|| present.slots.clone());
         let others = chosen.iter().all(is_roomy).then(|| {
             [
                 rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),
