@@ -55,10 +55,23 @@ One run at 27e37cc also saved other bytes than the generators, which means a gap
 
 ## Each change
 
-ABLATION
+Three workers with six antennas each and no job, on a machine at a load of 100. All ran side by side, three times, with one change switched off in each. Medians, for the three workers together:
+
+| build | cores | wakes a second | segments a second |
+| --- | --- | --- | --- |
+| 27e37cc | 0.296 | 1,504 | 667 |
+| all changes | 0.165 | 697 | 244 |
+| one block in a round, and not four | 0.187 | 1,007 | 644 |
+| packets read every 10 ms, and not 20 | 0.182 | 854 | 242 |
+| a directory's map polled every 25 ms, and not 250 | 0.204 | 1,068 | 251 |
+| a new buffer for each frame | 0.157 | 698 | 243 |
+| ordinary stores into the block, and not streaming ones | 0.148 | 694 | 243 |
+
+The last two rows show no gain, and the runs of one row differ by up to 0.04. I had expected most from the streaming stores (8f9f7ad), and they are gone again, with their `unsafe`. What the rows leave unexplained, about 0.05, is put
+down to the first of these, which had no switch.
 
 - **Frames go straight into their block.** Each was unpacked into an allocation of its own, and 62 of those were copied into a fresh block and checksummed, all cold. Now it is unpacked into one buffer that stays in the cache,
-  checksummed there, and stored to its place without reading that first. An [earlier try](live-nights.md#what-listening-costs-on-one-machine) kept the frame as well, and gained nothing.
+  checksummed there, and copied to its place. An [earlier try](live-nights.md#what-listening-costs-on-one-machine) kept the frame as well, and gained nothing.
 - **Four blocks make a round.** It costs 0.3 s of delay. Owners take turns, since one moment for all would send every antenna's samples into the network at once, and lose the same frames at all three listeners.
 - **A draft that is repaired before it is written is not written**, which halves what a bad listener's disk takes. That is by construction, and was not measured.
 
@@ -74,4 +87,21 @@ So by that model 500 machines are too few, and 600 leave a seventh to catch up w
 A full machine drops packets before the socket, so a lane takes a break of 2 ms after 30 ms of unbroken work, while its listener has missed a frame in the last 5 s. Resting always would cost the slowest machine a sixteenth even
 when nothing is lost. Loopback drops nothing that way, so what the break saves has not been measured here.
 
-OVERLOAD
+Three workers shared one core, with the portable kernels, on a machine at a load of 60 to 100. Each is one run.
+
+| antennas | while they send | afterwards | sky for a second of the pipeline's CPU: while, afterwards | gaps |
+| --- | --- | --- | --- | --- |
+| 8, for 50 s | 0.86 of real time | 1.31 | 1.27, 1.92 s | none |
+| 10, for 60 s | 0.58 | 0.91 | 0.85, 1.08 s | 16 s, once the disks of 3 GB were full |
+
+So overload only delays, but 90% of the top rate was not shown. Listening took a fifth of the core, which the top rate has to itself, and the second phase included the emptying of the queues, which flatters it.
+
+## A machine that is starved
+
+The first run on 60 real machines with these changes (120 antennas) held a flat lag of 3 s for two minutes, at half load. Then one listener's host withheld three quarters of its core, in lumps of one to three seconds, and the night fell behind for good.
+
+- **It kept coming back as a holder.** Each time it was left out for silence, it returned within seconds, as the first choice of every later change, and stalled its seven antennas again. Its disk was quick and it heard
+  enough, which was all that it checked. Now a holder times its own timer. After three hold-ups in 40 s it says that it is starved, is replaced, and is chosen only if no other listener answers. Longer exiles alone (argued) would still
+  have cost a stall at each return, and a stall takes many times its length to catch up.
+- **Its processes could not leave.** Spares were never given a listener's share, and sources were pinned to it. Now a spare takes the whole share, and reads the antennas from their second holders. It listens to nothing, so it has the time, and
+  nothing else moves. Without a spare, a source goes to a holder that is not slow.
