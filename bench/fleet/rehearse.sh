@@ -66,7 +66,7 @@ on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     disk=()
     ((senders == 0)) || disk=(--disk "$data/$machine" --disk-size "${DISK_SIZE:-3GB}")
-    KAHN_LOG=info keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1 "${disk[@]}"
+    KAHN_LOG=${KAHN_LOG:-info} keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1 "${disk[@]}"
 done
 until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done
 

@@ -12,7 +12,7 @@
 //! The network, the log and the disk are reached through [`World`], and time through tokio's clock, so a simulation
 //! runs this very code.
 
-#![deny(unsafe_code)]
+#![forbid(unsafe_code)]
 
 pub mod assembler;
 mod block;

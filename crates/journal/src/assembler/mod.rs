@@ -6,7 +6,6 @@ mod senders;
 mod sheets;
 #[cfg(test)]
 mod tests;
-mod uncached;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

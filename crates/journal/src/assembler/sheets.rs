@@ -8,7 +8,6 @@ use bytes::Bytes;
 use crc32fast::Hasher;
 
 use super::Rate;
-use super::uncached::copy_uncached;
 use crate::{Block, Content};
 
 /// A block that starts on a page of memory goes to the disk without being copied.
@@ -95,7 +94,7 @@ impl Sheets {
                 *sheet = Sheet::Open(pages, Hasher::new(), 0);
             }
             let Sheet::Open(pages, hasher, hashed) = sheet else { unreachable!("it was opened") };
-            copy_uncached(&mut pages.block_mut()[offset..][..piece.len()], piece);
+            pages.block_mut()[offset..][..piece.len()].copy_from_slice(piece);
             if offset < *hashed {
                 (*hasher, *hashed) = (Hasher::new(), 0);
             }
