@@ -62,7 +62,7 @@ The per-channel kernels are the same at any `N`. For the per-antenna ones, `exam
 | AVX-512 | 0.89, 0.86 | 0.89, 0.81 | 0.66, 0.70 | 0.68, 0.67 |
 
 The filter bank fetched all its places in the output ahead. They are 4 KiB apart, so thousands of them push each other out of the cache. At 4,096 channels
-on AVX-512, a sample then took 2.1 to 2.4 ns. Fetching one row ahead took 1.85 ns, and writing past the cache 1.4 to 2.1, which is what stayed. Leaving out the fetch of the
+on AVX-512, a sample then took 2.1 to 2.4 ns. Fetching one row ahead (a2289d7) took 1.85 ns, and writing past the cache 1.4 to 2.1, which is what stayed. Leaving out the fetch of the
 input made no clear difference. A block of 16 MiB no longer fits in any cache, and the default's does.
 
 Whole observations do worse. Before that change, for 64 inputs, 8 beams and 60 s on two threads, in seconds of CPU:
