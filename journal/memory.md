@@ -104,6 +104,10 @@ all may start overdrawn too, if it has workers of some size to itself and its st
 touched later. The allocator's gauge then stops the run that overdrew, before the cap, and it is out of memory without a cycle. A job that
 never overdraws is never stopped that way. The same command now finishes, with a peak of 1,774 MiB.
 
+With `--threads 4` it still stopped, even on 2,176 MiB. The 48 dump queues grew by a fifth at a time, the first to grow were filled, and the last found no room: 1,727 MiB had been
+granted, up to 41 to one queue. A step is now also held to half of each like queue's part of what is free. That run then finished, with 1,287 MiB granted, at most 30 to one, and a peak
+of 1.85 GiB. One run each. On 2 GiB it stops either way, since that peak is above the budget.
+
 ## A restore beside another job
 
 Restores and saves share one allowance for bytes on their way from or to the store. In seed 90469816 on 5e600a4, one job's restore took 10 s,

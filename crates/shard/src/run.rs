@@ -244,6 +244,9 @@ impl Shard {
                     self.agenda.repeat(index, self.now);
                 }
                 self.settle(index, burst.blocked);
+                if burst.firings == 0 {
+                    self.processes.stay_quiet(index);
+                }
             }
             Err(error) => self.fail(index, &error),
         }
@@ -260,7 +263,10 @@ impl Shard {
                 self.settle_inputs(index);
                 return Some(firing);
             }
-            Ok(Err(blocked)) => self.settle(index, Some(blocked)),
+            Ok(Err(blocked)) => {
+                self.settle(index, Some(blocked));
+                self.processes.stay_quiet(index);
+            }
             Err(error) => self.fail(index, &error),
         }
         None

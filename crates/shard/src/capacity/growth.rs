@@ -66,7 +66,9 @@ pub(super) fn grown_share(need: Need, room: Room) -> Option<u64> {
 fn step(need: Need, room: Room) -> u64 {
     let affordable = room.discretionary.clamp(room.claimable / 16, room.claimable / 2) / need.alike.max(1);
     let careful = need.step / if need.alike > MANY_ALIKE { CAREFUL_PART_OF_MANY } else { CAREFUL_PART };
-    affordable.clamp(careful, need.step)
+    // Even a careful step must leave each like queue as much, since what the early ones fill cannot be taken back.
+    let fair = (room.claimable / need.alike.max(1) / 2).max(need.step / 32);
+    affordable.clamp(careful.min(fair), need.step)
 }
 
 #[cfg(test)]

@@ -83,6 +83,12 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    /// Whether it waits for the clock or for live input.
+    #[inline]
+    fn is_quiet(&self) -> bool {
+        self.wait == Wait::Timer || self.is_live && matches!(self.wait, Wait::Read(_))
+    }
+
     #[inline]
     pub fn input(&self, port: usize) -> QueueIndex {
         self.ports.inputs[port].queue.into()
@@ -217,9 +223,7 @@ impl Processes {
     pub fn make_ready(&mut self, index: ProcessIndex, now: Time) {
         let process = &mut self.all[index];
         assert!(!matches!(process.wait, Wait::Firing | Wait::Over(_)), "only a waiting process is woken");
-        let is_quiet =
-            process.wait == Wait::Timer || process.is_live && matches!(process.wait, Wait::Read(_));
-        process.still_since = if is_quiet { process.since } else { now };
+        process.still_since = if process.is_quiet() { process.since } else { now };
         (process.wait, process.since) = (Wait::Ready, now);
     }
 
@@ -229,6 +233,14 @@ impl Processes {
         assert!(!matches!(process.wait, Wait::Firing | Wait::Over(_)), "only a live process blocks");
         (process.wait, process.blocked_since) = (wait, now);
         self.renew_wait(index, now);
+    }
+
+    /// It has had a turn and not fired. A source has then been quiet since it last did, however late the turn came.
+    pub fn stay_quiet(&mut self, index: ProcessIndex) {
+        let process = &mut self.all[index];
+        if process.is_quiet() {
+            process.since = process.still_since;
+        }
     }
 
     /// Makes its wait a new one, because what a probe saw of it no longer holds.

@@ -8,8 +8,8 @@ use kahn_protocol::time::{SECOND, Time};
 
 use crate::leader::scope::Scope;
 
-/// So many are recorded one by one, until there has been none for a while.
-const SEPARATE: u32 = 24;
+/// The stalls of so many sinks are recorded one by one, until there has been none for a while.
+const SEPARATE: usize = 24;
 const CALM: Time = 10 * SECOND;
 /// The rest are recorded as one event, this often.
 const FOLD: Time = SECOND;
@@ -66,7 +66,8 @@ impl OpenStalls {
 
 #[derive(Default)]
 pub(super) struct Stalls {
-    count: u32,
+    /// Those sinks. A stall that names none counts as a new one.
+    separate: Vec<Option<String>>,
     last_at: Time,
     /// The first that has been held back, when it came, and how many have since.
     folded: Option<(EventKind, Time, u32)>,
@@ -75,10 +76,16 @@ pub(super) struct Stalls {
 impl Stalls {
     /// Returns the stall if it is to be recorded now.
     pub fn admit(&mut self, now: Time, stall: EventKind) -> Option<EventKind> {
-        self.count = if now < self.last_at + CALM { self.count + 1 } else { 1 };
-        self.last_at = now;
+        if now >= std::mem::replace(&mut self.last_at, now) + CALM {
+            self.separate.clear();
+        }
+        let sink = if let EventKind::Stall { chain, .. } = &stall { chain.first().cloned() } else { None };
+        // Of a few sinks, each may stall many times. Of many, only the first reports are worth an event each.
+        let is_known = sink.is_some() && self.separate.contains(&sink);
+        let is_separate = self.separate.len() < SEPARATE;
+        self.separate.extend((is_separate && !is_known).then_some(sink));
         match &mut self.folded {
-            _ if self.count <= SEPARATE => return Some(stall),
+            _ if is_separate => return Some(stall),
             Some((.., others)) => *others += 1,
             None => self.folded = Some((stall, now, 0)),
         }
