@@ -26,3 +26,6 @@ firing is first tried on a copy, with the code that finds non-deterministic stag
 
 In the simulator a user gives a `map` another factor, during other faults. To the reference executor that is a setting that changes where the process was saved, so every
 saved byte and every later checkpoint has its right value. Changes of wiring are covered only by tests on real workers.
+
+Twice it caught a mended job running old work. A leader that was just beginning a run kept its old graph, since a mend looked like any resubmission. And the second of two light checkpoints
+outlived the mend, in 2 seeds of 25,000.

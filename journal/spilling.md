@@ -42,3 +42,15 @@ One seed in 25 has such a backlog, with faults timed by the disk's traffic. Twic
 - The memory for returning tokens was added after the share had been fitted to the room, and rounding made it a byte too much.
 
 Both needed a full disk and the last kilobytes of memory.
+
+## Speed
+
+A backlog of 2.5 GiB in 64 KiB tokens, on one worker of 256 MiB, against `dd` with direct I/O writing and then reading as much as passes through the disk. It was the dev profile on a
+shared machine with a load of 90 to 240 on 32 cores, so the figures are rough.
+
+| freeing | the job | `dd` |
+| --- | --- | --- |
+| each chunk as it is read | 15.4, 14.9 s | 9.8, 11.4 s |
+| 64 MiB at a time | 11.1, 9.9, 8.8 s | 13.5, 6.4, 6.9 s |
+
+Freeing part of a file waits for all of its reads and writes. The peak resident size was 224 MiB. That is 64% to 121% of the disk's speed, so the goal of 80% is not shown.

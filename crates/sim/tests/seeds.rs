@@ -78,6 +78,11 @@ fn a_light_restore_on_full_workers_loses_no_run_for_nothing() {
 }
 
 #[test]
+fn a_mended_job_restores_no_light_checkpoint_of_its_old_network() {
+    [510338, 522986].into_iter().for_each(|seed| drop(summary(seed)));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();
     let shuffled_over_threads: Vec<_> = (0..100).into_par_iter().map(summary).collect();

@@ -321,6 +321,10 @@ impl Job {
         self.light.iter().chain(&self.earlier_light)
     }
 
+    pub(super) fn forget_lights(&mut self) {
+        self.set_lights([None, None]);
+    }
+
     fn set_lights(&mut self, lights: [Option<LightCheckpoint>; 2]) {
         let improves =
             |light: &LightCheckpoint| self.checkpoint.as_ref().is_none_or(|last| light.improves_on(last));
@@ -410,7 +414,9 @@ impl Job {
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
             RunChange::SettingAt(number, at) => {
                 // This run may not have restored it, and so may be behind it.
-                self.light.take_if(|light| light.run != self.run);
+                if self.lights().any(|light| light.run != self.run) {
+                    self.forget_lights();
+                }
                 if let Some(change) = self.settings.get_mut(*number) {
                     change.at.get_or_insert_with(|| at.clone());
                 }

@@ -62,7 +62,8 @@ impl Job {
     pub(super) fn mend(&mut self, mend: Mend, time: f64) {
         let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached } = mend;
         self.end_pause(time);
-        (self.submission, self.checkpoint, self.light, self.archive) = (submission, checkpoint, None, None);
+        self.forget_lights();
+        (self.submission, self.checkpoint, self.archive) = (submission, checkpoint, None);
         (self.sinks, self.sink_numbers, self.deaths) = (sinks, sink_numbers, 0);
         (self.reached, self.settings_reached, self.mends) = (reached, settings_reached, self.mends + 1);
         self.recent.events.push(Event { time, kind: EventKind::Mend(seam) });
