@@ -192,7 +192,16 @@ impl Placement {
 
     /// Whether the worker with this index was far slower than it was taken to be.
     pub fn has_slowed(&self, scope: &Scope, layout: &Layout, window: &Window, worker: usize) -> bool {
-        let speed = self.costs.speeds_in(window, &layout.slots, &self.machines(scope, layout))[worker];
+        let machines = self.machines(scope, layout);
+        // A listener's firings are too small a part of its time to show that. The map loads all listeners alike.
+        if let Some(busy) = window.machine(worker).filter(|_| !machines[worker].listening.stations.is_empty())
+        {
+            let usual = speeds::median((0..machines.len()).filter_map(|it| window.machine(it)).collect());
+            if usual < SLOW * busy {
+                return true;
+            }
+        }
+        let speed = self.costs.speeds_in(window, &layout.slots, &machines)[worker];
         speed.is_some_and(|speed| speed < SLOW * self.costs.speed(layout.workers[worker].id, scope.io.now))
     }
 
