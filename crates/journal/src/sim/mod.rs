@@ -72,7 +72,8 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
     let mut drafts = Vec::new();
     let Some((process, holder, was_deaf)) = sim.lock().machines[machine].life.as_mut().map(|life| {
         life.listener.tick(moment, |draft| drafts.push(draft));
-        let is_first = !drafts.is_empty() && !std::mem::replace(&mut life.has_drafted, true);
+        let knows_time = drafts.iter().any(|draft| draft.over > 0);
+        let is_first = knows_time && !std::mem::replace(&mut life.has_drafted, true);
         (life.process, life.holder.clone(), is_first && life.started.elapsed() >= Duration::from_secs(3))
     }) else {
         return;
