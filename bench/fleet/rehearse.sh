@@ -27,6 +27,7 @@ on() { nsenter --net="/run/netns/m$1" "${@:2}"; }
 keep() { on "$1" python3 -m fleet.keep "$report/m$1" "$2" --period 2 -- "${@:3}" & }
 signal() { for machine in "${@:2}"; do kill "-$1" "$(<"$report/m$machine/worker.pid")"; done; }
 leader() (cd "$report" && grep -H 'worker leads' m*/worker.log | sort -t: -k2 | sed -En '$s|^m([0-9]+).*|\1|p')
+busy() { [[ $(leader) == 8 ]] && echo 9 || echo 8; }
 links() { for machine in "${@:2}"; do ip route "$1" blackhole "$(address "$machine")" metric 1; done; }
 
 # Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and then come workers and senders.
@@ -91,7 +92,7 @@ for fault in ${faults//,/ }; do
     destroy) links add $((middle + 1)) && signal KILL $((middle + 1)) ;;
     two) links add $((middle - 2)) $((middle - 1)) && signal KILL $((middle - 2)) $((middle - 1)) ;;
     pause) signal STOP $((middle + 2)) && (sleep 10 && signal CONT $((middle + 2))) & ;;
-    starve) while signal STOP $((middle + 1)) && sleep 1.2 && signal CONT $((middle + 1)); do sleep 0.3; done & ;;
+    starve) victim=$(busy) && { while signal STOP $victim && sleep 1.2 && signal CONT $victim; do sleep 0.3; done & } ;;
     leader) signal KILL "$(leader)" ;;
     ten) signal KILL $(seq $((middle + 3)) $((middle + 12))) ;;
     partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;
