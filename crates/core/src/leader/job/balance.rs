@@ -174,8 +174,8 @@ impl Balance {
                     length / MILLISECOND,
                     lost / MILLISECOND
                 );
-                // A move keeps most paths and grown queues.
-                (self.warm_up, self.start_time) = (None, self.start_time + lost / 2);
+                // Filling the queues again looks like progress, so more is lost than was seen.
+                (self.warm_up, self.start_time) = (None, self.start_time + length / 2);
                 self.gauge.start_afresh();
             }
             return false;

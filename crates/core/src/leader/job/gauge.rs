@@ -95,8 +95,13 @@ impl Window {
     }
 
     fn saturated(&self) -> Option<(usize, f64)> {
-        let limit = if self.is_late() == Some(false) { SATURATED } else { BUSY };
-        self.busiest().filter(|(_, load)| *load >= limit)
+        let (worker, load) = self.busiest()?;
+        // All the time of a one-thread machine is counted, so one with any to spare is only one of many that take
+        // turns at being slow.
+        let is_exact =
+            self.machine(worker).is_some() && self.loads().filter(|it| it.0 == worker).count() == 1;
+        let limit = if is_exact || self.is_late() == Some(false) { SATURATED } else { BUSY };
+        (load >= limit).then_some((worker, load))
     }
 
     /// The worker that held the job up, if one did.
