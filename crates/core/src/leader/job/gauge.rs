@@ -12,6 +12,8 @@ use kahn_protocol::time::{SECOND, Time};
 const BUSY: f64 = 0.75;
 /// One that is this busy is a bottleneck, even if the paced sources keep up.
 const SATURATED: f64 = 0.97;
+/// A machine that its host starves idles for a moment after each pause.
+const STARVED: f64 = 0.9;
 /// A machine's counters say little over fewer of their ticks.
 const FEWEST_TICKS: u64 = 50;
 const FEWEST_FIRINGS: u64 = 6;
@@ -100,7 +102,11 @@ impl Window {
         // turns at being slow.
         let is_exact =
             self.machine(worker).is_some() && self.loads().filter(|it| it.0 == worker).count() == 1;
-        let limit = if is_exact || self.is_late() == Some(false) { SATURATED } else { BUSY };
+        let limit = match (self.is_late(), is_exact) {
+            (Some(false), _) | (None, true) => SATURATED,
+            (Some(true), true) => STARVED,
+            (_, false) => BUSY,
+        };
         (load >= limit).then_some((worker, load))
     }
 
