@@ -49,7 +49,7 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
     let (mixed, _) = placed(&[1.0, 0.45, 0.7], 25);
     assert!(mixed < 1.05 * even, "{mixed} against {even}");
     let (_, correlators) = placed(&[1.0, 0.45, 0.9], 400);
-    assert!(correlators.as_chunks().0.iter().all(|three| matches!(three, [0 | 1, 0, 0 | 1])));
+    assert!(correlators.as_chunks().0.iter().all(|three| matches!(three, [1, 0, 0 | 1])));
 }
 
 #[test]
