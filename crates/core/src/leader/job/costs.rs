@@ -96,6 +96,10 @@ impl Costs {
         self.speeds.get(&worker).filter(|(_, at)| now < at + SPEED_MEMORY).map_or(1.0, |(speed, _)| *speed)
     }
 
+    pub fn limit_speed(&mut self, worker: WorkerId, most: f64, now: Time) {
+        self.speeds.insert(worker, (self.speed(worker, now).min(most).max(LEAST_SPEED), now));
+    }
+
     pub fn is_slow(&self, worker: WorkerId, now: Time) -> bool {
         self.speed(worker, now) < SLOW
     }

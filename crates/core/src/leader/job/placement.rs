@@ -193,13 +193,8 @@ impl Placement {
     /// Whether the worker with this index was far slower than it was taken to be.
     pub fn has_slowed(&self, scope: &Scope, layout: &Layout, window: &Window, worker: usize) -> bool {
         let machines = self.machines(scope, layout);
-        // A listener's firings are too small a part of its time to show that. The map loads all listeners alike.
-        if let Some(busy) = window.machine(worker).filter(|_| !machines[worker].listening.stations.is_empty())
-        {
-            let usual = speeds::median((0..machines.len()).filter_map(|it| window.machine(it)).collect());
-            if usual < SLOW * busy {
-                return true;
-            }
+        if starved(window, &machines).is_some_and(|(starved, _)| starved == worker) {
+            return true;
         }
         let speed = self.costs.speeds_in(window, &layout.slots, &machines)[worker];
         speed.is_some_and(|speed| speed < SLOW * self.costs.speed(layout.workers[worker].id, scope.io.now))
@@ -209,6 +204,9 @@ impl Placement {
     pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) {
         let machines = self.machines(scope, layout);
         self.costs.learn(scope.io.now, &mut self.loaded.graph, window, &layout.slots, &machines);
+        if let Some((worker, speed)) = starved(window, &machines) {
+            self.costs.limit_speed(machines[worker].id, speed, scope.io.now);
+        }
     }
 
     pub fn forget_costs(&mut self) {
@@ -285,6 +283,17 @@ impl Placement {
         let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
         let has_spares = workers.len() == present.workers.len() && workers != present.workers;
         let same = has_spares.then(|| present.slots.clone());
+        // What it measured is no guide, since the time that it lost was charged to whatever ran.
+        if let Some((worker, speed)) = starved(window, &self.machines(scope, present))
+            && has_spares
+            && workers[worker] != present.workers[worker]
+        {
+            let layout = Layout { workers: workers.clone(), slots: present.slots.clone() };
+            if self.fits(scope, &layout, pieces) {
+                return Some((layout, 1.0 - speed));
+            }
+            tracing::debug!("a spare has no room for the share of a starved listener");
+        }
         let others = chosen.iter().all(is_roomy).then(|| {
             [
                 rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),
@@ -509,6 +518,15 @@ impl Plans {
             parts: parts.map(|((&(link, _), reserved), plan)| (link, reserved, plan)).collect(),
         }
     }
+}
+
+/// A listener that holds the job up with its machine far busier than the others, and its speed by that. The map loads
+/// all listeners alike, and their firings are too small a part of their time to show it.
+fn starved(window: &Window, machines: &[Machine]) -> Option<(usize, f64)> {
+    let worker = window.holdup().filter(|&worker| !machines[worker].listening.stations.is_empty())?;
+    let busy = window.machine(worker)?;
+    let usual = speeds::median((0..machines.len()).filter_map(|other| window.machine(other)).collect());
+    (usual < SLOW * busy).then_some((worker, usual / busy))
 }
 
 fn contacts(chosen: &Chosen) -> Vec<Contact> {
