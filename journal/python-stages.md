@@ -38,12 +38,12 @@ An `Environment` lists what a job needs and a worker has, in the existing map of
 | `flag` | 2,912 | 3,813 | 3,162 |
 | `flag`, on four threads | 3,496 | 3,903 | 3,906 |
 | `spectrum`, on four threads | 1,212 | 2,366 | 2,371 |
-| *today's, beside other work at a load of 60 to 265* | | | |
+| *held on one core, beside other work at a load of 60 to 265* | | | |
 | `negate`, two runs | 16, 15 | 109, 130 | 64, 62 |
 | `spectrum` | 1,146 | 2,206 | 1,981 |
 | `flag`, two runs | 3,183, 2,463 | 3,033, 3,415 | 3,085, 3,213 |
 
-**The 10% is not shown.** The loaded runs disagree by more than that, and today's version has not run on a quiet machine. A profile of `flag` under load
+**The 10% is not shown.** Today's version was 19% over the loop on `flag` at a load of 67, and has not run on a quiet machine. A profile of `flag` under load
 had 74% of its samples in NumPy, against 96% in the loop and 83% in Bytewax, which has no recovery in this benchmark. Of the rest, the interpreter had 8%,
 the copies 4%, the kernel 4%, the runtime 2%, and the command that shows progress 4%. The first version did 3.9 times as much of `flag` on four threads as on one,
 and 2.7 times as much of `spectrum`.
@@ -52,8 +52,10 @@ The first version took 34 µs a firing in Python when timed alone, so I expected
 The function leaves nothing of the interpreter in the cache. And the kernel wakes each side on another, idle core, which must itself be woken, and
 must then fetch the tokens. On one core the empty firing took 186 µs in place of 342.
 
-So a thread and its Python are now held on one core, except for one firing in each 100 ms, which lets the kernel move them. The path in Python
-remembers its last request, reply and views. The two were made together, and took the empty firing from 311 to about 120 µs under load.
+The path in Python now remembers its last request, reply and views. I also held a thread and its Python on one core, but for one firing in each
+100 ms (6a3a413). Side by side at a load of 67, that took the empty firing from 190 to 117 µs, left `spectrum` much the same (2,450 and 2,284), and
+made `flag` slower, from 3,384 to 4,293 µs, since neither side can leave a busy core. In the history check a replay also took 9 s, which broke the promise of
+15 s. So it is gone. It may still win on a quiet machine.
 
 Three copies of a token remain: in, out of the stage's array, and back. Batching or running ahead would not help, since a reader runs as soon as
 it has one token, and its queue is then empty.

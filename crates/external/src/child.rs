@@ -14,7 +14,6 @@ use kahn_network::ByteSize;
 use kahn_process::Temporary;
 use kahn_process::engine::{Scope, heap};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use rustix::thread::{CpuSet, sched_setaffinity};
 
 /// One core touches about 20 MB of new memory in this time.
 const WATCH_GAP: Duration = Duration::from_millis(10);
@@ -97,14 +96,6 @@ impl Child {
         lock(&WATCHED).push(Arc::downgrade(&family));
         HAS_WATCHED.notify_one();
         Ok(Self(family))
-    }
-
-    /// Chooses the cores of its first thread. That is only for speed, so a refusal changes nothing.
-    pub fn set_cores(&self, cores: &CpuSet) {
-        let family = lock(&self.0);
-        if family.fate.is_none() {
-            _ = sched_setaffinity(Some(Pid::from_child(&family.program)), cores);
-        }
     }
 
     pub fn set_limit(&self, limit: u64) {

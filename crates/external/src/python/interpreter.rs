@@ -18,7 +18,6 @@ use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::de::DeserializeOwned;
 
-use super::handoff::Handoff;
 use super::program::{NextReads, Program};
 use crate::child::{Child, Fate, lock};
 
@@ -73,7 +72,6 @@ struct Reply<T> {
 
 pub struct Interpreter {
     child: Child,
-    handoff: Handoff,
     link: BufReader<UnixStream>,
     memory: MmapMut,
     settings: BTreeMap<String, String>,
@@ -109,17 +107,7 @@ impl Interpreter {
         command.stdin(OwnedFd::from(far_end)).stdout(file);
         let child = Child::start(command, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
         let (link, settings) = (BufReader::new(link), settings.clone());
-        Ok(Self {
-            child,
-            handoff: Handoff::default(),
-            link,
-            memory,
-            settings,
-            processes: 0,
-            code: 0,
-            shared_bytes: 0,
-            kept_bytes: 0,
-        })
+        Ok(Self { child, link, memory, settings, processes: 0, code: 0, shared_bytes: 0, kept_bytes: 0 })
     }
 
     /// The one for the processes that are being opened: those of one job on one thread.
@@ -165,7 +153,6 @@ impl Interpreter {
         tokens: Vec<(usize, Token)>,
         writes: &mut Writes,
     ) -> Result<NextReads> {
-        let together = self.handoff.begin(&self.child);
         let (mut inputs, mut free) = (Vec::with_capacity(tokens.len()), LAST_WORDS_BYTES);
         for (port, token) in tokens {
             let place = self.memory.get_mut(free..free + token.len()).context("one firing reads too much")?;
@@ -175,7 +162,6 @@ impl Interpreter {
         }
         let (written, reads): (Vec<Span>, _) =
             self.call(Call::Fire { process, inputs: &inputs, free }, &[])?.0;
-        drop(together);
         for (port, start, length) in written {
             writes.write(Out::new(port, ""), Token::<u8>::from_slice(&self.memory[start..][..length]));
         }

@@ -3,7 +3,6 @@
 //! The reads happen here, so a stage blocks as any other does. Each firing is a request to a Python process, whose
 //! reply says what the next firing reads.
 
-mod handoff;
 mod interpreter;
 mod program;
 mod state;
