@@ -52,3 +52,6 @@ Now a chapter names the 32 before it, so they are fetched and parsed together. T
 
 Both ran on six cores of a machine that was otherwise busy, minutes apart. An early range still costs a walk over the whole
 history; an index by sink would end that, and was not built.
+
+Now the log notes each sink's first output, so the walk knows where to stop, and goes by the furthest chapter that each one names (ea5b4e6). The chapters in between are read only on the way forward, until all that was
+asked for has come. That is a 32nd of the history, and so still in proportion to it. Pointers at doubling distances would end that. An export also counts the descriptions of short segments against what it fetches ahead.

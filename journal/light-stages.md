@@ -53,6 +53,27 @@ So at these sizes `add` lost half its speed, and `map` gained little: its ranges
 The causes were not isolated. At 64 B the likely one is that a token is no longer stored inline. At 4 KiB it is the relay's removal: `add` had gone from 70 to 128 between 8dafb5f and
 5e600a4, which is the same ratio. Running this benchmark on either side of 1bd2fbc and of ecd3823 would tell.
 
+## Leases, and the return of the relay
+
+Both guesses above were partly wrong. These are M hops a CPU-second for 15,000 stages on 16 threads of an idle Zen 3. The middle rows are single runs, the third under `perf`.
+
+| build | `add`, 64 B | `add`, 4 KiB | `map`, 64 B | `map`, 4 KiB |
+| --- | --- | --- | --- | --- |
+| 82c55b8 | 86 | 9.9 | 15 | 4.6 |
+| leases, spare buffers, a chain keeps its thread (0dadd17, ec6e168) | 49 | 8.0 | 42 | 6.8 |
+| no false sharing (dc12300), segments and inputs built in place (25b4f9f) | 41 | 7.7 | | 5.9 |
+| a page moves behind a full one; the relay (1c9cedc) | 141 | 11.3 | 38 | 6.9 |
+
+- **Leases** are the one path for every kind: during a burst a port holds a pointer into its queue's page, and the queue's counts catch up once. With spare buffers they took
+  8-byte `map` from 27 to 48 on a busy Zen 5. The three parts of 0dadd17 were not timed apart.
+- **`add` at 64 B** had not lost by tokens' allocation. One thread with 94 chains made 149, but with 1,500 chains 58% of the samples were in `memmove`. The second page of a
+  burst found the next queue not empty, and was copied twice. A page now moves behind a full one too.
+- **False sharing** of the lanes' notes of the current process was my guess for the loss on many threads. Mending it showed no gain.
+- **`add` at 4 KiB** did need the relay. Passing long tokens on without a firing was not enough, and the additions alone would have allowed only about 14.6.
+- **Stalls again.** A segment and a firing's input were written in words and moved in 16-byte pieces: over a third of the samples in the firing loops of `add` and `switch`. Mending that took `switch`
+  from 21 to 33 on a busy machine. The compiler had also joined three fixed-size copies into one call of `memcpy`, until they went through numbers.
+- **1,000 ports** cost five times as much as four. Each port gets about two tokens in a burst, and pays for a page, a lease and a send. Putting the sends off was not tried.
+
 ## Small loops
 
 A loop of one token through nine stages took five times the CPU on four threads as on one. Placement priced a crossing at 40 ns a token, which is true only in a burst. A

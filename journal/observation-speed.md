@@ -136,3 +136,26 @@ Two things changed, and their causes were not looked for:
   the calibrator from 4.1 to 1.5. Either that time is now spent outside firings, or it is counted differently. `--profile` would tell.
 
 The correlator takes 57% here and took 39% with AVX-512, so a dearer runtime would show more there. That was not measured.
+
+## Shared memory, and what is left
+
+The peak memory had risen, and the key number stood still. These are CPU-seconds by `perf`, for 300 antennas on 8 workers over 96 blocks, in single runs on a very busy Zen 5. The stages took 50 to 60.
+
+| change (all in ec6e168) | what | before | after |
+| --- | --- | --- | --- |
+| rings in shared memory | sockets and `memmove` | 22.4 | 15.8 |
+| fresh blocks are not cleared | `memset` | 1.2 | 0.5 |
+| tokens are moved, not cloned, into queues and frames | `append` and `encode` | 1.3 | 1.0 |
+| a row's tokens are prefetched | `take_from_queue` and `read_row` | 1.7 | 1.2 |
+| spare buffers by length | `mi_free` and `malloc` | 5.6 | 4.5 |
+
+The runtime's total did not fall in those runs, since its timed chores grow with the wall time. On the idle Zen 3 at full size, sockets went from 9.6% of the CPU at 82c55b8 to 2.7%, and `memmove` from 1.0 to 4.8%.
+With all else equal, one pair of runs gave 50.3 MB/s with rings and 49.2 without. The plain corner turn gains nothing from them: 1.27 GB a CPU-second against 1.33. So rings are worth less than the prototype promised, at least on this CPU.
+
+I took `_mi_theap_malloc_zero` for clearing. It is every allocation, waiting for a free list that has left the cache.
+
+**Idle time** is what remains: the workers use 82 to 91% of the cores. All of them idle alike, but for the leader, so it is not placement. Giving slack from 2% idle instead of 10% gave 51.2 MB/s. Giving a packer's
+local outputs as much room as its others gave 53.9 (76b07f1), in one run each, the second without balancing. It was kept on that thin evidence. A guess that is not tested: each round of growth of the dump queues drains the whole pipeline.
+
+**Memory** is worse: 1.36 times 82c55b8 over 96 blocks, 1.19 over 120, and 1.10 over 192, where the dump queues fill. Slack is the likely cause, and was not measured apart. Firing a source only when its chain is empty
+was not built: a source that is put off must still fire if a join needs it, and a timeout for that would slow other networks.

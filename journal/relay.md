@@ -1,6 +1,6 @@
 # Short chains of long tokens
 
-The relay has since been deleted; see [light-stages.md](light-stages.md).
+The relay was deleted, and then [brought back](light-stages.md#leases-and-the-return-of-the-relay).
 
 ## The problem
 
