@@ -77,6 +77,9 @@ impl Observe {
         let network = self.observation.network().map_err(bad_input)?;
         let graph = network.resolve(registry).map_err(bad_input)?;
         self.observation.doubts()?.into_iter().for_each(note);
+        if self.observation.live && self.observation.start.is_some() {
+            note("--start only dates the simulated sky; a rehearsal begins as soon as it can");
+        }
         if self.print {
             print(network.to_json())?;
         } else if self.submit {
