@@ -76,3 +76,48 @@ fn busiest_machine(earlier: &Sample, now: &Sample) -> Option<String> {
         format!("the machine {address}, which is busy for {busiest:.0}% of the time, and the others for {others:.0}%")
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use kahn_network::Network;
+    use kahn_protocol::time::SECOND;
+    use kahn_protocol::usage::QueueUsage;
+    use serde_json::json;
+
+    use super::*;
+
+    /// The limit of the chain `a`, `b`, `c`, `d` on an idle thread, if its stages are like this in both readings.
+    fn limit_of(stages: [StageUsage; 4]) -> String {
+        let kind = json!({"kind": "add"});
+        let processes = json!({"a": kind, "b": kind, "c": kind, "d": kind});
+        let channels = [("a", "b"), ("b", "c"), ("c", "d")].map(|(from, to)| json!({"from": from, "to": to}));
+        let network = json!({"name": "chain", "processes": processes, "channels": channels});
+        let outline = Outline::of(&Network::from_json(&network.to_string()).unwrap()).unwrap();
+        let [earlier, now] = [SECOND, 2 * SECOND].map(|shard_nanoseconds| {
+            let stages = (0..).zip(stages.clone()).collect();
+            let usage = Usage { stages, shards: 1, shard_nanoseconds, ..Usage::default() };
+            Sample { usage: Some(usage), ..Sample::default() }
+        });
+        limit(&outline, &earlier, &now).unwrap()
+    }
+
+    fn writing_to(reader: StageId) -> StageUsage {
+        let outputs = [(reader, QueueUsage { full: 1, ..QueueUsage::default() })].into();
+        StageUsage { writing: 1, outputs, ..StageUsage::default() }
+    }
+
+    #[test]
+    fn a_sink_that_waits_to_save_blames_the_store_and_not_the_full_queues_before_it() {
+        let saving = StageUsage { saving: 1, ..StageUsage::default() };
+        assert_eq!(limit_of([writing_to(1), writing_to(2), writing_to(3), saving]), "the store");
+    }
+
+    #[test]
+    fn the_link_to_blame_is_the_one_whose_readers_starve() {
+        let reading = StageUsage { reading: 1, ..StageUsage::default() };
+        assert_eq!(
+            limit_of([writing_to(1), writing_to(2), reading.clone(), reading]),
+            "the link from `b` to `c`, whose queues are full"
+        );
+    }
+}
