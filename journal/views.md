@@ -17,6 +17,10 @@ parameters, and not from the sink that was saved at dusk.
 **Which sinks.** `weights` would give flags block by block, but is 120 sinks on as many workers. `rfi_log` is one, and tells gaps from
 flags. Its price is delay: an antenna reports every 10 s and the merge waits for the slowest, so a dead one is named after up to 20 s.
 
+On 400 machines `status` never got its alarms within its 2 s. The full array logs about 86,000 events in 20 s, and the view looked for their
+start by doubling from 256: ten reads, each of which walked back through the chapters. It now aims its second read by the pace of its first.
+When `status` gave up, the view's thread could poll a timer of a runtime that had ended, and panic. Its reads are now tasks of that runtime.
+
 **The verdict.** Alarms are a second, cheap method, so that `status` and a scrape don't draw a waterfall. `bad data` ranks just above
 `healthy`: among 1,200 antennas one is always dead, and that must not hide a job that is falling behind.
 

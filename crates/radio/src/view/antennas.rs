@@ -32,7 +32,7 @@ impl<'a> Antennas<'a> {
     pub fn read(manifest: &'a Manifest, band: Band, saved: &mut dyn Saved) -> Result<Self> {
         let blocks = |seconds: f64| (seconds / band.block_seconds()).ceil() as u32;
         let mut tallies = vec![Tally::default(); manifest.inputs()];
-        let events = recent_events(saved, blocks(RECENT_SECONDS))?;
+        let events = recent_events(saved, blocks(RECENT_SECONDS), manifest.inputs())?;
         for spell in events.iter().filter(|event| event.class != RfiEvent::NARROWBAND) {
             let tally = tallies.get_mut(usize::from(spell.antenna)).context("an unknown antenna reports")?;
             let is_gap = spell.class == RfiEvent::GAP;
@@ -94,8 +94,9 @@ fn percent(tallies: &[Tally], part: impl Fn(&Tally) -> u64, whole: impl Fn(&Tall
 }
 
 /// The events that end in the log's last `blocks` blocks.
-fn recent_events(saved: &mut dyn Saved, blocks: u32) -> Result<Vec<RfiEvent>> {
-    let mut count = 256;
+fn recent_events(saved: &mut dyn Saved, blocks: u32, inputs: usize) -> Result<Vec<RfiEvent>> {
+    // That is enough if all are quiet.
+    let mut count = (3 * inputs).max(256);
     loop {
         let (unread, mut events) = saved.last_rows::<RfiEvent>("rfi_log", 1, count)?;
         let since = events.last().map_or(0, |last| last.end_block.saturating_sub(blocks));
@@ -103,7 +104,13 @@ fn recent_events(saved: &mut dyn Saved, blocks: u32) -> Result<Vec<RfiEvent>> {
         if earlier > 0 || unread == 0 || count >= MOST_EVENTS {
             return Ok(events.split_off(earlier));
         }
-        count *= 2;
+        // Each try walks back through the store afresh, so aim a little beyond what this one's pace needs.
+        let covered = events
+            .last()
+            .zip(events.first())
+            .map_or(0, |(last, first)| last.end_block.saturating_sub(first.end_block));
+        let factor = (blocks + blocks / 4).div_ceil(covered.max(1)).clamp(2, 32);
+        count = (count * factor as usize).min(MOST_EVENTS);
     }
 }
 
@@ -157,4 +164,40 @@ fn named(manifest: &Manifest, antennas: impl Iterator<Item = usize>) -> Option<S
         2..=MOST_NAMED => format!("antennas {}", names.join(", ")),
         count => format!("antennas {} and {} more", names[..MOST_NAMED].join(", "), count - MOST_NAMED),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    struct Log {
+        events: Vec<RfiEvent>,
+        reads: usize,
+    }
+
+    impl Saved for Log {
+        fn process(&self) -> &str {
+            "instrument"
+        }
+
+        fn length(&self, _: &str) -> Result<u64> {
+            Ok(size_of_val(&self.events[..]) as u64)
+        }
+
+        fn read(&mut self, _: &str, bytes: Range<u64>) -> Result<&[u8]> {
+            self.reads += 1;
+            Ok(&bytemuck::cast_slice(&self.events)[bytes.start as usize..bytes.end as usize])
+        }
+    }
+
+    #[test]
+    fn the_full_arrays_recent_events_take_two_reads() {
+        let event = |end_block| RfiEvent { end_block, ..bytemuck::Zeroable::zeroed() };
+        let events = (1..=3000).flat_map(|end_block| [event(end_block); 110]).collect();
+        let mut log = Log { events, reads: 0 };
+        assert_eq!(recent_events(&mut log, 760, 1200).unwrap().len(), 760 * 110);
+        assert_eq!(log.reads, 2);
+    }
 }

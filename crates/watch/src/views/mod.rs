@@ -121,8 +121,8 @@ impl Views {
     fn each<T>(
         &self,
         tails: &mut Tails,
-        client: &Client,
-        job: &Job,
+        client: &Arc<Client>,
+        job: &Arc<Job>,
         ask: impl Fn(&dyn View, &mut dyn Saved) -> Result<T>,
     ) -> Vec<Result<T>> {
         let ask = |(process, view): &(String, Box<dyn View>)| {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -26,7 +27,12 @@ struct Tail {
 
 impl Tails {
     /// It blocks, so it is for a thread outside the runtime that has entered it.
-    pub fn reader<'a>(&'a mut self, client: &'a Client, job: &'a Job, process: &'a str) -> impl Saved + 'a {
+    pub fn reader<'a>(
+        &'a mut self,
+        client: &'a Arc<Client>,
+        job: &'a Arc<Job>,
+        process: &'a str,
+    ) -> impl Saved + 'a {
         self.0.retain(|_, tail| tail.read_at.elapsed() < FORGET_AFTER);
         Reader { tails: self, client, job, process }
     }
@@ -34,8 +40,8 @@ impl Tails {
 
 struct Reader<'a> {
     tails: &'a mut Tails,
-    client: &'a Client,
-    job: &'a Job,
+    client: &'a Arc<Client>,
+    job: &'a Arc<Job>,
     process: &'a str,
 }
 
@@ -44,6 +50,20 @@ impl Reader<'_> {
         let selection = Selection::named(self.job, &[sink])?;
         ensure!(selection.sinks.len() == 1, "`{sink}` is several sinks");
         Ok(selection)
+    }
+
+    /// As a task, which the runtime drops if it ends first. A timer that was polled on this thread would panic then.
+    fn fetch(&self, selection: Selection) -> Result<Vec<u8>> {
+        let (client, job) = (self.client.clone(), self.job.clone());
+        Handle::current().block_on(tokio::spawn(async move {
+            let mut fetched = vec![];
+            let collect = |_, bytes: &[u8]| {
+                fetched.extend_from_slice(bytes);
+                Ok(())
+            };
+            client.read_output(&job, &selection, &mut Cursor::default(), collect).await?;
+            Ok(fetched)
+        }))?
     }
 }
 
@@ -67,16 +87,7 @@ impl Saved for Reader<'_> {
         let mut tail = known.filter(is_of_use).unwrap_or(fresh);
         let missing = tail.start + tail.bytes.len() as u64..end;
         if !missing.is_empty() {
-            let (selection, cursor) = (Selection { bytes: missing, ..selection }, &mut Cursor::default());
-            Handle::current().block_on(self.client.read_output(
-                self.job,
-                &selection,
-                cursor,
-                |_, bytes| {
-                    tail.bytes.extend_from_slice(bytes);
-                    Ok(())
-                },
-            ))?;
+            tail.bytes.append(&mut self.fetch(Selection { bytes: missing, ..selection })?);
         }
         (tail.longest_read, tail.read_at) = (tail.longest_read.max(wanted), Instant::now());
         let spare = tail.bytes.len().saturating_sub(tail.longest_read).min((start - tail.start) as usize);
