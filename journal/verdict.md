@@ -22,6 +22,8 @@ and `kahn status` both call it. Stalls come from the open stall in the log, so t
 
 - A night that had not begun logged 25 stalls. Its antennas now log none before their first token. The stall stays in the
   status, so an antenna that never starts while others do is still named. Other live sources keep their events, since for them
-  nothing says that silence is expected.
+  nothing says that silence is expected. `lockstep` does not say it either: the simulator expects a stall of such a source that is late.
+- With too few holders up, the verdict blamed a quiet antenna. Holders turn an antenna's silence into gaps, so a source that reads
+  from them is quiet only when they release nothing, and the verdict now says so.
 - A leader with no processes could die without a trace, since the run went on. It now leaves a `resume` that names it.
 - A job that failed before its first firing had no `resume` when it was mended.

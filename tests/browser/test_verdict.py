@@ -115,3 +115,15 @@ def test_a_night_that_has_not_started_is_not_stalled(scene, page):
     # Once the night has begun, an antenna that has not is a stall.
     scene.feed("observation", "antenna_0")
     expect_verdict(scene, page, "observation", "stalled", "`antenna_1` has been quiet")
+
+
+def test_holders_that_are_down_are_blamed_and_not_their_antenna(scene, page):
+    workers = [scene.worker(f"--disk={name}", "--disk-size=1GiB") for name in "abc"]
+    scene.eventually(lambda: scene.run("map", "--antennas=1", "--senders=127.0.0.1").returncode == 0)
+    sky = ["observe", "--live", "--antennas=1", "--seconds=600"]
+    scene.start(*sky, "--send=127.0.0.1")
+    assert scene.run(*sky, "--submit").returncode == 0
+    page.goto(scene.watch())
+    expect(page.locator("#verdict")).to_have_text("healthy")
+    workers[-1].kill()
+    expect_verdict(scene, page, "observation", "stalled", "released no input, with 1 of its holders down")

@@ -31,6 +31,11 @@ impl JournalStatus {
         (!self.live_sources.is_empty()).then_some(&self.live_sources)
     }
 
+    /// How many holders don't answer, if the job reads from holders.
+    pub fn holders_down(&self) -> usize {
+        self.antennas_start.and(self.disks.as_ref()).map_or(0, |disks| disks.down)
+    }
+
     /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.
     pub async fn of(client: &Client, job: &Job) -> Self {
         let (journal, sources) = (Journal::new(client.store().clone()), &job.submission.live_sources);

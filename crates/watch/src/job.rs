@@ -120,6 +120,7 @@ pub struct Reading<'a> {
     pub usage: Option<&'a Usage>,
     /// Set if it has live sources, and their journal could be read.
     pub journal: Option<BTreeMap<String, Progress>>,
+    pub holders_down: usize,
     pub views: Option<(Arc<Views>, Arc<Job>)>,
     pub workers: &'a [Worker],
 }
@@ -167,7 +168,7 @@ impl JobWatch {
     }
 
     pub fn view(&mut self, reading: Reading) -> JobView {
-        let Reading { time, job, status, usage, journal, views, workers } = reading;
+        let Reading { time, job, status, usage, journal, holders_down, views, workers } = reading;
         let workers = workers.iter().map(|worker| &worker.view);
         let fed = journal.as_ref().map(|sources| total(sources.values()));
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
@@ -187,7 +188,7 @@ impl JobWatch {
         self.saved.push(time, saved.clone());
 
         let alarms = self.views.as_ref().map(|views| views.known_alarms()).unwrap_or_default();
-        let now = Sample { alarms, ..Sample::new(time, job, usage.cloned(), journal) }
+        let now = Sample { alarms, holders_down, ..Sample::new(time, job, usage.cloned(), journal) }
             .with_workers(status.name, workers.clone());
         self.samples.push(time, now.clone());
         let (earlier, lag) = (self.samples.earlier(), now.lag);

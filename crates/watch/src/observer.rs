@@ -185,6 +185,10 @@ impl Observer {
             true => None,
             false => promptly(self.journal.progress(folder)).await.ok(),
         };
+        let holders_down = match self.cluster.disks.as_ref().map_or(0, |disks| disks.down) {
+            down @ 1.. if let Ok(Some(_)) = promptly(self.journal.array().binding(folder)).await => down,
+            _ => 0,
+        };
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
         let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
@@ -197,6 +201,7 @@ impl Observer {
             status,
             usage,
             journal,
+            holders_down,
             views,
             workers,
         });

@@ -73,6 +73,8 @@ pub struct Sample {
     pub workers: BTreeMap<String, (u64, u64)>,
     /// What its views find wrong with its data.
     pub alarms: Vec<String>,
+    /// How many holders of the journal don't answer, if its sources read from holders.
+    pub holders_down: usize,
 }
 
 /// What tells which way a job is going.
@@ -148,8 +150,12 @@ impl Verdict {
                 (Health::Waiting, vec!["no input has come yet".into()])
             }
             Health::Healthy => {
-                let findings =
-                    [deadlock(status), stall(job, status), loss(now, trend), lateness(status, now, trend)];
+                let findings = [
+                    deadlock(status),
+                    stall(job, status, now),
+                    loss(now, trend),
+                    lateness(status, now, trend),
+                ];
                 let alarms = now.alarms.iter().map(|alarm| (Health::BadData, alarm.clone()));
                 let (healths, reasons): (Vec<_>, _) = findings.into_iter().flatten().chain(alarms).unzip();
                 (healths.first().copied().unwrap_or(Health::Healthy), reasons)
@@ -196,11 +202,20 @@ fn deadlock(status: &Status) -> Option<Finding> {
     (stuck > 0).then(|| (Health::Stalled, format!("a deadlock has stopped {stuck} of {sinks} sinks")))
 }
 
-fn stall(job: &Job, status: &Status) -> Option<Finding> {
+fn stall(job: &Job, status: &Status, now: &Sample) -> Option<Finding> {
     let of_journal = job.journal_trouble.as_ref().map(|trouble| trouble.cause.clone());
-    let of_sink = status
-        .stall
-        .map(|stall| format!("for {:.0} s, {}", stall.seconds, without_age(without_counts(stall.cause))));
+    let of_sink = status.stall.map(|stall| {
+        let (seconds, cause) = (stall.seconds, without_age(without_counts(stall.cause)));
+        // Holders turn an antenna's silence into gaps, so its source is quiet only while they release nothing.
+        match now.holders_down {
+            down @ 1.. if cause.ends_with(" has been quiet") => {
+                format!(
+                    "for {seconds:.0} s, the journal has released no input, with {down} of its holders down"
+                )
+            }
+            _ => format!("for {seconds:.0} s, {cause}"),
+        }
+    });
     Some((Health::Stalled, of_journal.or(of_sink)?))
 }
 

@@ -42,6 +42,8 @@ struct FullStatus<'a> {
     #[serde(flatten)]
     lag: Lag,
     verdict: Verdict,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    data_unchecked: bool,
     slack_bytes: Option<u64>,
     spill: Option<Spill>,
 }
@@ -67,9 +69,9 @@ impl Status {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
         let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
-        let mut before = None;
         let (is_running, needs_trend) =
             (client.status(name)?.state == JobState::Running, now.needs_trend(&client.status(name)?));
+        let (mut before, mut data_unchecked) = (None, is_running);
         let later = tokio::time::sleep(TREND_SPAN);
         // A network that cannot be read costs only the trend and the alarms.
         if is_running && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await {
@@ -80,7 +82,7 @@ impl Status {
                 client.refresh().await?;
                 (journal, now, _) = sample(&client, name).await?;
             }
-            now.alarms = alarms;
+            (data_unchecked, now.alarms) = (alarms.is_none(), alarms.unwrap_or_default());
         }
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
         let (status, lag) = (client.status(name)?, now.lag);
@@ -90,7 +92,15 @@ impl Status {
         let spill = spilling
             .map(|usage| Spill { bytes: usage.spilled_bytes, seconds_left: usage.spill_seconds_left });
         if self.json {
-            return print_json(&FullStatus { status, journal, lag, verdict, slack_bytes, spill });
+            return print_json(&FullStatus {
+                status,
+                journal,
+                lag,
+                verdict,
+                data_unchecked,
+                slack_bytes,
+                spill,
+            });
         }
         let facts = [
             ("state", Some(state_name(status.state))),
@@ -98,6 +108,7 @@ impl Status {
                 "verdict",
                 Some(if status.cause.is_some() { verdict.health.to_string() } else { verdict.to_string() }),
             ),
+            ("data", data_unchecked.then(|| "not checked, since the latest output was slow to read".into())),
             ("cause", status.cause.map(String::from)),
             (
                 "stall",
@@ -134,16 +145,21 @@ async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, O
     let usage = jobs.remove(name).filter(|_| status.state == JobState::Running);
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     let sample = Sample::new(time, job, usage, journal.sources().cloned()).with_workers(name, &workers);
+    let sample = Sample { holders_down: journal.holders_down(), ..sample };
     Ok((journal, sample, unfit_workers(&workers, name)))
 }
 
-async fn alarms(client: &Client, name: &str, network: &Network, registry: &Registry) -> Result<Vec<String>> {
-    let Some(views) = Views::of(network, registry) else { return Ok(vec![]) };
+/// `None` if they could not be read in time.
+async fn alarms(
+    client: &Client,
+    name: &str,
+    network: &Network,
+    registry: &Registry,
+) -> Result<Option<Vec<String>>> {
+    let Some(views) = Views::of(network, registry) else { return Ok(Some(vec![])) };
     let (reader, job) = (Arc::new(client.clone()), Arc::new(client.job(name)?.clone()));
-    if !matches!(timeout(ALARM_PATIENCE, views.read_alarms(&reader, &job)).await, Ok(Ok(()))) {
-        note("the job's latest output could not be read in time, so the verdict says nothing of its data");
-    }
-    Ok(views.known_alarms())
+    let read = timeout(ALARM_PATIENCE, views.read_alarms(&reader, &job)).await;
+    Ok(matches!(read, Ok(Ok(()))).then(|| views.known_alarms()))
 }
 
 fn loss_table(losses: &[Loss]) -> String {
