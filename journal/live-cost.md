@@ -105,3 +105,8 @@ The first run on 60 real machines with these changes (120 antennas) held a flat 
   have cost a stall at each return, and a stall takes many times its length to catch up.
 - **Its processes could not leave.** Spares were never given a listener's share, and sources were pinned to it. Now a spare takes the whole share, and reads the antennas from their second holders. It listens to nothing, so it has the time, and
   nothing else moves. Without a spare, a source goes to a holder that is not slow.
+- **Its timings said nothing.** Firings are a few percent of a listener's time, so a freeze misses them, or is charged to one, which then looks heavy wherever it goes. In a rehearsal the leader first waited for a checkpoint that
+  never came, and then found that a move would save nothing. A listener that holds the job up, on a machine far busier than the median, is now swapped on that evidence alone.
+
+`rehearse.sh` has the fault `starve`. With each worker shown the counters of a one-core machine, a listener that was frozen for 94% of the time was swapped after 34 s, with no gap, and one frozen for 99% after 37 s. That is slow: the queues
+fill before a source is late, and then the loss must pay for the replay. The holder knows within 5 s, and could tell the leader.
