@@ -147,6 +147,22 @@ input has a marker that is itself from an older one, and no later. Otherwise it 
 **Checksums for nothing.** A profile showed the gates hashing every raw block that they read past their markers, 2.3% of all CPU. The sum is only compared with
 a fresh snapshot's, so it is now left out after an older one.
 
+## A kill at 60% of the top rate
+
+`bench/kills.sh` measures the top rate and then kills a worker. One kill of each three falls in a long verdict, and one hits the leader. All runs saved the right bytes.
+Cells give how far each run fell behind its usual lag, and the longest time until it was within 1.5 s again. The aims are 3.5 s and 10 s.
+
+| build, machine | job | 16 workers | 70 workers |
+| --- | --- | --- | --- |
+| with neither light checkpoints nor older snapshots; release, 32 idle cores | 100 and 200 antennas | 2.4, 3.0, 2.8 s; 4.6 s | 5.3, 5.2, 5.2 s; 8.9 s, and one run ended first |
+| the same | skewed traffic | 0.23, 0.24, 0.26 s | 0.58, 0.34, 0.51 s |
+| with both; dev profile, 8 cores of a machine at a load of 65 to 115 | 24 antennas | 2.3, 0.34, 1.6 s; 3.1 s | 8.9, 1.5, 1.5 s; 2.1 s, and the first run never caught up |
+| the same | skewed traffic | 0.31, 0.20 s | 0.78 s |
+
+The two halves cannot be compared. The run of 8.9 s was 2.4 s behind before its kill, so its load had probably changed since the top rate was taken, but that was not shown.
+The idle machine was meant to run both builds, and ran the first twice, because they shared cargo's target folder. So light checkpoints have yet to be timed on an idle
+machine, and so has their cost with no fault. Six runs of one binary made 57 to 74 MB/s a core there, so a cost of 3% will take many runs to see.
+
 ## What a restart costs
 
 The full array on 100 workers of one machine, at a pace so low that it was idle, in the dev profile and at a load of 90. A kill paused it for 1.4 s. It cost the median worker
