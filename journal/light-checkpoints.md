@@ -149,19 +149,23 @@ a fresh snapshot's, so it is now left out after an older one.
 
 ## A kill at 60% of the top rate
 
-`bench/kills.sh` measures the top rate and then kills a worker. One kill of each three falls in a long verdict, and one hits the leader. All runs saved the right bytes.
+`bench/kills.sh` measures the top rate and then kills a worker. One kill of each three falls in a long verdict, and one hits the leader. The third row's runs agree in their bytes,
+and all others were checked against runs with no fault.
 Cells give how far each run fell behind its usual lag, and the longest time until it was within 1.5 s again. The aims are 3.5 s and 10 s.
 
 | build, machine | job | 16 workers | 70 workers |
 | --- | --- | --- | --- |
 | with neither light checkpoints nor older snapshots; release, 32 idle cores | 100 and 200 antennas | 2.4, 3.0, 2.8 s; 4.6 s | 5.3, 5.2, 5.2 s; 8.9 s, and one run ended first |
 | the same | skewed traffic | 0.23, 0.24, 0.26 s | 0.58, 0.34, 0.51 s |
+| **with both**; release, another 32 idle cores, at like paces | 100 and 200 antennas | 1.7, 1.7, 1.0 s; 2.2 s | 2.4, 1.9, 2.4 s; 4.0 s |
 | with both; dev profile, 8 cores of a machine at a load of 65 to 115 | 24 antennas | 2.3, 0.34, 1.6 s; 3.1 s | 8.9, 1.5, 1.5 s; 2.1 s, and the first run never caught up |
 | the same | skewed traffic | 0.31, 0.20 s | 0.78 s |
 
-The two halves cannot be compared. The run of 8.9 s was 2.4 s behind before its kill, so its load had probably changed since the top rate was taken, but that was not shown.
-The idle machine was meant to run both builds, and ran the first twice, because they shared cargo's target folder. So light checkpoints have yet to be timed on an idle
-machine, and so has their cost with no fault. Six runs of one binary made 57 to 74 MB/s a core there, so a cost of 3% will take many runs to see.
+The slowest 1% of the third row's beams took up to 2.0 and 3.2 s. The loaded runs cannot be compared with the others. The run of 8.9 s was 2.4 s behind before its kill, so its load had probably changed since the top rate was taken, but that was not shown.
+
+**The cost with no fault misses 10%.** The full array on 32 workers at a pace of 0.2, for 24 blocks, used 69.1 and 65.6% of the cores with light checkpoints, and 56.4 to 63.3% in six runs
+without, on another machine. That is 10 and 16% above their median, and most of it is system time, which was not profiled. The runs are short, and at that pace each second of sky has five times its
+usual checkpoints. The cost to an unpaced run was not measured: six runs of one binary made 57 to 74 MB/s a core, so 3% will take many runs to see.
 
 ## What a restart costs
 
