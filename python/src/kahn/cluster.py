@@ -68,16 +68,21 @@ class Cluster:
         return job
 
     @contextmanager
-    def local_workers(self, count: int, *, threads: int = 1, memory: Size | None = None) -> Iterator[None]:
-        """Keeps workers running on this machine, for the length of a `with` block."""
+    def local_workers(
+        self, count: int, *, threads: int = 1, memory: Size | None = None, allow_programs: bool | None = None
+    ) -> Iterator[None]:
+        """Keeps workers running on this machine, for the length of a `with` block.
+
+        With `allow_programs`, whoever can submit a job can act as this user. So that is the default only for a
+        directory store, which is private to its owner.
+        """
         if count < 1:
             raise BadInput("at least one worker is needed")
         with ExitStack() as workers:
             flags: dict[str, Any] = {"store": self.store, "threads": threads, "memory": memory}
+            flags["allow_programs"] = "://" not in self.store if allow_programs is None else allow_programs
             for _ in range(count):
-                worker = workers.enter_context(
-                    self.binary.start("worker", quiet=True, allow_programs=True, **flags)
-                )
+                worker = workers.enter_context(self.binary.start("worker", quiet=True, **flags))
             # A refused flag or store must not look like a job that is slow to start.
             with suppress(TimeoutError):
                 worker.finish(REFUSAL_SECONDS)
