@@ -82,7 +82,8 @@ fn stopped_fringes_lose_nothing_in_a_long_integration() {
     };
     let (turning, stopped) =
         (coherence(""), coherence("phase_centre = { ra = '5h34m31.2s', dec = '22:00:36' }"));
-    assert!(turning < 0.85 && (stopped - 1.0).abs() < 0.05, "{turning} and {stopped}");
+    // That baseline's fringe turns by 0.381 of a cycle in 7 s, and the sinc of that is 0.778.
+    assert!((turning - 0.778).abs() < 0.02 && (stopped - 1.0).abs() < 0.02, "{turning} and {stopped}");
 }
 
 #[test]
