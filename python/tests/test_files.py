@@ -5,6 +5,7 @@ import re
 import tomllib
 from pathlib import Path
 
+import pytest
 from conftest import wait_until
 
 import kahn
@@ -33,6 +34,32 @@ def test_the_example_writes_each_line_once_though_workers_are_killed(
     start_worker("--allow-programs")
     job.wait(60)
     assert errors.read_text() == wanted and inodes == {os.stat(errors).st_ino}
+
+
+def test_local_workers_of_a_bucket_run_programs_only_if_asked(bucket):
+    cluster, network = kahn.Cluster(bucket), kahn.Network("program")
+    stage = network.add("copy", "command", command=["cat"])
+    network.chain(network.add("in", "count", tokens=1), stage, network.add("out", "sink"))
+    with cluster.local_workers(1):
+        job = cluster.submit(network)
+        wait_until(lambda: "--allow-programs" in (job.status().cause or ""))
+    with cluster.local_workers(1, allow_programs=True):
+        job.wait(60)
+    assert len(job.read("out")) == 8
+
+
+@pytest.mark.parametrize(("path", "verb"), [("./in", "reads"), ("here/in", "reads"), ("here/out", "writes")])
+def test_no_process_writes_the_file_of_another(empty, tmp_path, monkeypatch, path, verb):
+    monkeypatch.chdir(tmp_path)
+    Path("in").write_text("kept\n")
+    Path("here").symlink_to(".")
+    network = kahn.Network("files")
+    network.chain(network.add("in", "read_lines", path="in"), network.add("out", "write_file", path="out"))
+    other = network.add("other", "write_file", path=path, replace=True)
+    network.chain(network.add("numbers", "count", tokens=1), other)
+    with pytest.raises(kahn.BadInput, match=f"it {verb} .* a file of its own"):
+        empty.run(network)
+    assert Path("in").read_text() == "kept\n"
 
 
 def test_a_changed_file_fails_the_job(empty, start_worker, tmp_path):

@@ -1,5 +1,7 @@
 //! What a process tells the runtime before it runs: its ports, memory and cost.
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Element, FED, In, Out, Params, SAVED};
@@ -123,6 +125,10 @@ pub struct Declaration {
     /// Parameters that are added when a job is submitted, by a kind that is given the name of a file. With a
     /// checksum among them, it can refuse another file that has taken that name.
     pub pinned: Params,
+    /// A file that it reads, which no process of its network may write.
+    pub reads_file: Option<PathBuf>,
+    /// A file that it writes, which no other process of its network may read or write.
+    pub writes_file: Option<PathBuf>,
 }
 
 impl Declaration {

@@ -156,6 +156,7 @@ impl Kind for Recording {
         if let Some(pace) = self.pace {
             ensure!(pace > 0.0, "`pace` must be positive, not {pace}");
         }
+        declare.reads_file = Some(self.path.clone());
         let (player, path) = (self.open_player()?, self.path.display());
         let (description, span) = (player.description(), player.span());
         if let (Some(truncation), Some(false)) = (&description.truncation, self.allow_truncated) {

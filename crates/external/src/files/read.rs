@@ -17,6 +17,7 @@ const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 fn declare_file(path: &Path, pinned: Option<Identity>, declare: &mut Declaration) -> Result<u64> {
     let identity = pinned.map_or_else(|| Identity::of_data(path, None).map(|(_, own)| own), Ok)?;
     declare.pinned.insert("identity".into(), serde_json::to_value(identity)?);
+    declare.reads_file = Some(path.into());
     declare.table_bytes = BUFFER_BYTES;
     Ok(identity.length)
 }

@@ -85,6 +85,7 @@ impl Kind for WriteFile {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.input(Self::IN);
         declare.sink(Size::LikeInputs { first: 0 });
+        declare.writes_file = Some(self.path.clone());
         Ok(())
     }
 

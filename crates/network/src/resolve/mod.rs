@@ -1,5 +1,6 @@
 //! Checking a network against the kinds of a build, and turning it into a graph.
 
+mod files;
 mod flow;
 mod initial;
 pub(crate) mod params;
@@ -34,6 +35,7 @@ impl Network {
         let mut resolver = Resolver::new(self)?;
         let ends = resolver.find_ends()?;
         resolver.declare(registry, &ends)?;
+        resolver.check_files()?;
         resolver.wire(&ends)?;
         let mut graph = resolver.into_graph()?;
         if graph.sinks().next().is_none() {
