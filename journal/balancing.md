@@ -202,3 +202,20 @@ the gain may be luck. A paced job whose checkpoints always take longer now keeps
 Two of 40,000 seeds never ended: one was in its 310th run. A checkpoint that leaves a backlog out goes back to older snapshots, here to those with which the run had begun.
 A move is priced at the checkpoint's age, so each looked cheap, lost the whole run, and was then undone for having slowed the job. A true price would need the age of every snapshot.
 Instead a run may now be moved for balance only once it has been beyond all earlier ones for as long as it took to get there, so each run gets further by a fixed part.
+
+## Machines that take turns at being slow
+
+Once [writes stayed large](flush.md#a-machine-that-fell-behind-stayed-behind), three more rules were tried on 400 machines, one run each, unpaced.
+
+| rule | what happened |
+| --- | --- |
+| as above, with deeper queues | One machine was full for 170 s, at a measured 0.3 of the usual speed, and was never relieved. Checkpoints took 20 s, and all of that was charged as replay |
+| replay is charged at the mean thread's share; a swap for spares is never undone; the lanes' time counts as busy | A move every 30 to 40 s, six in all, and 0.74 of real time against 1.19 with no balancing |
+| the same, but a one-core machine must be 97% busy, and half of the warm-up is charged | No move for 160 s. Then one, off a machine at 46% of the usual speed, which stood the output still for about 25 s |
+
+The second row's mistake was to take 75% busy for a bottleneck. Among 400 some machine is always that busy, and it is another one a minute later. The leader also thought that a move cost 2 s where it cost 10 or
+more, since refilling the queues counts as firings. The limit of 3 s on a paced job's replay is gone: it had answered the trap in the flush rule.
+
+The lanes' time had been counted as idle all along, because they run at a low priority and the kernel lists such time apart.
+
+A move is still too dear to use against any but a lasting slowness. A move that restarted only the slow worker's share would be the cure.

@@ -66,6 +66,38 @@ the channels between the same two stages.
 
 The wait was then raised from 2 ms a destination to 4 (9067687), since a write still held only about five blocks.
 
+## A machine that fell behind stayed behind
+
+On later clusters of 400 the job ran at 0.4 to 0.8 of real time with no machine full on average. A trace of each shard's waits, once a second, showed all 256 beamformers
+waiting for one station for 30 s at a time. Its machine was full, with three times the usual work in its tunnel for the same bytes.
+
+Reading the rule with that in mind found two traps:
+
+- After a second with nothing to send, no destination counted as in use, and every wait was cut to 4 ms. A wait doubled only if a second token came during it, and at a token each
+  100 ms none did. A trusted channel never started afresh either.
+- That learnt wait also bound a *busy* shard, so a short one was worse than none.
+
+So any stall of a second, such as a restart or a long verdict, could leave a station sending each block by itself for good. That is probably also why jobs "stayed slow after a move". Now a busy
+shard always holds for the longest wait, a harmless vain wait is lengthened to three gaps, and a second of silence changes nothing.
+
+| 60 s of sky, unpaced, no balancing, on the same 400 machines | times real time | by tenths, after the first |
+| --- | --- | --- |
+| before | 0.54 | 0.36 to 1.05 |
+| before, with windows and slack for 70% of the budget | 0.88 | 0.72 to 1.56 |
+| after | 1.02 | 0.74 to 1.66 |
+
+One run each. The last build also kept slack from one queue of each antenna, and had huge pages up to a larger size; neither came into play at that size. I had first blamed the windows,
+which the second row half confirms: they hid the trap's machines for longer.
+
+How much a write costs, on 100 paced workers that each send to all the others:
+
+| longest wait | the median machine's load |
+| --- | --- |
+| 0.1 s | 0.51 |
+| 0.4 s | 0.35 |
+| 1 s | 0.32 |
+| 0.4 s, with lanes at the tunnel's priority | 0.34 |
+
 ## Who reads the sockets
 
 Lanes now poll the sockets themselves, through one `epoll` for the worker, and the last lane to fall idle waits in it. Before, an I/O thread was woken and

@@ -106,6 +106,17 @@ for 60 kB/s more (9067687). That figure was fitted to one cluster.
 Three bounds in the tests of full-size placement were changed to follow the new costs. The map of antennas does not know them, so its busiest machine is up to 1.27 times the
 mean, where the test had allowed 1.15.
 
+## Timings at the start were noise
+
+On one cluster of 400, 163 machines timed themselves at 0.71 of their model's pace, and 23 at 0.5. Running, correlators' machines of 0.71 were 44% busy and those of 1.00 were 46%. But the
+model gave every "slow" machine antennas, the dearer role, and piled the pulse search on nine. One of those held the whole job at 0.8 of real time. Only a pace under 0.4 now counts. That gives up the
+fifth that [timing had gained](real-machines.md#unlike-machines-joining-and-draining) against planted rivals with balancing off.
+
+Bytes between machines are now presumed dear from the first placement, for every job. With that alone, 93 correlators' machines got a packer too, because the first deal left out the writes and
+refinement could not undo it. The deal now charges a bin for a wide kind's writes when it first takes one. The result has three packers on 112 machines, two and a beam's search on 32, and a correlator on each of the rest.
+
+I also tried a price for the writes of narrow channels, such as the 16 inputs of a beam. With the deal mended it gave the same layout at 10 ns a byte and a worse one at 8, so it was not committed.
+
 ## What went wrong on the way
 
 | First attempt | What it gave | Now |
