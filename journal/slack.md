@@ -34,8 +34,14 @@ had caused. Meanwhile every queue and window around it filled, asked for slack t
 So there are now three ranks (957c506). A fork's branch comes first, and may double up to four horizons or 128 tokens, whatever its rate. Other queues leave half of the
 discretionary part, and windows, which never shrink, leave three quarters. The same run then made 0.85.
 
-The comparison that this was built for is still missing. The run with generous stated capacities and no detection hung: one worker's dump queues had 942 KiB, far
-less than was stated. Why was not found.
+## Against generous capacities
+
+The first such run hung, because stated capacities were cut down with nothing to restore them. With that mended, on 400 machines, 90 MiB for each dump queue and no detection made about 1.6 times real time
+when steady. Unsized queues made about 1.3, which is 82%. A dump queue then has about 48 MiB, since a station's worker runs out of its discretionary part. Stations that are ahead fill theirs and stop, so the job
+rides out a slow station for only about 5 s.
+
+A third of that part goes to the first windows. A deadlock leaves those empty, so 1562643 stopped counting them. The next run made 1.3 again, on a cluster that was by then getting slower. That shows no gain,
+and it thins the margin of the promise to backlogs, so it was taken out. It deserves a run on steadier machines. Which of capacity and detection makes the difference was not separated either.
 
 ## Windows
 

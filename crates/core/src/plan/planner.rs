@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use kahn_network::placement::{self, DoesNotFit, Host, Slot};
 use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
-use kahn_protocol::budget::{OVERDRAWING_BUDGET, memory_for};
+use kahn_protocol::budget::memory_for;
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::Job;
 use kahn_protocol::plan::{Beyond, Contact, EndPlan, Place, ProcessPlan, ShardPlan, WorkerPlan};
@@ -20,6 +20,8 @@ use super::sizing::{LARGEST_CAPACITY, agree_on_windows};
 
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;
+/// A smaller worker has too little margin to be kept under its cap by measuring alone.
+const OVERDRAWING_BUDGET: u64 = 256 << 20;
 
 type Weights = BTreeMap<(ChannelId, ProcessId), u64>;
 

@@ -24,8 +24,6 @@ pub use self::staging::Staged;
 use self::staging::Staging;
 
 const MIB: u64 = 1 << 20;
-/// A smaller worker has too little margin to be kept under its cap by measuring alone.
-pub const OVERDRAWING_BUDGET: u64 = 256 * MIB;
 
 /// Why memory is asked for, which decides how much of it may be had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
-use kahn_protocol::budget::{Account, Budget, Claim, OVERDRAWING_BUDGET, discretionary};
+use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
@@ -79,10 +79,7 @@ pub(crate) struct Capacity {
 
 impl Capacity {
     pub fn new(plan: &ShardPlan, mut account: Account) -> Self {
-        // Tokens in flight always reach their reader, so a deadlock finds the windows empty, and can overdraw by them.
-        if account.budget().limit() < OVERDRAWING_BUDGET {
-            account.note_granted(0, plan.windows);
-        }
+        account.note_granted(0, plan.windows);
         let grants =
             plan.ends.iter().map(|end| Grant { base: end.share, stated: end.stated, ..Grant::default() });
         Self {
