@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 
 import h5py
 
@@ -58,10 +59,11 @@ def test_a_night_is_one_command_and_leaves_its_products(sandbox):
     sandbox.eventually(lambda: status()["sinks"]["candidates"]["saved_bytes"])
     assert sorted(status()["workers"]) == [f"10.0.0.{n}:7400" for n in "123"]
 
-    # A worker that is killed comes back.
-    sandbox.run("kill -KILL $(ip netns exec node3 ss -Hltnp sport 7400 | grep -oP 'pid=\\K\\d+')")
+    # A worker that is killed comes back. So small a job leaves some with no process.
+    node = re.search(r"(\d):7400 .* tuesday", sandbox.run("kahn workers"))[1]
+    sandbox.run(f"kill -KILL $(ip netns exec node{node} ss -Hltnp sport 7400 | grep -oP 'pid=\\K\\d+')")
     sandbox.shows("kahn events tuesday", "recovered")
-    sandbox.shows("kahn workers", "10.0.0.3:7400")
+    sandbox.shows("kahn workers", f"10.0.0.{node}:7400")
 
     # This is the signal that comes before the time limit.
     sandbox.run("scancel --batch --signal USR1 1")
