@@ -1,5 +1,8 @@
 //! Killing workers, and the command that started them.
 
+use std::num::NonZero;
+use std::time::Duration;
+
 use rustix::process::Signal;
 
 use crate::scene::{Running, eventually, parent_if_alive, signal};
@@ -15,6 +18,64 @@ fn run_carries_on_without_a_killed_worker() {
     signal(run.workers()[0], Signal::KILL);
     run.expect(0).complains_of(&["has died"]);
     scene.assert_right("uneven");
+}
+
+#[test]
+fn workers_that_share_memory_may_be_paused_or_killed() {
+    // Each stream passes every worker, and the long tokens fill a paused one's ring at once.
+    let scene = scene(
+        r#"name = "rings"
+        channels = [
+          { from = "long", to = "long_b" }, { from = "long_b", to = "long_c" }, { from = "long_c", to = "join.0" },
+          { from = "short", to = "short_b" }, { from = "short_b", to = "short_a" }, { from = "short_a", to = "join.1" },
+          { from = "join", to = "out" },
+        ]
+        [processes]
+        long = { kind = "count", size = 100008, rate = 400, group = "a" }
+        long_b = { kind = "add", group = "b" }
+        long_c = { kind = "add", group = "c" }
+        short = { kind = "count", size = 24, rate = 40000, group = "c" }
+        short_b = { kind = "add", group = "b" }
+        short_a = { kind = "add", group = "a" }
+        join = { kind = "zip", counts = [1, 100], size = 8, group = "d" }
+        out = { kind = "sink" }"#,
+    );
+    scene.expect(0, "submit network.toml --workers 4");
+    let workers = [(); 4].map(|()| scene.start("worker --threads 2 --memory 1GiB"));
+    let await_rings = |worker: &Running| {
+        let maps = format!("/proc/{}/maps", worker.id().as_raw_nonzero());
+        eventually("rings", || std::fs::read_to_string(&maps).unwrap().find("/memfd:kahn-"));
+    };
+    scene.await_saved("rings", "out", 0);
+    for worker in &workers {
+        await_rings(worker);
+        signal(worker.id(), Signal::STOP);
+        std::thread::sleep(Duration::from_millis(200));
+        signal(worker.id(), Signal::CONT);
+    }
+    signal(workers[0].id(), Signal::KILL);
+    scene.await_saved("rings", "out", scene.await_saved("rings", "out", 0));
+
+    // This one is given up, and then goes on writing to the rings of a run that has ended.
+    let recoveries = eventually("a recovery", || NonZero::new(scene.events("rings", "recovery").len()));
+    await_rings(&workers[1]);
+    signal(workers[1].id(), Signal::STOP);
+    // The paused one may be the leader, which answers nothing.
+    eventually("another", || {
+        let events = scene.command("events rings --json").output().unwrap().stdout;
+        (String::from_utf8_lossy(&events).matches(r#""event":"recovery""#).count() > recoveries.get())
+            .then_some(())
+    });
+    signal(workers[1].id(), Signal::CONT);
+    scene.await_saved("rings", "out", scene.await_saved("rings", "out", 0) + 400 * 8);
+
+    let saved = scene.expect(0, "cat rings out").out;
+    let rounds = saved.len() / 8;
+    scene.expect(
+        0,
+        &format!("reference network.toml right --stop long={rounds} --stop short={}", 100 * rounds),
+    );
+    assert!(saved == scene.files("right")["out.bin"]);
 }
 
 #[test]
