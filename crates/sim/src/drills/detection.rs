@@ -47,8 +47,7 @@ impl Draft {
     fn run(mut self, last: String) -> Tally {
         self.add("sink", json!({}), [last]);
         let options = JobOptions { workers: Some(2), ..JobOptions::default() };
-        // A cycle that no sink waits on is promised only a tenth of the memory, which windows must leave it.
-        run(1, 2, 64 * AMPLE_MEMORY, vec![Workload::with_even_pace(self.0, MICROSECOND, options)], &[])
+        run(1, 2, AMPLE_MEMORY, vec![Workload::with_even_pace(self.0, MICROSECOND, options)], &[])
     }
 }
 
