@@ -78,6 +78,7 @@ Both guesses above were partly wrong. These are M hops a CPU-second for 15,000 s
 
 A loop of one token through nine stages took five times the CPU on four threads as on one. Placement priced a crossing at 40 ns a token, which is true only in a burst. A
 channel on a loop now also costs a wake-up, divided by the loop's initial tokens (1d754a4). The loop then took 0.47 CPU-seconds on one thread, and 0.52 on four.
+Three later pairs gave 0.39 to 0.45 s of wall time on one thread, and 0.42 to 0.58 on four. What the small remainder goes on was not looked for.
 
 ## Many slow jobs
 
