@@ -42,6 +42,8 @@ impl<'a> Difference<'a> {
         registry: &'a Registry,
     ) -> Result<Self> {
         ensure!(job.stopping.is_none(), "it has been asked to stop, so its sources' ends are settled");
+        // The leader is then deleting its checkpoint and its live input.
+        ensure!(job.running_sinks().next().is_some(), "all its sinks have ended");
         let namesakes =
             |from: &Graph, to: &Graph| from.processes.iter().map(|process| to.find(&process.name)).collect();
         let (before, after) = (namesakes(new.graph, old.graph), namesakes(old.graph, new.graph));

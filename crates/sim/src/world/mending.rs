@@ -55,8 +55,7 @@ impl World<'_> {
             Version { graph: &old, submission: &job.submission },
             Version { graph: &new, submission: &submission },
         ];
-        let is_over = job.sinks.values().all(|sink| sink.ending.is_some());
-        let (Ok(difference), false) = (Difference::new(job, versions, &[], &REGISTRY), is_over) else {
+        let Ok(difference) = Difference::new(job, versions, &[], &REGISTRY) else {
             self.end_pause(index, job);
             return false;
         };
