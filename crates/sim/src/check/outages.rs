@@ -68,6 +68,13 @@ impl Checker<'_> {
             self.tally.add("looks at a job that the store holds up", 1);
         }
         let is_overdue = now >= calm_since.max(self.outage.started_at) + CLEARING_LIMIT;
-        assert!(!is_paused || !is_overdue, "the job is paused for nothing: {}", self.describe());
+        // The checkpoint before a failure cannot be taken in the middle of a firing.
+        let awaits_firing = now < self.naps.end + SECOND
+            && self.job().cause.as_ref().is_some_and(|cause| cause.contains("a checkpoint is being taken"));
+        assert!(
+            !is_paused || !is_overdue || awaits_firing,
+            "the job is paused for nothing: {}",
+            self.describe()
+        );
     }
 }
