@@ -36,6 +36,8 @@ const SPARES_PART: u64 = 128;
 const MOST_SPARE_BYTES: u64 = 16 * MIB;
 /// What a lane keeps from the end of a run until it next tidies.
 const SPARE_BYTES_MEANWHILE: usize = 64 << 10;
+/// The code and symbols that an abort brings in, to say why and where.
+const ABORT_BYTES: u64 = 5 * MIB;
 /// How long threads wait for one that is in a long firing, or has many tokens to move.
 const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
 /// Giving memory back costs page faults, so a worker that is short of it does that no more often.
@@ -198,9 +200,7 @@ fn before_allocating(bytes: u64) -> bool {
     let mut fits = true;
     if ALLOCATED.fetch_add(bytes, Relaxed) + bytes > LOOK_AT.load(Relaxed) {
         with_gauge(|gauge| {
-            fits = gauge
-                .look(bytes)
-                .is_none_or(|resident| resident + bytes <= gauge.ceiling.midpoint(gauge.memory));
+            fits = gauge.look(bytes).is_none_or(|resident| resident + bytes + ABORT_BYTES <= gauge.ceiling);
         });
     }
     // A panic that is refused memory for its backtrace would wait for ever on the lock that it holds.
