@@ -42,7 +42,8 @@ def night(folder: Path, flags: list[str], seconds: float) -> tuple[Threads, str]
     client = subprocess.Popen([KAHN, "observe", "--store", store, *flags], cwd=folder)
     time.sleep(WARM_UP)
     began = time.time()
-    before, after = workers_threads(client.pid), {}
+    before = workers_threads(client.pid)
+    after: Threads = {}
     # Up to the job's end, so that a job which is held up for a while is charged for all the same.
     while client.poll() is None:
         after |= workers_threads(client.pid)
