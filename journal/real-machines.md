@@ -165,6 +165,37 @@ comparison with generous capacities would tell.
 After each move of the paced job, its light checkpoints grew, from 22 MB a part to 80, and took up to 27 s. It stayed slow after the move was undone, so the
 restart may do the harm rather than the placement. See [balancing](balancing.md) for what was changed.
 
+## What set the pace
+
+Two more clusters of 400, and one of 100, found the limit that the second had hidden. A throwaway build had each shard print, once a second, its queues' positions and whom its processes waited for.
+Set beside each machine's load, that named the one machine that all the others waited for at any moment. Averages over a run had shown nothing, because it was a different one every half minute.
+
+| cause | evidence | now |
+| --- | --- | --- |
+| a station that had stalled once [sent each block by itself](flush.md#a-machine-that-fell-behind-stayed-behind) | 0.54 of real time, and 1.02 with the fix | mended |
+| [noisy timings](placement.md#timings-at-the-start-were-noise) piled the search on nine machines, or gave some a fourth packer | one machine full for a whole run, at 0.8 | mended; with the fix above, 1.19 on the next cluster |
+| [moves](balancing.md#machines-that-take-turns-at-being-slow) for passing slowness | 0.74 against 1.19 | rare; each still costs 10 to 25 s |
+| [too little slack](slack.md#against-generous-capacities) in the dump queues | 1.3 against 1.6 when steady | open |
+| the start: cold paths, and first touches of memory | the first tenth of a run makes 0.4 to 0.8 | open |
+
+The bare program made 1.77 and 1.57 on these two clusters. For each multiple of real time, a station's machine with nine antennas needs about 0.45 of its core, and a correlator's 0.3. Both have about 0.08 of
+standing load. Over half of the station's part is the tunnel, and the host's work for it, which shows as stolen time. So a usual station is full at twice real time, and one in ten needs a quarter more.
+
+Deeper queues everywhere did not help by themselves: 0.76 against 1.02, in a run that one overloaded machine held up. They also made light checkpoints take 20 s.
+
+## The whole array, live
+
+a6e1f07, with 600 workers, 24 spares and 150 two-core senders. To fit the machine time that was left, the store had 20 machines in place of 32. That was a mistake.
+
+- The workers were started before the store was made. Their retries kept `init` from succeeding for three minutes, until they were paused.
+- Holders were changed about 1,900 times in the 20 s after the submission, presumably as cold paths opened. A source could not read its journal meanwhile. The leader took that for the store's
+  failure to answer that worker, and restarted the job, which is a false cause.
+- Listening then left the median machine 55% busy, the ninth tenth 70%, and one full.
+- About 50 s into the sky, each store server's intake went from 5 MB/s to between 50 and 180, counted with its tunnel, and stayed there. That is several times what the job's output needs. MinIO answered
+  `TooManyRequests`, and puts timed out after 30 s. Slow puts are sent again under fresh keys, so the likely cause is that repeats fed on each other; that was not confirmed. Repeats need a budget,
+  such as a tenth of the puts that succeed.
+- No light checkpoint finished after the first, and `status` did not answer. The run was given up after 200 s, so nothing is known of its gaps or bytes.
+
 ## A tenth of the array, live
 
 120 antennas for 240 s, from 40 senders to 60 workers and three spares, at 439e262. One worker was killed, and later two machines were destroyed.
