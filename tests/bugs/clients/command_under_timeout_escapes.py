@@ -51,9 +51,9 @@ def attempt(wrapper, steps):
             f"{site.status('job')['state']}, and the program",
             f"has {held} MiB" if held else "is gone",
         )
-        for pid in {pid, int(mark.read_text())}:
-            if resident_mib(pid):
-                os.kill(pid, 9)
+        for left in {pid, int(mark.read_text())}:
+            if resident_mib(left):
+                os.kill(left, 9)
         return held > 0
 
 

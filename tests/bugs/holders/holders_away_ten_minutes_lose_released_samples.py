@@ -30,7 +30,7 @@ def trial(case):
         if is_behind:
             c.submit("night", [0], start, 40)
         c.reaches("night", "finished failed", 60)
-        status, (frames, zeros, wrong) = c.status("night"), c.judge("night", 0, start)
+        status, (_, zeros, wrong) = c.status("night"), c.judge("night", 0, start)
         released = before["durable"] // FRAME
         lost = [frame for frame in zeros + wrong if frame < released]
         text = f"{status['state']} ({status.get('cause')}); of {released} released frames {len(lost)} are saved as zeros"

@@ -27,7 +27,7 @@ def trial(case):
         time.sleep(5)
         c.submit("night", [0], start, 25)
         c.reaches("night", "finished failed", 30)
-        status, (frames, zeros, wrong) = c.status("night"), c.judge("night", 0, start)
+        status, (_, zeros, wrong) = c.status("night"), c.judge("night", 0, start)
         released = before["durable"] // FRAME
         lost = [frame for frame in zeros + wrong if frame < released]
         text = f"{status['state']} ({status.get('cause')}); of {released} released frames {len(lost)} are saved as zeros"
