@@ -31,6 +31,7 @@ def test_a_sink_reads_whole_by_range_and_as_a_stream(cluster):
     chunks = list(job.stream("out", "<u8", 10, 260, rows=100))
     assert [len(chunk) for chunk in chunks] == [100, 100, 50]
     assert np.array_equal(np.concatenate(chunks), expected[10:260])
+    assert next(job.stream("out", "<u8", np.uint16(10_000), rows=1)) == expected[10_000]
     assert np.array_equal(np.concatenate(list(job.stream("out", ("<u8", 3)))).ravel(), expected)
     for reading in (job.read, lambda *arguments: list(job.stream(*arguments))):
         with pytest.raises(kahn.BadInput, match="8 bytes into a row of 56"):

@@ -3,7 +3,7 @@
 //! One thread watches them all, so a stage can simply block on its program's output.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io::Write;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once, PoisonError, Weak};
@@ -13,10 +13,17 @@ use anyhow::{Context, Result};
 use kahn_network::ByteSize;
 use kahn_process::Temporary;
 use kahn_process::engine::{Scope, heap};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid};
+
+use crate::descendants::{Descendants, groups};
 
 /// One core touches about 20 MB of new memory in this time.
 const WATCH_GAP: Duration = Duration::from_millis(10);
+/// How often the whole machine is searched for the orphans of programs that have run for as long.
+const SEARCH_GAP: Duration = Duration::from_millis(500);
+/// What is kept of a command's standard error.
+const KEPT_MESSAGE_BYTES: u64 = 64 << 10;
 /// How long a program that takes too much memory has to say where it was.
 const LAST_WORDS: Duration = Duration::from_millis(20);
 
@@ -59,10 +66,13 @@ pub struct Child(Arc<Mutex<Family>>);
 
 struct Family {
     program: process::Child,
-    /// It leads their process group, and kills it when its input closes, which also happens if the worker is
-    /// killed. The kernel's own signal for a parent's death would come when the starting *thread* ends.
+    /// It leads their process group, and kills that and any of the program's own when its input closes, which also
+    /// happens if the worker is killed. The kernel's own signal for a parent's death would come when the starting *thread* ends.
     guard: process::Child,
-    meter: Option<Meter>,
+    descendants: Descendants,
+    /// A command's standard error. A command is done only once its output has ended, as in a shell's pipe.
+    messages: Option<File>,
+    started: Instant,
     scope: Scope,
     limit: u64,
     fate: Option<Fate>,
@@ -74,18 +84,25 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Child {
     /// Starts a program that may have `limit` bytes resident. `command` is dropped, with its ends of any pipes.
-    pub fn start(mut command: Command, limit: u64, scope: Scope) -> Result<Self> {
+    pub fn start(mut command: Command, messages: Option<File>, limit: u64, scope: Scope) -> Result<Self> {
         let mut guard = Command::new("/bin/sh");
         guard
-            .args(["-c", "trap '' HUP INT TERM; read line; kill -KILL 0"])
+            .args([
+                "-c",
+                "trap '' HUP INT TERM; read program; read line; kill -s KILL -- ${program:+-$program} 0",
+            ])
             .stdin(Stdio::piped())
             .process_group(0);
-        let mut guard = guard.stdout(Stdio::null()).spawn().context("/bin/sh cannot be started")?;
+        let mut guard =
+            guard.stdout(Stdio::null()).stderr(Stdio::null()).spawn().context("/bin/sh cannot be started")?;
         let program = command.process_group(guard.id() as i32).spawn().inspect_err(|_| _ = guard.wait());
         let program =
             program.with_context(|| format!("{} cannot be started", command.get_program().display()))?;
-        let meter = Meter::open(program.id());
-        let family = Arc::new(Mutex::new(Family { program, guard, meter, scope, limit, fate: None }));
+        _ = guard.stdin.as_ref().map(|mut input| input.write_all(format!("{}\n", program.id()).as_bytes()));
+        let (mut descendants, started) = (Descendants::default(), Instant::now());
+        descendants.add(Pid::from_child(&program));
+        let family = Family { program, guard, descendants, messages, started, scope, limit, fate: None };
+        let family = Arc::new(Mutex::new(family));
         static WATCHER: Once = Once::new();
         WATCHER.call_once(|| {
             std::thread::Builder::new()
@@ -115,21 +132,41 @@ impl Child {
 }
 
 impl Family {
+    /// Neither is waited for until they are killed, so no id can have passed to a stranger.
+    fn groups(&self) -> [Pid; 2] {
+        [&self.program, &self.guard].map(Pid::from_child)
+    }
+
     fn notice_end(&mut self) -> Option<Fate> {
+        let look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         if self.fate.is_none()
-            && let Ok(Some(status)) = self.program.try_wait()
+            && matches!(waitid(WaitId::Pid(Pid::from_child(&self.program)), look), Ok(Some(_)))
         {
-            self.end(Fate::Ended(status));
+            self.end(Fate::Unwanted);
+            self.fate = self.program.wait().ok().map(Fate::Ended).or(self.fate);
         }
         self.fate
     }
 
-    /// Returns the bytes that it has resident.
-    fn review(&mut self) -> u64 {
-        if self.notice_end().is_some() {
+    /// Returns the bytes that it has resident. `processes` are those of the machine, if it has been searched.
+    fn review(&mut self, processes: &[(Pid, Pid)]) -> u64 {
+        if self.fate.is_some() || self.messages.is_none() && self.notice_end().is_some() {
             return 0;
         }
-        let resident = self.meter.as_ref().map_or(0, Meter::resident_bytes);
+        let groups = self.groups();
+        for &(id, _) in processes.iter().filter(|(id, group)| groups.contains(group) && *id != groups[1]) {
+            self.descendants.add(id);
+        }
+        if let Some(file) = &self.messages
+            && let Ok(old @ 1..) = file.metadata().map(|it| it.len().saturating_sub(KEPT_MESSAGE_BYTES))
+        {
+            _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, old);
+        }
+        let mut resident = self.descendants.resident_bytes();
+        if resident > self.limit {
+            // Processes change while they are being read, so a sum that kills is taken twice.
+            resident = resident.min(self.descendants.resident_bytes());
+        }
         if self.scope.has_ended() {
             self.end(Fate::Unwanted);
         } else if resident > self.limit {
@@ -140,11 +177,13 @@ impl Family {
         resident
     }
 
-    /// Neither has been waited for, or else `Child` knows that it has, so no id can have passed to a stranger.
     fn end(&mut self, fate: Fate) {
-        _ = kill_process_group(Pid::from_child(&self.guard), Signal::KILL);
-        _ = self.program.kill();
-        self.fate = Some(fate);
+        if self.fate.is_none() {
+            self.descendants.kill();
+            self.groups().into_iter().for_each(|group| _ = kill_process_group(group, Signal::KILL));
+            _ = self.program.kill();
+            self.fate = Some(fate);
+        }
     }
 }
 
@@ -156,6 +195,7 @@ impl Drop for Family {
 }
 
 fn watch() {
+    let mut searched = Instant::now();
     loop {
         let mut watched = lock(&WATCHED);
         watched.retain(|family| family.strong_count() > 0);
@@ -165,33 +205,12 @@ fn watch() {
         }
         let families = watched.clone();
         drop(watched);
-        heap::note_children(families.iter().filter_map(Weak::upgrade).map(|it| lock(&it).review()).sum());
+        let living = || families.iter().filter_map(Weak::upgrade);
+        let mut processes = vec![];
+        if searched.elapsed() > SEARCH_GAP && living().any(|it| lock(&it).started.elapsed() > SEARCH_GAP) {
+            (processes, searched) = (groups(), Instant::now());
+        }
+        heap::note_children(living().map(|it| lock(&it).review(&processes)).sum());
         std::thread::sleep(WATCH_GAP);
     }
-}
-
-/// A process's files in /proc. Opening them costs far more than reading them again.
-struct Meter {
-    statm: File,
-    children: Option<File>,
-}
-
-impl Meter {
-    fn open(id: u32) -> Option<Self> {
-        let open = |file: &str| File::open(format!("/proc/{id}/{file}")).ok();
-        Some(Self { statm: open("statm")?, children: open(&format!("task/{id}/children")) })
-    }
-
-    /// With those of the processes that its first thread has started.
-    fn resident_bytes(&self) -> u64 {
-        let pages = numbers_in(&self.statm).get(1).copied().unwrap_or(0);
-        let children = self.children.iter().flat_map(numbers_in).filter_map(|id| Self::open(id as u32));
-        pages * rustix::param::page_size() as u64 + children.map(|it| it.resident_bytes()).sum::<u64>()
-    }
-}
-
-fn numbers_in(file: &File) -> Vec<u64> {
-    let mut text = [0; 4096];
-    let length = file.read_at(&mut text, 0).unwrap_or(0);
-    String::from_utf8_lossy(&text[..length]).split_whitespace().flat_map(str::parse).collect()
 }

@@ -93,7 +93,7 @@ impl Command {
             .envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
         command.envs([("LC_ALL", "C"), ("TZ", "UTC")]).envs(&self.environment).current_dir("/");
         command.stdin(input).stdout(output_end).stderr(messages.try_clone()?);
-        let child = Child::start(command, self.memory.0, self.scope.clone())?;
+        let child = Child::start(command, Some(messages.try_clone()?), self.memory.0, self.scope.clone())?;
         let mut written = Vec::new();
         output.take(self.size.0 + 1).read_to_end(&mut written)?;
         let name = &self.command[0];

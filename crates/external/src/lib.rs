@@ -6,13 +6,16 @@
 
 mod child;
 mod command;
+mod descendants;
 mod files;
 mod python;
+mod standard_error;
 
 pub use command::Command;
 pub use files::{ReadLines, ReadRecords, WriteFile};
 use kahn_process::{Environment, Kind, Registry};
 pub use python::Python;
+pub use standard_error::Log;
 
 /// Adds them all.
 pub fn register(registry: &mut Registry) {

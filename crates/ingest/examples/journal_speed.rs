@@ -59,7 +59,7 @@ async fn feed(journal: &Journal, folder: &str, source: &str, pause: Duration) ->
         }
         anyhow::Ok(())
     });
-    let acknowledge = |progress: kahn_ingest::Progress| {
+    let acknowledge = |progress: kahn_ingest::Progress, _| {
         for write in delays.len() as u32..(progress.durable / WRITE_BYTES) as u32 {
             delays.push((start + pause * write).elapsed());
         }

@@ -81,11 +81,13 @@ class Cluster:
         with ExitStack() as workers:
             flags: dict[str, Any] = {"store": self.store, "threads": threads, "memory": memory}
             flags["allow_programs"] = "://" not in self.store if allow_programs is None else allow_programs
-            for _ in range(count):
-                worker = workers.enter_context(self.binary.start("worker", quiet=True, **flags))
+            started = [
+                workers.enter_context(self.binary.start("worker", quiet=True, **flags)) for _ in range(count)
+            ]
             # A refused flag or store must not look like a job that is slow to start.
-            with suppress(TimeoutError):
-                worker.finish(REFUSAL_SECONDS)
+            for worker in reversed(started):
+                with suppress(TimeoutError):
+                    worker.finish(REFUSAL_SECONDS if worker is started[-1] else 0)
             yield
 
 

@@ -1,5 +1,7 @@
 """What can go wrong."""
 
+from typing import Any
+
 from .status import Status
 
 
@@ -21,3 +23,6 @@ class JobStopped(KahnError):
     def __init__(self, message: str, status: Status) -> None:
         super().__init__(message)
         self.status = status
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (*self.args, self.status), vars(self)

@@ -1,6 +1,7 @@
 """One job: its state, its events, its input and its output."""
 
 import json
+import operator
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
@@ -92,7 +93,8 @@ class Job:
 
     def feed(self, source: str, *, offset: int = 0, keep_open: bool = False) -> Feeder:
         """Opens a `live` source, to write its bytes from `offset` on. Those that it has are skipped."""
-        flags: dict[str, Any] = {"store": self._store, "offset": offset, "acks": True}
+        offset = operator.index(offset)
+        flags: dict[str, Any] = {"store": self._store, "offset": offset, "acks": True, "accepted": True}
         # Were the command to end the stream with its input, this program's death would end it too.
         command = self._binary.start("feed", self.name, source, keep_open=True, **flags)
         return Feeder(command, offset, end=None if keep_open else lambda: self._call("feed", source))
@@ -123,6 +125,7 @@ class Job:
 
     def read_into(self, sink: str, array: NDArray[Any], offset: int = 0) -> NDArray[Any]:
         """Fills a contiguous array with a sink's bytes from `offset` on, and returns it."""
+        offset = operator.index(offset)
         if not array.flags.c_contiguous or array.dtype.hasobject:
             raise BadInput("only a C-contiguous array of plain values can be filled")
         flags: dict[str, Any] = {"store": self._store, "offset": offset, "length": array.nbytes}
@@ -147,7 +150,8 @@ class Job:
 
         With `follow` it goes on until the sink has ended or the job has stopped.
         """
-        row = _row_type(dtype)
+        row, start = _row_type(dtype), operator.index(start)
+        stop, rows = (None if number is None else operator.index(number) for number in [stop, rows])
         if start < 0 or (stop is not None and stop < start) or (rows is not None and rows < 1):
             raise BadInput("a stream needs 0 <= start <= stop, and rows >= 1")
         length = None if stop is None else (stop - start) * row.itemsize

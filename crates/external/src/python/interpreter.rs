@@ -19,6 +19,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::de::DeserializeOwned;
 
 use super::program::{NextReads, Program};
+use crate::Log;
 use crate::child::{Child, Fate, lock};
 
 /// Only the pages that are used take memory.
@@ -41,6 +42,18 @@ const SETTINGS: [(&str, &str); 8] = [
     // Without these, each firing's temporary arrays go back to the kernel, and come again a page at a time.
     ("MALLOC_MMAP_THRESHOLD_", "33554432"),
     ("MALLOC_TRIM_THRESHOLD_", "33554432"),
+];
+
+/// What a worker is given to reach its store and to serve its page. A stage needs none of it.
+const SECRETS: [&str; 8] = [
+    "AWS_ACCESS_KEY_ID",
+    "AWS_SECRET_ACCESS_KEY",
+    "AWS_SESSION_TOKEN",
+    "KAHN_ETCD_KEY",
+    "KAHN_ETCD_PASSWORD",
+    "KAHN_ETCD_USER",
+    "KAHN_HANDED_TOKEN",
+    "KAHN_TOKEN",
 ];
 
 /// A token's port, and its start and length in the shared memory.
@@ -104,8 +117,14 @@ impl Interpreter {
         if !settings.is_empty() {
             command.env_remove("NPY_DISABLE_CPU_FEATURES");
         }
-        command.stdin(OwnedFd::from(far_end)).stdout(file);
-        let child = Child::start(command, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
+        for secret in SECRETS {
+            command.env_remove(secret);
+        }
+        let (mut prints, prints_end) = io::pipe()?;
+        command.stdin(OwnedFd::from(far_end)).stdout(file).stderr(prints_end);
+        let child =
+            Child::start(command, None, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
+        std::thread::Builder::new().name("prints".into()).spawn(move || io::copy(&mut prints, &mut Log))?;
         let (link, settings) = (BufReader::new(link), settings.clone());
         Ok(Self { child, link, memory, settings, processes: 0, code: 0, shared_bytes: 0, kept_bytes: 0 })
     }
@@ -172,8 +191,9 @@ impl Interpreter {
         Ok(self.call::<()>(Call::Save { process }, &[])?.1)
     }
 
-    pub fn restore(&mut self, process: u64, state: &[u8]) -> Result<()> {
-        self.call::<()>(Call::Restore { process }, state).map(drop)
+    /// Returns what the next firing reads, which new code may have changed.
+    pub fn restore(&mut self, process: u64, state: &[u8]) -> Result<NextReads> {
+        Ok(self.call(Call::Restore { process }, state)?.0)
     }
 
     fn limit(&self) -> u64 {

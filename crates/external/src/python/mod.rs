@@ -106,12 +106,21 @@ impl Kind for Python {
         Ok(())
     }
 
+    fn start(&mut self, state: &State, _: Start) -> Result<()> {
+        if let State::Saved(_, pickle, present) = state {
+            let (_, remote) = self.opened();
+            _ = present.set(lock(&remote.interpreter).restore(remote.process, pickle)?);
+        }
+        Ok(())
+    }
+
     /// Python is told of an input's end by the tokens that are missing.
     fn read(&self, state: &State, reads: &mut Reads) -> Read<Self::Input> {
         let (program, _) = self.opened();
         let ports = match state {
             State::First => &program.first_reads,
-            State::Saved(ports, _) | State::InPython(ports, ..) => ports,
+            State::Saved(saved, _, present) => present.get().unwrap_or(saved),
+            State::InPython(ports, ..) => ports,
         };
         let Some(ports) = ports else { return reads.end() };
         let mut tokens = Vec::with_capacity(ports.len());
@@ -130,7 +139,9 @@ impl Kind for Python {
         let mut remote = remote.clone();
         let mut interpreter = lock(&remote.interpreter);
         match std::mem::take(state) {
-            State::Saved(_, pickle) => interpreter.restore(remote.process, &pickle)?,
+            State::Saved(_, pickle, given) if given.get().is_none() => {
+                _ = interpreter.restore(remote.process, &pickle)?
+            }
             // An audit tries the first firing twice.
             State::First if self.has_fired => remote.process = interpreter.open(program)?,
             _ => {}

@@ -23,8 +23,8 @@ pub struct Remote {
 pub enum State {
     #[default]
     First,
-    /// Restored, and not yet given to Python.
-    Saved(NextReads, ByteBuf),
+    /// Restored, and not yet fired. Once Python has been given it, it has what the present code reads next.
+    Saved(NextReads, ByteBuf, OnceCell<NextReads>),
     /// With its pickle, if that has been fetched since the last firing.
     InPython(NextReads, Remote, OnceCell<ByteBuf>),
 }
@@ -33,7 +33,7 @@ impl State {
     pub fn stored(&self) -> Result<Option<(&NextReads, &ByteBuf)>> {
         Ok(match self {
             Self::First => None,
-            Self::Saved(reads, pickle) => Some((reads, pickle)),
+            Self::Saved(reads, pickle, _) => Some((reads, pickle)),
             Self::InPython(reads, remote, pickle) => {
                 if pickle.get().is_none() {
                     _ = pickle.set(lock(&remote.interpreter).save(remote.process)?.into());
@@ -53,6 +53,6 @@ impl Serialize for State {
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let stored = Option::deserialize(deserializer)?;
-        Ok(stored.map_or(Self::First, |(reads, pickle)| Self::Saved(reads, pickle)))
+        Ok(stored.map_or(Self::First, |(reads, pickle)| Self::Saved(reads, pickle, OnceCell::new())))
     }
 }

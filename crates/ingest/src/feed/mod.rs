@@ -32,24 +32,25 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// Returns once all of the input is durable. Reports the source's progress at the start and as it advances.
+    /// Returns once all of the input is durable. Reports the source's progress at the start and as it advances, with
+    /// the offset up to which this input is durable or has been found to be the stream's.
     pub async fn run(
         self,
         journal: &Journal,
         folder: &str,
         source: &str,
         mut input: impl AsyncRead + Unpin,
-        mut acknowledge: impl FnMut(Progress),
+        mut acknowledge: impl FnMut(Progress, u64),
     ) -> Result<()> {
         let names = [source.to_owned()];
         let seat = journal.troubles.persist(|| journal.seat(folder, &names)).await?[0];
         let writer = journal.troubles.persist(|| journal.writer(folder, seat.lane)).await?;
         let progress = || writer.lane.progress(seat.source);
-        let mut acknowledged = progress();
+        let acknowledged = progress();
         if self.offset > acknowledged.durable {
             bail!(beyond(self.offset, acknowledged.durable));
         }
-        acknowledge(acknowledged);
+        acknowledge(acknowledged, self.offset);
 
         let (uploading, mut uploads) = mpsc::channel(UPLOADS_AT_ONCE - 1);
         let upload = async {
@@ -96,11 +97,7 @@ impl Feed {
                         break;
                     }
                 }
-                let now = progress();
-                if (now.durable, now.ended) != (acknowledged.durable, acknowledged.ended) {
-                    acknowledged = now;
-                    acknowledge(now);
-                }
+                acknowledge(progress(), end);
             }
             Ok(())
         };

@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use crate::{JOB, Site, noise, read_all};
 
 async fn feed(journal: &Journal, offset: usize, bytes: &[u8], keep_open: bool) -> anyhow::Result<()> {
-    Feed { offset: offset as u64, keep_open }.run(journal, JOB, "a", bytes, |_| {}).await
+    Feed { offset: offset as u64, keep_open }.run(journal, JOB, "a", bytes, |_, _| {}).await
 }
 
 #[tokio::test]
@@ -98,7 +98,7 @@ async fn acknowledged_bytes_can_be_read_while_the_input_is_quiet() {
     let (mut pipe, input) = tokio::io::duplex(1 << 16);
     let (acknowledge, mut acknowledged) = tokio::sync::watch::channel(0);
     let (journal, bytes) = (site.journal(), noise(20 << 20));
-    let feeder = Feed::default().run(&journal, JOB, "a", input, |now| _ = acknowledge.send(now.durable));
+    let feeder = Feed::default().run(&journal, JOB, "a", input, |now, _| _ = acknowledge.send(now.durable));
     let sender = async {
         pipe.write_all(&bytes).await.unwrap();
         acknowledged.wait_for(|&durable| durable == bytes.len() as u64).await.unwrap();
@@ -138,7 +138,7 @@ async fn a_feeder_that_slept_through_a_trim_does_not_commit_a_collected_object()
     let (mut pipe, input) = tokio::io::duplex(64);
     let (sleeper, other) = (site.journal(), site.journal());
     let (acknowledge, mut acknowledged) = tokio::sync::watch::channel(());
-    let feeder = Feed::default().run(&sleeper, JOB, "a", input, |_| _ = acknowledge.send(()));
+    let feeder = Feed::default().run(&sleeper, JOB, "a", input, |_, _| _ = acknowledge.send(()));
     let meanwhile = async {
         acknowledged.changed().await.unwrap();
         feed(&other, 0, b"a", true).await.unwrap();

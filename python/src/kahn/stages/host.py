@@ -11,11 +11,13 @@ import gc
 import json
 import mmap
 import os
+import re
 import signal
 import sys
 import time
 import traceback
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy as np
@@ -34,6 +36,8 @@ TRIED_FIRINGS = {1, 2, 3, 8, 64}
 TRIED_PROCESSES = 2
 TRIED_BYTES = 8 << 20
 TRIED_SECONDS = 0.2
+# Comparing two states takes up to this many times their pickle.
+COMPARING_FACTOR = 64
 
 Span = tuple[int, int, int]
 """A token's port, and its start and length in the shared memory."""
@@ -44,13 +48,13 @@ class Lent:
 
     def __init__(self, memory: mmap.mmap, instance: Instance, spans: list[Span]) -> None:
         self.spans, self.numbers = spans, [number for number, _, _ in spans]
-        self._whole = np.frombuffer(memory, np.uint8)
-        self.arrays = [instance.view(port, self._whole[start : start + size]) for port, start, size in spans]
-        self._holders = sys.getrefcount(self._whole)
+        self._tokens = [np.frombuffer(memory, np.uint8, size, start) for _, start, size in spans]
+        self.arrays = list(map(instance.view, self.numbers, self._tokens))
+        self._holders = sum(map(sys.getrefcount, self._tokens))
 
     def is_kept(self) -> bool:
         """Every view of a token refers to the array that it was cut from."""
-        return sys.getrefcount(self._whole) > self._holders
+        return sum(map(sys.getrefcount, self._tokens)) > self._holders
 
 
 class Hosted:
@@ -62,6 +66,7 @@ class Hosted:
         self.instance = self._opened()
         self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = False, 0
+        self._is_restored, self._is_checked, self._saved_bytes = False, False, 0
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
         self._free = 0
@@ -69,22 +74,55 @@ class Hosted:
         self._places: dict[int, tuple[int, Array]] = {}
 
     def _opened(self) -> Instance:
-        instance = Instance(shipping.unpack(self.code))
+        instance = Instance(self.code)
         instance.open()
         return instance
 
     def fire(self, inputs: list[Span], free: int) -> list[Span]:
+        self.instance.check_size(self._saved_bytes, self.state_bytes)
         self._firings += 1
-        if not (self.is_tried and self._firings in TRIED_FIRINGS):
+        read = sum(size for _, _, size in inputs) if self.is_tried else 0
+        if not (self.is_tried and self._firings in TRIED_FIRINGS and self._has_room(read)):
             return self._fire(inputs, free)
-        saved, tokens, began = self.instance.save(self.state_bytes), self._copies(inputs), time.monotonic()
+        saved = self._checked_save()
+        # After a restore, this would fail sooner than the run that is being repeated.
+        if not self._is_restored:
+            self.instance.check_size(len(saved), self.state_bytes)
+        tokens, began = self._copies(inputs), time.monotonic()
         writes = self._fire(inputs, free)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
-        twin = self._opened()
-        twin.restore(saved)
-        if twin.fire_apart(tokens) != self._copies(writes) or twin.reads != self.instance.reads:
-            raise self.instance.unrepeatable(self._firings)
+        written = sum(size for _, _, size in writes)
+        if self._has_room(read + 3 * written + len(saved) + self.instance.stage.table_bytes):
+            twin = self._opened()
+            twin.restore(saved)
+            is_same = twin.fire_apart(tokens) == self._copies(writes) and twin.reads == self.instance.reads
+            if not is_same or (self._can_compare(saved) and not twin.has_state_of(self.instance)):
+                raise self.instance.unrepeatable(self._firings)
         return writes
+
+    def save(self) -> bytes:
+        """A state that is too large fails the next firing, so that a checkpoint can still be taken for a mend."""
+        saved = self.instance.save() if self._is_checked else self._checked_save()
+        self._is_checked, self._saved_bytes = True, len(saved)
+        return saved
+
+    def restore(self, saved: bytes) -> None:
+        self.instance.restore(saved)
+        self._is_restored, self._saved_bytes = True, 0
+
+    def _checked_save(self) -> bytes:
+        saved = self.instance.save()
+        if self._can_compare(saved):
+            self.instance.check_saved(saved)
+        return saved
+
+    def _can_compare(self, saved: bytes) -> bool:
+        return self._has_room(COMPARING_FACTOR * len(saved))
+
+    def _has_room(self, more: int) -> bool:
+        """Whether a check can take so many more bytes, and leave the stage the most that it has needed."""
+        peak = re.findall(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())
+        return more <= 4 * TRIED_BYTES and (int(peak[0]) << 10) + 2 * more <= self.instance.stage.memory
 
     def _copies(self, spans: list[Span]) -> list[tuple[int, bytes]]:
         return [(port, self.memory[start : start + length]) for port, start, length in spans]
@@ -106,7 +144,7 @@ class Hosted:
         if lent.is_kept():
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True
-            self.instance.restore(self.instance.save())
+            self.instance.restore(self._checked_save())
             gc.collect()
             if lent.is_kept():
                 raise self.instance.mistake("it keeps a token outside its state; keep it in `state`", "fire")
@@ -141,11 +179,12 @@ class Host:
         return hosted.fire(inputs, free), hosted.instance.reads
 
     def save(self, process: int) -> bytes:
-        hosted = self._processes[process]
-        return hosted.instance.save(hosted.state_bytes)
+        return self._processes[process].save()
 
-    def restore(self, process: int, state: bytes) -> None:
-        self._processes[process].instance.restore(state)
+    def restore(self, process: int, state: bytes) -> object:
+        hosted = self._processes[process]
+        hosted.restore(state)
+        return hosted.instance.reads
 
 
 def explain(error: BaseException) -> str:
@@ -194,6 +233,10 @@ def encode(answer: object, state_bytes: int = 0) -> bytes:
     return json.dumps({"answer": answer, "bytes": state_bytes}).encode() + b"\n"
 
 
+def _end_at_sigterm() -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
 def main() -> None:
     link, shared = os.dup(0), os.dup(1)
     # A stage's `print` goes to the worker's standard error.
@@ -203,6 +246,9 @@ def main() -> None:
     faulthandler.enable(shared, all_threads=False)
     faulthandler.register(signal.SIGUSR1, shared, all_threads=False, chain=True)
     # A service manager sends this to a worker's children too, while the worker still needs them to drain.
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    # Were it ignored, the stage's own children would ignore it too.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.siginterrupt(signal.SIGTERM, False)
+    os.register_at_fork(after_in_child=_end_at_sigterm)
     with open(link, "rb") as requests, open(link, "wb", closefd=False) as replies:
         serve(Host(mmap.mmap(shared, 0)), requests, replies)

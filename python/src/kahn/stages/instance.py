@@ -3,15 +3,15 @@
 import copy
 import functools
 import inspect
-import pickle
 from collections.abc import Callable, Sequence
 from typing import Any
 
-import cloudpickle
 import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import StageError
+from . import saving
+from .code import Code
 from .ports import Bytes, In, Out, Port
 from .stage import End, Stage, State
 
@@ -24,9 +24,11 @@ Written = list[tuple[int, bytes]]
 
 
 class Instance:
-    """Takes over a stage, which gets ports of its own, and gives it its first state."""
+    """Unpacks a stage, which gets ports of its own, and gives it its first state."""
 
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, code: str) -> None:
+        self._code = Code(code)
+        stage = self._code.stage
         self.stage, self.name = stage, type(stage).__name__
         self.inputs: list[In] = []
         self.outputs: list[Out] = []
@@ -68,6 +70,7 @@ class Instance:
     def _bind(self, declared: Port, name: str) -> Port:
         port = copy.copy(declared)
         port.name = name
+        self._code.add(("port", name), port)
         if isinstance(port, In):
             self.inputs.append(port)
         elif isinstance(port, Out):
@@ -87,10 +90,14 @@ class Instance:
                 raise self.mistake(f"`{name}` is {size!r}; give a whole number of bytes, such as `256 << 20`")
         names = [self.inputs[it if isinstance(it, int) else it[0]].name for it in self._arguments]
         try:
-            inspect.signature(self.stage.fire).bind("state", *names)
+            bound = inspect.signature(self.stage.fire).bind("state", *names)
         except (AttributeError, TypeError):
             wanted = ", ".join(["self", "state", *names])
             raise self.mistake(f"it needs a method `def fire({wanted})`", "fire") from None
+        for parameter, name in bound.arguments.items():
+            if parameter in names and name in names and parameter != name:
+                fix = "declare the inputs in the order of `fire`'s parameters, and submit it as a new job"
+                raise self.mistake(f"its parameter `{parameter}` would get the input `{name}`; {fix}", "fire")
 
     def open(self) -> None:
         self.stage.open()
@@ -189,20 +196,62 @@ class Instance:
         self.fire([number for number, _ in tokens], arrays, allocate)
         return [(number, token.reshape(-1).view(np.uint8).tobytes()) for number, token in written]
 
-    def save(self, declared: int | None = None) -> bytes:
+    def save(self) -> bytes:
         try:
-            saved: bytes = cloudpickle.dumps((vars(self.state), self._longest_read, self.reads))
+            whole = vars(self.state), self._longest_read, self.reads, self._code.identity
+            return saving.dumps(whole, self._code)
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
             raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
-        if declared is not None and len(saved) > declared:
+
+    def check_size(self, size: int, declared: int) -> None:
+        if size > declared:
             fix = "set `state_bytes` in the class to the most that it can reach"
-            raise self.mistake(f"its state takes {len(saved)} bytes, but may take {declared}; {fix}")
-        return saved
+            raise self.mistake(f"its state takes {size} bytes, but may take {declared}; {fix}")
+
+    def check_saved(self, saved: bytes) -> None:
+        """That the state, which has just been saved so, would come back as it is."""
+        restored, *_ = self._load(saved)
+        if place := saving.difference((self.state, restored), (self._code, self._code)):
+            fix = "keep it in plain arrays, containers and classes"
+            raise self.mistake(f"`{place}` would be different after a recovery; {fix}")
 
     def restore(self, saved: bytes) -> None:
-        attributes, self._longest_read, self.reads = pickle.loads(saved)
-        self.state = State(**attributes)
+        # The old state goes first, so that there are never two.
+        self.state = State()
+        self.state, self._longest_read, self.reads, *identity = self._load(saved)
+        if self.reads is None:
+            return
+        if not self._chooses:
+            self.reads = self._every_input
+        elif identity not in ([], [self._code.identity]):
+            self._read_as_mended(saved)
+
+    def _read_as_mended(self, saved: bytes) -> None:
+        try:
+            reads = self._next_reads()
+        except End:
+            reads = None
+        # A `reads` that changes the state has had its say for this firing.
+        before, *_ = self._load(saved)
+        if saving.difference((self.state, before), (self._code, self._code)):
+            self.state = before
+        else:
+            self.reads = reads
+
+    def _load(self, saved: bytes) -> tuple[Any, ...]:
+        try:
+            attributes, *rest = saving.loads(saved, self._code)
+        except saving.Gone as gone:
+            fix = "mend it again, with that back or with `--afresh`"
+            raise self.mistake(
+                f"its state holds {gone}, which its code no longer has as it was; {fix}"
+            ) from None
+        return State(**attributes), *rest
+
+    def has_state_of(self, other: "Instance") -> bool:
+        is_same = not saving.difference((self.state, other.state), (self._code, other._code))
+        return is_same and self.reads == other.reads
 
     def unrepeatable(self, firing: int) -> StageError:
         return self.mistake(

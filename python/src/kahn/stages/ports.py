@@ -1,5 +1,6 @@
 """The ports of a stage, and the checks of what passes through them."""
 
+import cmath
 import math
 import operator
 from collections.abc import Callable, Sequence
@@ -58,10 +59,15 @@ class Port:
         return token.view(self.dtype).reshape(self.shape)
 
     def checked(self, token: ArrayLike | bytes) -> NDArray[Any]:
-        """Python's own numbers are converted. An array never is, since that could lose precision unseen."""
+        """Numbers and lists are converted if nothing is lost. An array never is."""
         if isinstance(token, bytes | bytearray | memoryview):
             return self.view(np.frombuffer(token, np.uint8))
         array = np.asarray(token, None if isinstance(token, np.ndarray | np.generic) else self.dtype)
+        if array is not token and (value := _changed(token, array)) is not None:
+            raise StageError(
+                f"`{self.name}` is declared as {self.dtype}, which cannot hold {value!r}; convert it yourself, or "
+                "change the declaration"
+            )
         if array.dtype != self.dtype:
             raise StageError(
                 f"`{self.name}` is declared as {self.dtype}, but was given {array.dtype}; convert it with "
@@ -122,6 +128,29 @@ class Out(Port):
             token = self.checked(token)
             self._last_shape = token.shape
         self.send(token)
+
+
+def _changed(given: Any, made: Any) -> object:
+    """The first value that a conversion has changed, if any. Python's floats may be rounded to narrower ones."""
+    if isinstance(given, np.ndarray | np.generic) and given.dtype == made.dtype:
+        return None
+    if made.ndim or made.dtype.names:
+        parts = made if made.ndim else [made[field] for field in made.dtype.names]
+        is_row = isinstance(given, np.void) or np.iterable(given) and not isinstance(given, str | bytes)
+        changes = map(_changed, given if is_row else [given] * len(parts), parts)
+        return next((value for value in changes if value is not None), None)
+    if type(given) in (float, complex) and made.dtype.kind in "fc":
+        is_kept = cmath.isfinite(made.item()) or not cmath.isfinite(given)
+    elif made.dtype.kind in "mM":
+        is_kept = not isinstance(given, np.datetime64 | np.timedelta64) or made == given or np.isnat(given)
+    elif made.dtype.kind in "SU":
+        is_kept = made == np.asarray(given, made.dtype.kind)
+    elif made.dtype.kind in "biufc":
+        exact = given.item() if isinstance(given, np.ndarray | np.generic) else given
+        is_kept = made.item() == exact or (exact != exact and np.isnan(made))  # noqa: PLR0124
+    else:
+        is_kept = True
+    return None if is_kept else given
 
 
 def _element(dtype: np.dtype[Any]) -> str:

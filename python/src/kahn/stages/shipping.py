@@ -4,9 +4,11 @@ import base64
 import dis
 import functools
 import hashlib
+import importlib.machinery
 import importlib.util
 import inspect
 import io
+import os
 import pickle
 import runpy
 import site
@@ -15,13 +17,14 @@ import sysconfig
 import zlib
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, TypeVar
 
 import cloudpickle
 
 from ..errors import StageError
 from . import environment
 from .instance import Instance
+from .ports import Port
 from .stage import Stage
 
 SPARE_STATE_BYTES = 4096
@@ -36,7 +39,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
         )
         raise StageError(f"{stage!r} is no instance of a stage; {fix}")
     code, modules = pack(stage)
-    instance = Instance(unpack(code))
+    instance = Instance(code)
     needs, settings = environment.needed(modules, stage.avx512)
     usual_state_bytes = 2 * len(instance.save()) + SPARE_STATE_BYTES
     program = {
@@ -88,7 +91,7 @@ _FIRST_PATH = sys.path.copy()
 def _stages_in(file: str) -> dict[str, type[Stage]]:
     # An earlier file's neighbours may have the same names as this one's.
     for name, module in list(sys.modules.items()):
-        if _is_own(name, getattr(module, "__file__", None)):
+        if _is_own(name, _place_of(module)):
             del sys.modules[name]
     sys.path[:] = [str(Path(file).parent), *_FIRST_PATH]
     names = runpy.run_path(file, run_name="__stage__")
@@ -108,22 +111,35 @@ def pack(stage: Stage) -> tuple[str, set[str]]:
     return base64.b64encode(compressed).decode(), modules
 
 
-def unpack(code: str) -> Stage:
-    stage: Stage = pickle.loads(zlib.decompress(base64.b64decode(code)))
-    return stage
+def _place_of(module: ModuleType) -> str | None:
+    """Its file, or the folder of a package that has none."""
+    spec = getattr(module, "__spec__", None)
+    folders = spec.submodule_search_locations if spec else None
+    return getattr(module, "__file__", None) or next((f"{folder}/" for folder in folders or []), None)
 
 
 def _is_own(name: str, file: str | None) -> bool:
     """Whether a module is the user's, and neither Python's nor an installed package's."""
-    is_known = name.partition(".")[0] in {*sys.stdlib_module_names, "kahn", "__main__"}
-    return not (is_known or file is None or file.startswith(_installed(tuple(sys.path))))
+    if file is None or file in {"built-in", "frozen"} or name.partition(".")[0] in {"kahn", "__main__"}:
+        return False
+    return not file.startswith(_installed(tuple(sys.path)))
+
+
+def _refuse_hidden_namesake(name: str) -> None:
+    """A module that was imported before the user's folder was on the path hides the user's of that name."""
+    loaded = getattr(sys.modules.get(name), "__spec__", None)
+    found = importlib.machinery.PathFinder.find_spec(name)
+    if loaded and loaded.has_location and found and _is_own(name, found.origin):
+        raise StageError(f"{found.origin} has the name of the module {loaded.origin}; rename it")
 
 
 @functools.cache
 def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
     """The directories that packages are installed in, as by `pip install --target`."""
     others = [entry for entry in path if entry and any(Path(entry).glob("*.dist-info"))]
-    return tuple(f"{entry}/" for entry in [sysconfig.get_path("stdlib"), *site.getsitepackages(), *others])
+    pythons = [sysconfig.get_path("stdlib"), os.path.dirname(os.__file__)]
+    pythons += [entry for entry in path if entry.endswith("lib-dynload")]
+    return tuple(f"{entry}/" for entry in [*pythons, *site.getsitepackages(), *others])
 
 
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
@@ -135,6 +151,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         self._identity, self._classes = identity, 0
         self._modules: set[str] = set()
         self._own: list[ModuleType] = []
+        self._sets: dict[int, _SortedSet] = {}
 
     def pack(self, stage: Stage) -> tuple[bytes, set[str]]:
         try:
@@ -147,7 +164,19 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
                 cloudpickle.unregister_pickle_by_value(module)
         return self._file.getvalue(), self._modules
 
+    def persistent_id(self, value: object) -> object:
+        """The only hook that sees a set, whose own order differs from one run of a script to the next."""
+        if type(value) not in (set, frozenset):
+            return None
+        assert isinstance(value, set | frozenset)
+        if len(value) < 2 or all(isinstance(item, int | float) for item in value):
+            return None
+        return self._sets.setdefault(id(value), _SortedSet(value))
+
     def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, TypeVar):
+            make, arguments = self.dispatch_table[TypeVar](value)
+            return make, arguments if make is getattr else (*arguments[:-1], None)
         if isinstance(value, CodeType):
             self._note_imports(value)
             return self._with_file_name(value)
@@ -159,11 +188,13 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return _cached, (value.__wrapped__, value.cache_parameters())
         reduced = super().reducer_override(value)
         if isinstance(value, type) and reduced is not NotImplemented:
-            # cloudpickle gives each class a random name, by which a restored state finds it again.
+            # cloudpickle gives each class a random name.
             self._classes += 1
             random = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
             steady = f"{self._identity}-{self._classes}"
-            reduced = (reduced[0], tuple(steady if it is random else it for it in reduced[1]), *reduced[2:])
+            arguments = tuple(steady if it is random else it for it in reduced[1])
+            state = [(_ports_as_declared(attributes, value), slots) for attributes, slots in reduced[2:3]]
+            reduced = (reduced[0], arguments, *state, *reduced[3:])
         return reduced
 
     def _with_file_name(self, code: CodeType) -> Any:
@@ -181,9 +212,10 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         module = sys.modules.get(name)
         if module is None or module in self._own:
             return
-        if not _is_own(name, file := getattr(module, "__file__", None)):
+        if not _is_own(name, file := _place_of(module)):
+            _refuse_hidden_namesake(name.partition(".")[0])
             self._modules.add(name.partition(".")[0])
-        elif not str(file).endswith(".py"):
+        elif not str(file).endswith((".py", "/")):
             raise StageError(f"the compiled module {file} cannot be sent to workers; install it as a package")
         elif name not in cloudpickle.list_registry_pickle_by_value():
             cloudpickle.register_pickle_by_value(module)
@@ -201,6 +233,30 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
                         "its code is sent to the workers"
                     )
                 self._modules.add(name)
+
+
+class _SortedSet:
+    def __init__(self, items: set[Any] | frozenset[Any]) -> None:
+        self._items = items
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        items = sorted(
+            self._items, key=lambda it: sorted(map(repr, it if isinstance(it, frozenset) else [it]))
+        )
+        return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
+
+
+def _ports_as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any]:
+    """cloudpickle sorts a class's attributes by name, but ports are numbered in their order."""
+
+    def is_port(name: str) -> bool:
+        value = attributes.get(name)
+        return isinstance(value[0] if isinstance(value, list | tuple) and value else value, Port)
+
+    own = {name: name for name in attributes}
+    declared = (own[name] for name in vars(owner) if is_port(name))
+    names = [next(declared) if is_port(name) else name for name in attributes]
+    return {name: attributes[name] for name in names}
 
 
 def _cached(function: FunctionType, settings: dict[str, Any]) -> object:

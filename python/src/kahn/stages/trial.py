@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ..errors import StageError
 from .instance import Instance, Written
-from .shipping import process_of, unpack
+from .shipping import process_of
 from .stage import Stage
 
 Outputs = dict[str, list[NDArray[Any]]]
@@ -23,7 +23,7 @@ class Trial:
 
     def __init__(self, stage: Stage, *, most_firings: int = 10_000) -> None:
         self._program, self._most_firings = process_of(stage)["program"], most_firings
-        self._model = Instance(unpack(self._program["code"]))
+        self._model = Instance(self._program["code"])
         self._fed: list[list[bytes]] = [[] for _ in self._model.inputs]
 
     def feed(self, **inputs: Iterable[ArrayLike | bytes]) -> Self:
@@ -49,7 +49,7 @@ class Trial:
         return self._outputs(plain)
 
     def _opened(self) -> Instance:
-        instance = Instance(unpack(self._program["code"]))
+        instance = Instance(self._program["code"])
         instance.open()
         return instance
 
@@ -65,7 +65,9 @@ class Trial:
                     break
             firings.append(instance.fire_apart(tokens))
             if restores:
-                saved = instance.save(self._program["state_bytes"])
+                saved = instance.save()
+                instance.check_size(len(saved), self._program["state_bytes"])
+                instance.check_saved(saved)
                 instance = self._opened()
                 instance.restore(saved)
         return firings

@@ -30,6 +30,9 @@ pub struct Feed {
     /// Print how many of the stream's bytes are durable, at the start and whenever that grows
     #[arg(long)]
     acks: bool,
+    /// With each of those, print the offset up to which this input is durable or has been found to be the stream's
+    #[arg(long, hide = true, requires = "acks")]
+    accepted: bool,
     /// Don't end the stream at the end of the input
     #[arg(long)]
     keep_open: bool,
@@ -46,16 +49,17 @@ impl Feed {
         check_source(job, source)?;
         let folder = job.submission.folder.clone();
         let (mut output, mut acknowledged, mut has_gaps) = (Output::open()?, None, false);
-        let acknowledge = |Progress { durable, gap_bytes, .. }| {
+        let acknowledge = |Progress { durable, gap_bytes, .. }, accepted: u64| {
             has_gaps = gap_bytes > 0;
             if acknowledged.is_none() && durable > self.offset {
                 note(format!(
                     "`{source}` has {durable} bytes, so input up to there is skipped; new input needs --offset {durable}"
                 ));
             }
-            if acknowledged.replace(durable) != Some(durable) && self.acks {
+            let line = if self.accepted { format!("{durable} {accepted}") } else { durable.to_string() };
+            if acknowledged.replace(line.clone()).as_ref() != Some(&line) && self.acks {
                 // Samples matter more than whoever was listening.
-                output.line(durable).ok();
+                output.line(line).ok();
             }
         };
         let journal = Journal::new(client.store().clone());
@@ -91,7 +95,7 @@ impl Feed {
         &self,
         journal: &Journal,
         folder: &str,
-        acknowledge: impl FnMut(Progress),
+        acknowledge: impl FnMut(Progress, u64),
     ) -> Result<()> {
         let (feed, source) =
             (kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open }, &self.source);
@@ -113,7 +117,7 @@ impl Feed {
             status.success(),
             "{name} failed ({status}); what it wrote is durable, and `{source}` stays open"
         );
-        feed.run(journal, folder, source, tokio::io::empty(), |_| {}).await
+        feed.run(journal, folder, source, tokio::io::empty(), |_, _| {}).await
     }
 }
 

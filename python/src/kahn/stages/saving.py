@@ -1,0 +1,165 @@
+"""A state as bytes. It holds only data: the stage's own code is named, and looked up again at a restore."""
+
+import functools
+import io
+import pickle
+from collections.abc import Callable
+from types import CellType, CodeType, FunctionType
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from .arrays import Arrays
+from .code import CLASS_MAKERS, Code, Name
+from .stage import State
+
+FUNCTION_ATTRIBUTES = ["__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__"]
+
+
+class Gone(Exception):
+    """The state refers to something that the code no longer has."""
+
+
+def dumps(value: object, code: Code) -> bytes:
+    file = io.BytesIO()
+    _Saver(file, code).dump(value)
+    return file.getvalue()
+
+
+def loads(saved: bytes, code: Code) -> Any:
+    return _Restorer(io.BytesIO(saved), code).load()
+
+
+class _Part:
+    """Stands for a part of the code. Calling it is what a `_Restorer` replaces."""
+
+    def __init__(self, name: Name) -> None:
+        self.name = name
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Part, (self.name,)
+
+
+class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: io.BytesIO, code: Code) -> None:
+        super().__init__(file)
+        self._names, self._arrays = code.names, Arrays()
+
+    def reducer_override(self, value: Any) -> Any:
+        if name := self._names.get(id(value)):
+            return _Part, (name,)
+        if isinstance(value, np.ndarray | np.void):
+            return self._arrays.reduce(value)
+        if isinstance(value, CellType):
+            # Closures that share a variable must go on sharing it.
+            return _cell, (), _contents(value), None, None, _fill_cell
+        if isinstance(value, FunctionType) and id(value.__code__) in self._names:
+            parts = value.__code__, _Part(self._names[id(value.__globals__)]), value.__closure__
+            attributes = {name: getattr(value, name) for name in FUNCTION_ATTRIBUTES}
+            return _function, parts, attributes, None, None, _set_attributes
+        return super().reducer_override(value)
+
+
+def _cell() -> CellType:
+    return CellType()
+
+
+def _contents(cell: CellType) -> tuple[object] | None:
+    try:
+        return (cell.cell_contents,)
+    except ValueError:
+        return None
+
+
+def _fill_cell(cell: CellType, contents: tuple[object]) -> None:
+    (cell.cell_contents,) = contents
+
+
+def _function(code: CodeType, names: dict[str, Any], closure: tuple[CellType, ...] | None) -> FunctionType:
+    return FunctionType(code, names, closure=closure)
+
+
+def _set_attributes(function: FunctionType, attributes: dict[str, object]) -> None:
+    for name, value in attributes.items():
+        setattr(function, name, value)
+
+
+class _Restorer(pickle.Unpickler):
+    """It also reads the first format, in which the stage's classes are there whole."""
+
+    def __init__(self, file: io.BytesIO, code: Code) -> None:
+        super().__init__(file)
+        self._code = code
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if found is _Part:
+            return self._part
+        if module.startswith("cloudpickle") and name in CLASS_MAKERS:
+            return functools.partial(self._class, found)
+        if module.startswith("cloudpickle") and name == "_class_setstate":
+            return lambda made, state: made if id(made) in self._code.names else found(made, state)
+        return found
+
+    def _part(self, name: Name) -> object:
+        if name not in self._code.parts:
+            raise Gone(f"`{name[1]}`")
+        return self._code.parts[name]
+
+    def _class(self, make: Callable[..., type], *arguments: Any) -> object:
+        """Only the classes that came with the code have a hyphen in their id."""
+        identity = arguments[-2]
+        if identity in self._code.classes:
+            return self._code.classes[identity]
+        if "-" not in identity:
+            return make(*arguments)
+        made = make(*arguments[:-2], None, arguments[-1])
+        return self._part(("class", made.__qualname__, made.__module__, 0, 1))
+
+
+def difference(states: tuple[State, State], codes: tuple[Code, Code]) -> str | None:
+    """Where two states differ, like `state.table[2]`. What says itself how it is pickled is taken at its word."""
+    waiting: list[tuple[str, object, object]] = [("state", *states)]
+    seen = {}
+    while waiting:
+        place, one, other = waiting.pop()
+        if id(one) in seen or id(one) in codes[0].names:
+            continue
+        seen[id(one)] = one
+        if type(one).__name__ != type(other).__name__ or _value(one) != _value(other):
+            return place
+        parts, others = _members(one, codes[0]), _members(other, codes[1])
+        if len(parts) != len(others):
+            return place
+        waiting += [(place + step, part, it) for (step, part), (_, it) in zip(parts, others, strict=True)]
+    return None
+
+
+def _value(value: object) -> object:
+    if isinstance(value, np.ndarray | np.generic):
+        plain = np.asarray(value)
+        # The padding of records is no part of their value.
+        is_raw = not (plain.dtype.hasobject or plain.dtype.names or plain.dtype.char in "gG")
+        return plain.dtype, plain.shape, is_raw and plain.tobytes()
+    if isinstance(value, float | complex):
+        return repr(complex(value))
+    if isinstance(value, set | frozenset):
+        return len(value)
+    return value if type(value) in (bool, int, str, bytes, bytearray) else None
+
+
+def _members(value: Any, code: Code) -> list[tuple[str, object]]:
+    members: list[tuple[str, object]] = []
+    if isinstance(value, dict):
+        members += [(f"[{key!r}]", item) for key, item in value.items()]
+        members += [("", key) for key in value]
+    elif isinstance(value, list | tuple):
+        members += [(f"[{index}]", item) for index, item in enumerate(value)]
+    elif type(value) is np.ndarray and value.dtype.names:
+        members += [(f"[{field!r}]", value[field]) for field in value.dtype.names]
+    own = [vars(owner) for owner in type(value).__mro__ if id(owner) in code.names]
+    has_hook = any(hook in it for it in own for hook in ["__getstate__", "__reduce__", "__reduce_ex__"])
+    if isinstance(value, State) or (own and not has_hook):
+        members += sorted((f".{name}", item) for name, item in getattr(value, "__dict__", {}).items())
+    return members

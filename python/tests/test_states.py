@@ -1,0 +1,272 @@
+"""A stage that is shipped, saved and restored does what plain Python does with the user's own objects."""
+
+import collections
+import enum
+import pickle
+import subprocess
+import sys
+import types
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import kahn
+from kahn.stages.instance import Instance
+from kahn.stages.shipping import pack
+
+RECORD = np.dtype([("count", ">u2"), ("total", "<f8")], align=True)
+
+
+def views(state):
+    state.table = np.zeros((2, 4), np.int64)
+    state.a, state.b = state.table
+
+
+def views_before_their_base(state):
+    table = np.zeros((4, 2), np.int64, order="F")
+    state.a, state.b, state.table = table[::-1, 0], table.T[1], table
+
+
+def overlapping_views(state):
+    whole = np.arange(100)
+    state.a, state.b, state.table = whole[10:14], whole[12:20:2], whole[9:17].reshape(2, 4)
+
+
+def fields(state):
+    state.table = np.zeros(4, RECORD)
+    state.a, state.b = state.table["count"], state.table["total"]
+
+
+def a_record(state):
+    state.table = np.zeros(4, [("x", "i8", 4), ("y", "i8", 4)])
+    state.record = state.table[2]
+    state.a, state.b = state.record["x"], state.record["y"]
+
+
+def a_bytearray(state):
+    state.table = bytearray(64)
+    state.a, state.b = np.frombuffer(state.table, "<i8", 4, 32), np.frombuffer(state.table, ">i4")[:4]
+
+
+def big_endian_columns(state):
+    state.table = np.arange(12).astype(">u2").reshape(4, 3)[:, ::2]
+    state.a, state.b = state.table.T
+
+
+class Sharing(kahn.Stage):
+    values, out = kahn.In(np.uint8), kahn.Out(np.uint8, most=1000)
+
+    def __init__(self, make):
+        self.make = make
+
+    def start(self, state):
+        self.make(state)
+
+    def fire(self, state, values):
+        self.out.write(step(state, int(values[0])))
+
+
+def step(state, value):
+    state.a[value % 4] += 1
+    state.b[value % 3] += value
+    if hasattr(state, "record"):
+        state.record["x"] += 1
+    table = np.asarray(state.table)
+    return b"".join(part.tobytes() for part in [table[name] for name in table.dtype.names or ()] or [table])
+
+
+@pytest.mark.parametrize(
+    "make",
+    [views, views_before_their_base, overlapping_views, fields, a_record, a_bytearray, big_endian_columns],
+)
+def test_arrays_go_on_sharing_memory(make):
+    make(plain := types.SimpleNamespace())
+    saved = kahn.Trial(Sharing(make)).feed(values=[[value] for value in range(9)]).check()["out"]
+    assert [token.tobytes() for token in saved] == [step(plain, value) for value in range(9)]
+
+
+class Labelled(np.ndarray):
+    pass
+
+
+def labelled(state):
+    views(state)
+    state.extra = np.zeros(3).view(Labelled)
+    state.extra.unit = "Jy"
+
+
+def masked(state):
+    views(state)
+    state.extra = np.ma.masked_equal(state.table, 7, copy=False)
+
+
+@pytest.mark.parametrize(
+    ("make", "said"), [(labelled, "`state.extra` would be different"), (masked, "share memory")]
+)
+def test_a_state_that_would_not_come_back_is_refused(make, said):
+    with pytest.raises(kahn.StageError, match=said):
+        kahn.Trial(Sharing(make)).feed(values=[[1]]).check()
+
+
+def measuring(factor, has_meter=True):
+    class Mode(enum.Enum):
+        ON = 1
+
+    class Meter:
+        def read(self):
+            return factor
+
+    class Measure(kahn.Stage):
+        out = kahn.Out(np.int64, 5)
+
+        def __init__(self):
+            self.factor = factor
+
+        def own(self):
+            return self.factor
+
+        if has_meter:
+
+            def make(self):
+                return Meter()
+
+        def start(self, state):
+            state.meter = self.make() if has_meter else None
+            state.mode, state.method = Mode.ON, self.own
+            state.table = collections.defaultdict(lambda: self.factor)
+
+        def fire(self, state):
+            fresh = state.table[len(state.table)]
+            self.out.write([isinstance(state.mode, Mode), state.mode == Mode.ON, state.method(), fresh, 0])
+            assert type(state.meter) is type(self.make())
+
+    return Instance(pack(Measure())[0])
+
+
+def test_a_mended_state_runs_the_new_code():
+    old, new = measuring(1), measuring(10)
+    old.fire_apart([])
+    new.restore(old.save())
+    ((_, token),) = new.fire_apart([])
+    assert np.frombuffer(token, np.int64).tolist() == [1, 1, 10, 10, 0]
+    assert new.state.meter.read() == 10
+    with pytest.raises(kahn.StageError, match="holds `Meter`.*--afresh"):
+        measuring(10, has_meter=False).restore(old.save())
+
+
+def test_closures_go_on_sharing_their_variables():
+    class Counter(kahn.Stage):
+        out = kahn.Out(np.int64, 1)
+
+        def start(self, state):
+            count = 0
+
+            def add():
+                nonlocal count
+                count += 1
+
+            state.add, state.read = add, lambda: count
+
+        def fire(self, state):
+            state.add()
+            self.out.write(state.read())
+
+    assert kahn.Trial(Counter(), most_firings=3).check()["out"] == [1, 2, 3]
+
+
+def test_a_state_of_the_first_format_is_restored():
+    """The file has a stage's packed code, and its state after three firings, from the release with that format."""
+    version, code, saved = pickle.loads(Path(__file__).with_name("first_state.pickle").read_bytes())
+    if version != sys.version_info[:2]:
+        pytest.skip("its bytecode is another Python's")
+    instance = Instance(code)
+    instance.restore(saved)
+    for expected in [[4, 1], [5, 1]]:
+        assert np.frombuffer(instance.fire_apart([])[0][1], np.int64).tolist() == expected
+        instance.restore(instance.save())
+
+
+class Subtract(kahn.Stage):
+    signal, background = kahn.In(np.int64, ()), kahn.In(np.int64, ())
+    low, high = kahn.Out(np.int64, ()), kahn.Out(np.int64, ())
+
+    def fire(self, state, first, second):
+        self.low.write(first - second)
+
+
+def test_ports_keep_the_order_of_their_declaration():
+    outputs = kahn.Trial(Subtract()).feed(signal=[10], background=[3]).check()
+    assert list(outputs.items()) == [("low", [10 - 3]), ("high", [])]
+
+
+def test_parameters_in_another_order_than_the_inputs_are_refused():
+    class Swapped(Subtract):
+        def fire(self, state, background, signal):
+            self.low.write(signal - background)
+
+    with pytest.raises(kahn.StageError, match="`background` would get the input `signal`"):
+        kahn.Trial(Swapped())
+
+
+@pytest.mark.parametrize(
+    ("dtype", "token", "is_kept"),
+    [
+        ("u1", [np.uint64(300), np.uint64(1)], False),
+        ("u1", [np.uint64(30), np.uint64(1)], True),
+        ("i8", [1.5], False),
+        ("i8", [2.0, True], True),
+        ("f4", [0.1, float("nan"), float("inf")], True),
+        ("f4", [np.float64(0.1)], False),
+        ("f4", [2**24 + 1], False),
+        ("S2", [b"abc"], False),
+        (RECORD, [(1.5, 1.0)], False),
+        (RECORD, [(np.int64(7), 0.1)], True),
+    ],
+)
+def test_no_value_is_converted_with_loss(dtype, token, is_kept):
+    if is_kept:
+        assert kahn.Out(dtype).checked(token).tobytes()[:2] == np.array(token, dtype).tobytes()[:2]
+    else:
+        with pytest.raises(kahn.StageError, match="cannot hold"):
+            kahn.Out(dtype).checked(token)
+
+
+SCRIPT = """
+import abc, enum, kahn, typing
+import lib.scale
+from kahn.stages.shipping import pack
+
+T = typing.TypeVar("T")
+
+class Mode(enum.Enum):
+    A, B, C = range(3)
+    def is_fast(self): return self in FAST
+
+FAST = {Mode.A, Mode.B}
+
+class Base(abc.ABC):
+    @abc.abstractmethod
+    def one(self): ...
+    @abc.abstractmethod
+    def two(self): ...
+
+class Words(kahn.Stage):
+    out, helper = kahn.Out("u1", 1), Base
+    def fire(self, state: T):
+        self.out.write(lib.scale.FACTOR * ("a" in {"a", "b", "c"} and Mode.A in FAST and Mode.B.is_fast()))
+
+print(pack(Words())[0])
+"""
+
+
+def test_a_script_is_packed_the_same_whatever_the_hash_seed(tmp_path, monkeypatch):
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib/scale.py").write_text("FACTOR = 7")
+    (tmp_path / "script.py").write_text(SCRIPT)
+    texts = set()
+    for seed in "1234":
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        texts.add(subprocess.check_output([sys.executable, tmp_path / "script.py"], text=True))
+    (text,) = texts
+    assert Instance(text).fire_apart([]) == [(0, b"\7")]
