@@ -12,7 +12,7 @@ import pytest
 from matplotlib.image import imread
 
 import kahn
-from kahn.radio import Manifest, astrometry, observation_network
+from kahn.radio import Manifest, Observation, astrometry, observation_network
 from kahn.radio.files import replacing
 from kahn.radio.imaging import sky_image, waterfall
 
@@ -111,3 +111,21 @@ def test_a_file_is_synced_before_it_gets_its_name(tmp_path, monkeypatch):
     with replacing(tmp_path / "a") as partial:
         partial.write_text("whole")
     assert synced == [partial, tmp_path]
+
+
+def test_two_writers_of_one_file_do_not_mix(tmp_path):
+    with replacing(tmp_path / "a") as one, replacing(tmp_path / "a") as other:
+        one.write_text("one")
+        other.write_text("the other")
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["one"]
+
+
+def test_a_table_of_pointings_moves_its_beams_and_sends_the_others_back(night):
+    observation = Observation(night.observation.job)
+    east, north, usual = [1, 0, 0], [0, 1, 0], observation.manifest.beams.tolist()
+    settings = {3: {"pointings.1": east}, 5: {"pointings": {"0": north}}}
+    observation.status.json["changes"] = [
+        {"processes": "beamformer_*", "values": values, "at": block} for block, values in settings.items()
+    ]
+    stretches = [[(values.start, at.tolist()) for values, at in observation.pointings(b)] for b in (0, 1)]
+    assert stretches == [[(0, usual[0]), (320, north)], [(0, usual[1]), (192, east), (320, usual[1])]]

@@ -59,6 +59,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// parameters and its present state, as after a restore. So the state must suit any values.
     const SETTINGS: crate::Settings = crate::Settings::NONE;
 
+    /// Set this if the state tells where in its streams the process is, so that its output would be for the wrong time
+    /// if it began anywhere but at their start. A mend then never starts it from its first state.
+    const KEEPS_TIME: bool = false;
+
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;
 

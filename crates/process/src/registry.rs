@@ -25,6 +25,8 @@ pub struct KindEntry {
     pub codecs: &'static [Codec],
     /// Its [`Kind::SETTINGS`].
     pub settings: crate::Settings,
+    /// Its [`Kind::KEEPS_TIME`].
+    pub keeps_time: bool,
     /// Parses and checks parameters, without starting the process.
     pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
     /// Makes a process in its first state.
@@ -99,6 +101,7 @@ impl Registry {
             is_trusted: false,
             codecs: K::CODECS,
             settings: K::SETTINGS,
+            keeps_time: K::KEEPS_TIME,
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;

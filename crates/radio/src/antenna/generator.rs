@@ -33,6 +33,7 @@ pub const RAW: Out<Sample> = Out::new(0, "raw");
 
 impl Kind for Generator {
     const NAME: &str = "generator";
+    const KEEPS_TIME: bool = true;
     /// The next block.
     type State = u64;
     type Input = ();

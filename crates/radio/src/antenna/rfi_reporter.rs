@@ -35,6 +35,7 @@ pub struct Unreported {
 
 impl Kind for RfiReporter {
     const NAME: &str = "rfi_reporter";
+    const KEEPS_TIME: bool = true;
     const VERSION: u32 = 2;
     type State = Unreported;
     /// `None` once the flags have ended.

@@ -50,6 +50,7 @@ pub struct Applied {
 
 impl Kind for Weigher {
     const NAME: &str = "weigher";
+    const KEEPS_TIME: bool = true;
     const SETTINGS: Settings = Settings::named(&["flagged"]);
     type State = Applied;
     type Input = (Token<f32>, Option<Token<Solution>>);

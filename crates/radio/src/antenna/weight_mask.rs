@@ -35,6 +35,7 @@ pub struct Masking {
 
 impl Kind for WeightMask {
     const NAME: &str = "weight_mask";
+    const KEEPS_TIME: bool = true;
     type State = Masking;
     type Input = (Vec<Token<Solution>>, Token);
 

@@ -93,6 +93,7 @@ impl Beamformer {
 
 impl Kind for Beamformer {
     const NAME: &str = "beamformer";
+    const KEEPS_TIME: bool = true;
     const SETTINGS: Settings = Settings { names: &["pointings"], input: 1 };
     const VERSION: u32 = 2;
     type State = Forming;

@@ -64,6 +64,7 @@ impl Correlator {
 
 impl Kind for Correlator {
     const NAME: &str = "correlator";
+    const KEEPS_TIME: bool = true;
     const VERSION: u32 = 2;
     type State = Option<Integration>;
     /// No packets once they have ended.

@@ -57,6 +57,7 @@ pub struct Solving {
 
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
+    const KEEPS_TIME: bool = true;
     const VERSION: u32 = 2;
     type State = Solving;
     type Input = (Token<Cf32>, Token<u64>);

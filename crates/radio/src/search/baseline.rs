@@ -48,6 +48,7 @@ pub struct Window {
 
 impl Kind for Baseline {
     const NAME: &str = "baseline";
+    const KEEPS_TIME: bool = true;
     type State = Window;
     /// `None` once the input has ended.
     type Input = Option<Token<f32>>;

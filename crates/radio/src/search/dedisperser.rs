@@ -115,6 +115,7 @@ impl Group {
 
 impl Kind for Dedisperser {
     const NAME: &str = "dedisperser";
+    const KEEPS_TIME: bool = true;
     const VERSION: u32 = 2;
     type State = History;
     /// `None` once the input has ended, while the last sweeps are completed with zeros.

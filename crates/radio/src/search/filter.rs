@@ -72,6 +72,7 @@ pub struct Tails {
 
 impl Kind for BoxcarFilter {
     const NAME: &str = "boxcar_filter";
+    const KEEPS_TIME: bool = true;
     const SETTINGS: Settings = Settings::named(&["search.threshold"]);
     type State = Tails;
     type Input = Token<i32>;

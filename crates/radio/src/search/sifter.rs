@@ -143,6 +143,7 @@ fn block_of(time: i64) -> u64 {
 
 impl Kind for Sifter {
     const NAME: &str = "sifter";
+    const KEEPS_TIME: bool = true;
     const VERSION: u32 = 2;
     type State = Sifting;
     /// `None` once the inputs have ended, which closes every candidate.

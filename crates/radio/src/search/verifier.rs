@@ -121,6 +121,7 @@ fn erase_for_good(blocks: &mut VecDeque<Token<i16>>, waterfall: &Waterfall, eras
 
 impl Kind for Verifier {
     const NAME: &str = "verifier";
+    const KEEPS_TIME: bool = true;
     const SETTINGS: Settings = Settings::named(&["search.threshold"]);
     type State = Evidence;
     /// No deviations once they have ended.

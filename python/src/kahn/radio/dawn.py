@@ -1,33 +1,82 @@
 """The end of a night: stopping the observation, and leaving all of its products in one folder."""
 
 import csv
+import importlib
+import itertools
+import json
+import shutil
 import sys
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 from ..errors import BadInput, KahnError
 from ..job import Job
+from ..status import Status
 from .files import replacing
 from .filterbank import write_filterbanks
+from .manifest import Manifest
 from .observation import Observation
 from .uvh5 import write_uvh5
 
 # pyuvdata reads a whole file into memory.
 UVH5_BYTES = 8 << 30
-AS_PRODUCTS = ("visibilities_", "weights_", "beam_")
+
+SINKS_AT_ONCE = 1000
+"""A large array has too many for one command line."""
+
+ALSO_READ = {"candidates", "gains", "gain_quality", "rfi_log"}
+"""The sinks that products are made from, but do not hold."""
 
 
 def end_night(job: Job, folder: Path) -> Observation:
     """Stops the job. One that cannot finish still gives what it has saved."""
-    if "manifest" not in job.status().sinks:
-        raise BadInput(f"job `{job.name}` is not an observation: it has no sink `manifest`")
-    # A stop cannot be taken back, so a wrong folder must be found first.
-    folder.mkdir(parents=True, exist_ok=True)
+    # A stop cannot be taken back, so whatever would keep the products from being written must be found first.
+    status = job.status()
+    _check_sinks(job, status)
+    _check_folder(folder, status)
+    importlib.import_module(".plots", __package__)
     try:
         job.stop()
     except KahnError as error:
         print(f"warning: {error}", file=sys.stderr)
     return Observation(job)
+
+
+def _check_sinks(job: Job, status: Status) -> None:
+    if "manifest" not in status.sinks:
+        raise BadInput(f"job `{job.name}` is not an observation: it has no sink `manifest`")
+    needed = {"manifest"}
+    if status.sinks["manifest"].saved_bytes and not status.sinks["manifest"].freed_bytes:
+        needed = ALSO_READ | _held_by_products(Manifest.from_json(json.loads(job.read("manifest").tobytes())))
+    if freed := sorted(name for name in needed & status.sinks.keys() if status.sinks[name].freed_bytes):
+        raise BadInput(
+            f"output of `{freed[0]}` has been freed, and the products cannot be made without it, so the job is left "
+            "as it is. To keep the rest, run `kahn stop`, and then `kahn export --free` again"
+        )
+
+
+def _check_folder(folder: Path, status: Status) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    for part in filter(Path.exists, (folder, folder / "raw", folder / "beams")):
+        with tempfile.TemporaryFile(dir=part):
+            pass
+    if (folder / "raw/kahn-export.json").exists():
+        raise BadInput(f"{folder / 'raw'} holds freed output, which nothing else may write over")
+    needed = sum(sink.saved_bytes - sink.freed_bytes for sink in status.sinks.values())
+    if status.stopped_at is None and needed > (free := shutil.disk_usage(folder).free):
+        raise KahnError(
+            f"the products need at least {needed} bytes, and {folder} has room for {free}, so the job is left running"
+        )
+
+
+def _held_by_products(manifest: Manifest) -> set[str]:
+    counts = {
+        "visibilities": manifest.channels,
+        "weights": -(-manifest.inputs // manifest.station_antennas),
+        "beam": len(manifest.beams),
+    }
+    return {f"{stage}_{number}" for stage, count in counts.items() for number in range(count)}
 
 
 def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
@@ -39,24 +88,43 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
     if observation.integrations:
         plots.save(plots.draw(observation), folder / "sky.png")
         yield folder / "sky.png"
-    observation.job.export(folder / "raw", _other_sinks(observation))
-    yield folder / "raw"
+    yield _write_other_sinks(observation, folder / "raw")
     if observation.beam_values(0):
         write_filterbanks(observation, folder / "beams")
         yield folder / "beams"
-    saved = sum(
-        sink.saved_bytes for name, sink in observation.status.sinks.items() if "visibilities_" in name
-    )
+    sinks, channels = observation.status.sinks, range(observation.manifest.channels)
+    saved = sum(sinks[f"visibilities_{channel}"].saved_bytes for channel in channels)
     step = max(1, UVH5_BYTES * observation.integrations // max(saved, 1))
     for start in range(0, observation.integrations, step):
         write_uvh5(observation, path := folder / f"visibilities_{start:06}.uvh5", start, start + step)
         yield path
 
 
-def _other_sinks(observation: Observation) -> set[str]:
-    """By stage, since a large array has too many for one command line."""
-    names = (name for name in observation.status.sinks if not name.startswith(AS_PRODUCTS))
-    return {name.rstrip("0123456789") + "*" if name[-1].isdigit() else name for name in names}
+def _write_other_sinks(observation: Observation, folder: Path) -> Path:
+    """What is left of a sink whose start was freed goes to a file that is named for its offset."""
+    job, sinks = observation.job, observation.status.sinks
+    names = sorted(
+        sinks.keys() - _held_by_products(observation.manifest), key=lambda it: sinks[it].freed_bytes
+    )
+    folder.mkdir(exist_ok=True)
+    for offset, group in itertools.groupby(names, key=lambda name: sinks[name].freed_bytes):
+        left = [name for name in group if not offset or sinks[name].saved_bytes > offset]
+        for batch in (left[first : first + SINKS_AT_ONCE] for first in range(0, len(left), SINKS_AT_ONCE)):
+            with tempfile.TemporaryDirectory(prefix="kahn-", dir=folder) as scratch:
+                # With a length, an export fails if more has been freed meanwhile.
+                length = max(sinks[name].saved_bytes for name in batch) - offset
+                job.export(scratch, batch, offset=offset, length=length, sync=False)
+                for file in Path(scratch).iterdir():
+                    name = f"{file.stem}.from_{offset}{file.suffix}" if offset else file.name
+                    with replacing(folder / name) as partial:
+                        file.replace(partial)
+    if freed := [name for name in names if sinks[name].freed_bytes]:
+        print(
+            f"note: output of {len(freed)} sinks, such as `{freed[0]}`, has been freed. Whatever the store still has of "
+            f"them is in {folder / 'NAME.from_OFFSET.bin'}",
+            file=sys.stderr,
+        )
+    return folder
 
 
 def _write_candidates(observation: Observation, path: Path) -> Path:

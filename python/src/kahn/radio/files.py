@@ -1,6 +1,7 @@
 """Output files that appear whole or not at all."""
 
 import os
+import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,7 +17,8 @@ def replacing(path: PathLike) -> Iterator[Path]:
     if whole.exists() and not whole.is_file():
         raise BadInput(f"{whole} exists, and is not a plain file")
     whole.parent.mkdir(parents=True, exist_ok=True)
-    partial = whole.with_name(f"{whole.name}.partial")
+    # Another command may be writing the same file.
+    partial = whole.with_name(f"{whole.name}.{secrets.token_hex(6)}.partial")
     try:
         yield partial
         # Once the job is removed, this is the only copy.

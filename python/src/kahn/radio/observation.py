@@ -64,6 +64,19 @@ def _held(gains: NDArray[np.complex64], qualities: NDArray[np.void]) -> NDArray[
     )
 
 
+def _pointing(
+    settings: Mapping[str, Any], beam: int, usual: NDArray[np.float64]
+) -> NDArray[np.float64] | None:
+    """Where a change puts a beam, if it says. A whole table sends the beams that it lacks back to `usual`."""
+    direction = None
+    for key, value in settings.items():
+        if key == "pointings":
+            direction = next((at for number, at in value.items() if int(number) == beam), usual)
+        elif key.startswith("pointings.") and int(key.partition(".")[2]) == beam:
+            direction = value
+    return None if direction is None else np.array(direction, float)
+
+
 class Observation:
     """What an observation had saved when this was made. Make another to see more of a running one.
 
@@ -95,6 +108,11 @@ class Observation:
 
         # Until the shortest input has ended, an integration whose weights lag is not a short one.
         has_ended = any(sinks[sink].ended and length == self.blocks for sink, length in lengths.items())
+        if has_ended and "beam_0" in sinks and sinks["beam_0"].ended:
+            # Earlier versions saved the other inputs' weights on to the end of that integration. A beam ends with it.
+            observed = len(self.beam_values(0)) * manifest.beam_spectra // manifest.block_spectra
+            if self.blocks - manifest.integration_blocks < observed < self.blocks:
+                self.blocks = observed
         whole, rest = divmod(self.blocks, manifest.integration_blocks)
         visibilities = min(sinks[f"visibilities_{c}"].saved_bytes for c in range(manifest.channels))
         solutions = {"gains", "gain_quality"} & sinks.keys()
@@ -197,11 +215,13 @@ class Observation:
         manifest, values = self.manifest, self.beam_values(beam)
         directions = {0: manifest.beams[beam]}
         for change in self.status.json.get("changes", ()):
-            direction, block = change["values"].get(f"pointings.{beam}"), change.get("at")
+            if not change["processes"].startswith("beamformer_"):
+                continue
+            direction, block = _pointing(change["values"], beam, manifest.beams[beam]), change.get("at")
             if direction is not None and isinstance(block, int):
-                directions[block * manifest.block_spectra // manifest.beam_spectra] = np.array(
-                    direction, float
-                )
+                first = block * manifest.block_spectra // manifest.beam_spectra
+                if first in directions or not np.array_equal(direction, [*directions.values()][-1]):
+                    directions[first] = direction
         ends = [*list(directions)[1:], len(values)]
         return [(values[first:end], at) for (first, at), end in zip(directions.items(), ends, strict=True)]
 

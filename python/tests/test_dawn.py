@@ -1,0 +1,64 @@
+"""`kahn-products dawn` loses nothing, and stops no night whose products it cannot write."""
+
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from conftest import wait_until
+
+import kahn
+from kahn.radio import Tap, observation_network
+from kahn.radio.dawn import end_night, write_all
+
+
+def dawn(job, folder):
+    list(write_all(end_night(job, folder), folder))
+    return {path.name: path.read_bytes() for path in (folder / "raw").iterdir()}
+
+
+def test_every_tap_is_written_whatever_its_name(empty, tmp_path):
+    names = ["beam_levels", "weights_raw", "visibilities_x", "stage2", "2nd"]
+    taps = [Tap(name, "rfi_filter.levels") for name in names]
+    job = empty.run(observation_network(empty, antennas=2, seconds=0.5, taps=taps), workers=1)
+    raw = dawn(job, tmp_path / "out")
+    for sink in (f"{name}_{antenna}" for name in names for antenna in (0, 1)):
+        assert raw[f"{sink}.bin"] == job.read(sink).tobytes() != b""
+    assert "beam_0.bin" not in raw
+
+
+@pytest.fixture
+def running(empty):
+    """A night that goes on until it is stopped, and has saved something of its tap."""
+    taps = [Tap("levels", "rfi_filter.levels")]
+    with empty.local_workers(1):
+        job = empty.submit(observation_network(empty, antennas=2, seconds=3000, pace=1, taps=taps))
+        wait_until(
+            lambda: all(job.status().sinks[sink].saved_bytes for sink in ("levels_0", "manifest", "beam_0"))
+        )
+        yield job
+
+
+def test_freed_sinks_replace_no_file_and_what_is_left_of_them_is_kept(running, tmp_path, capsys):
+    running.export(tmp_path / "early", ["levels_0"], free=True)
+    early = (tmp_path / "early/levels_0.bin").read_bytes()
+    wait_until(lambda: running.status().sinks["levels_0"].saved_bytes > len(early))
+    first = dawn(running, tmp_path / "out")
+    assert "freed" in capsys.readouterr().err and "levels_0.bin" not in first
+    assert len(early + first[f"levels_0.from_{len(early)}.bin"]) == len(first["levels_1.bin"])
+    running.export(tmp_path / "late", ["levels_1"], free=True)
+    assert dawn(running, tmp_path / "out") == first
+
+
+@pytest.mark.parametrize("obstacle", ["manifest", "beam_0", "folder", "room"])
+def test_a_night_whose_products_cannot_be_written_is_not_stopped(running, tmp_path, monkeypatch, obstacle):
+    if obstacle == "folder":
+        (tmp_path / "raw").touch()
+    elif obstacle == "room":
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=1000))
+    else:
+        running.export(tmp_path / "early", [obstacle], free=True)
+    with pytest.raises((kahn.KahnError, OSError)):
+        end_night(running, tmp_path)
+    saved = running.status().sinks["beam_0"].saved_bytes
+    assert running.status().stopped_at is None
+    wait_until(lambda: running.status().sinks["beam_0"].saved_bytes > saved)
