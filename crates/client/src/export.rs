@@ -1,72 +1,28 @@
 //! Writing sinks' bytes to files.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kahn_network::{ProcessId, check_name};
 use kahn_protocol::ledger::Job;
 
-use crate::{Client, Cursor, Damage, Selection, bad_input};
+use crate::destination::refuse_archive;
+use crate::{Client, Cursor, Damage, Durability, PartialFolder, Selection};
 
 /// Small appends are gathered, since a file is open only while it is written.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Very many files share this much.
 const ALL_BUFFER_BYTES: usize = 64 << 20;
-/// A file system commits syncs that wait together as one.
-const SYNCS_AT_ONCE: usize = 16;
+/// A tail that is written faster than it can be read is never caught up with.
+const MOST_TRIES_AT_A_TAIL: usize = 4;
 
-/// A file `NAME.bin` for each of any number of sinks. Until [`SinkFiles::finish`] they are in a folder
-/// of their own, so an export neither looks whole before it is, nor spoils another.
+/// A file `NAME.bin` for each of any number of sinks. They get their names at [`SinkFiles::finish`].
 pub struct SinkFiles {
-    /// The directory, and those above it up to the first that was there before.
-    directories: Vec<PathBuf>,
     files: BTreeMap<ProcessId, SinkFile>,
-    /// Kept for its removal.
-    _folder: PartialFolder,
-}
-
-/// The folder of one export's unfinished files. It is locked while its export lives, and then deleted.
-struct PartialFolder {
-    path: PathBuf,
-    _lock: File,
-}
-
-impl PartialFolder {
-    const PREFIX: &str = ".kahn-partial-";
-    const LOCK: &str = "lock";
-
-    fn create(directory: &Path) -> io::Result<Self> {
-        let path = directory.join(format!("{}{:016x}", Self::PREFIX, fastrand::u64(..)));
-        fs::create_dir(&path)?;
-        let lock = File::create(path.join(Self::LOCK))?;
-        // It is empty until it is locked. On a file system without locks it stays so, and is never cleared away.
-        if lock.try_lock().is_ok() {
-            lock.set_len(1)?;
-        }
-        Ok(Self { path, _lock: lock })
-    }
-
-    /// Clears away the folders of exports that were killed.
-    fn remove_abandoned(directory: &Path) {
-        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-            if entry.file_name().to_string_lossy().starts_with(Self::PREFIX)
-                && let Ok(lock) = File::options().write(true).open(entry.path().join(Self::LOCK))
-                && lock.metadata().is_ok_and(|lock| lock.len() > 0)
-                && lock.try_lock().is_ok()
-            {
-                fs::remove_dir_all(entry.path()).ok();
-            }
-        }
-    }
-}
-
-impl Drop for PartialFolder {
-    fn drop(&mut self) {
-        fs::remove_dir_all(&self.path).ok();
-    }
+    folder: PartialFolder,
 }
 
 struct SinkFile {
@@ -89,27 +45,16 @@ impl SinkFiles {
         directory: &Path,
         sinks: impl IntoIterator<Item = (ProcessId, &'a str)>,
     ) -> Result<Self> {
-        let refused = |error| bad_input(format!("{}: {error}", directory.display()));
-        if directory.join(crate::freeing::LABEL).exists() {
-            return Err(bad_input(format!(
-                "{} holds output that was freed, and may be its only copy; add --free, or use another directory",
-                directory.display()
-            )));
-        }
-        let absolute = std::path::absolute(directory).map_err(refused)?;
-        let missing = absolute.ancestors().take_while(|path| !path.exists()).count();
-        let directories = absolute.ancestors().take(missing + 1).map(Path::to_owned).collect();
-        fs::create_dir_all(directory).map_err(refused)?;
-        PartialFolder::remove_abandoned(directory);
-        let folder = PartialFolder::create(directory).with_context(|| directory.display().to_string())?;
+        refuse_archive(directory)?;
+        let folder = PartialFolder::create(directory)?;
         let create = |(id, name)| {
             check_name(name).map_err(anyhow::Error::msg)?;
-            let partial = folder.path.join(format!("{name}.bin"));
+            let partial = folder.file(&format!("{name}.bin"));
             File::create(&partial).with_context(|| partial.display().to_string())?;
             Ok((id, SinkFile { partial, buffer: Vec::new() }))
         };
         let files = sinks.into_iter().map(create).collect::<Result<_>>()?;
-        Ok(Self { directories, files, _folder: folder })
+        Ok(Self { files, folder })
     }
 
     /// Adds bytes to a sink's file.
@@ -129,36 +74,13 @@ impl SinkFiles {
     pub fn finish(mut self, durability: Durability) -> Result<()> {
         self.files.values_mut().try_for_each(|file| file.write_after_buffer(&[]))?;
         let partials: Vec<_> = self.files.into_values().map(|file| file.partial).collect();
-        durability.ensure(&partials)?;
-        for partial in partials {
-            let whole = self.directories[0].join(partial.file_name().expect("it was given a name"));
-            fs::rename(partial, &whole).with_context(|| whole.display().to_string())?;
-        }
-        durability.ensure(&self.directories)
+        self.folder.finish(&partials, durability)
     }
-}
 
-/// What finished files must survive.
-#[derive(Clone, Copy, Debug)]
-pub enum Durability {
-    /// A power cut, since they are the only copy once their job is removed.
-    Synced,
-    /// Only the end of this process.
-    Scratch,
-}
-
-impl Durability {
-    pub(crate) fn ensure(self, paths: &[PathBuf]) -> Result<()> {
-        let Self::Synced = self else { return Ok(()) };
-        let sync = |path: &PathBuf| {
-            File::open(path).and_then(|file| file.sync_all()).with_context(|| path.display().to_string())
-        };
-        std::thread::scope(|scope| {
-            let shares = paths.chunks(paths.len() / SYNCS_AT_ONCE + 1);
-            let threads: Vec<_> =
-                shares.map(|paths| scope.spawn(|| paths.iter().try_for_each(sync))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a sync doesn't panic"))
-        })
+    fn begin_again(&mut self, sink: ProcessId) -> Result<()> {
+        let file = self.files.get_mut(&sink).context("no file was made for the sink")?;
+        file.buffer.clear();
+        File::create(&file.partial).map(drop).with_context(|| file.partial.display().to_string())
     }
 }
 
@@ -179,19 +101,52 @@ impl Client {
     ) -> Result<()> {
         let sinks = selection.sinks.iter().map(|id| (*id, job.sinks[id].name.as_str()));
         let mut files = SinkFiles::create(directory, sinks)?;
-        let append = |sink, bytes: &[u8]| files.append(sink, bytes);
-        let Err(error) = self.read_output(job, selection, &mut Cursor::default(), append).await else {
-            return files.finish(durability);
-        };
-        let damage = error.downcast::<Damage>()?;
+        let (tails, others) = selection.sinks.iter().partition(|&sink| job.sinks[sink].is_tail());
+        let [tails, others] = [tails, others].map(|sinks| Selection { sinks, ..selection.clone() });
+        let mut damage = self.copy_tails(job, tails, &mut files).await?;
+        damage.sinks.extend(self.copy(job, &others, &mut files).await?.sinks);
         files.files.retain(|sink, _| !damage.sinks.contains_key(sink));
         files.finish(durability)?;
-        Err(anyhow::Error::new(damage).context("only the undamaged sinks were exported"))
+        match damage.sinks.is_empty() {
+            true => Ok(()),
+            false => Err(anyhow::Error::new(damage).context("only the undamaged sinks were exported")),
+        }
+    }
+
+    async fn copy(&self, job: &Job, selection: &Selection, files: &mut SinkFiles) -> Result<Damage> {
+        if selection.sinks.is_empty() {
+            return Ok(Damage::default());
+        }
+        let append = |sink, bytes: &[u8]| files.append(sink, bytes);
+        let read = self.read_output(job, selection, &mut Cursor::default(), append).await;
+        read.map(|()| Damage::default()).or_else(anyhow::Error::downcast)
+    }
+
+    /// A tail that moves on while it is read is begun again, unless certain bytes of it were asked for.
+    async fn copy_tails(&self, job: &Job, mut tails: Selection, files: &mut SinkFiles) -> Result<Damage> {
+        let mut damage = self.copy(job, &tails, files).await?;
+        for _ in 1..MOST_TRIES_AT_A_TAIL {
+            if damage.sinks.is_empty() || tails.bytes != (0..u64::MAX) {
+                break;
+            }
+            let mut later = self.clone();
+            later.refresh().await?;
+            let is_same = |now: &&Job| now.submission.folder == job.submission.folder && !now.lacks_archive();
+            let Some(now) = later.ledger().jobs.values().find(is_same) else { break };
+            let overtaken = damage.sinks.extract_if(.., |&sink, _| now.first_kept(sink) > tails.start(sink));
+            let sinks = overtaken.map(|(sink, _)| sink).collect();
+            tails = Selection { sinks, ..tails }.kept(now);
+            tails.sinks.iter().try_for_each(|&sink| files.begin_again(sink))?;
+            damage.sinks.extend(later.copy(now, &tails, files).await?.sinks);
+        }
+        Ok(damage)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -206,17 +161,6 @@ mod tests {
             assert!(fs::read(directory.path().join("out.bin"))? == [byte; 2 * BUFFER_BYTES]);
         }
         assert_eq!(fs::read_dir(&directory)?.count(), 1);
-        Ok(())
-    }
-
-    #[test]
-    fn what_a_killed_export_left_is_cleared_away() -> Result<()> {
-        let directory = tempfile::tempdir()?;
-        let left = directory.path().join(format!("{}0", PartialFolder::PREFIX));
-        fs::create_dir(&left)?;
-        fs::write(left.join(PartialFolder::LOCK), [0])?;
-        SinkFiles::create(directory.path(), [])?.finish(Durability::Scratch)?;
-        assert_eq!(fs::read_dir(&directory)?.count(), 0);
         Ok(())
     }
 

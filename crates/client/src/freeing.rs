@@ -3,28 +3,18 @@
 //! Bytes are freed only once they are synced in their file. Objects are deleted only once the log says that.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::TryStreamExt;
 use kahn_protocol::ledger::{Change, Chapter, Job, JobChange};
-use serde::{Deserialize, Serialize};
 
+use crate::archive::Archive;
+use crate::client::unix_time;
 use crate::history::Picked;
-use crate::{Client, Cursor, Selection, bad_input};
+use crate::{Client, Cursor, Selection};
 
-/// The file by which such a directory is known, so that no other export writes over it.
-pub(crate) const LABEL: &str = "kahn-export.json";
 const DELETES_AT_ONCE: usize = 1000;
-
-#[derive(Serialize, Deserialize)]
-struct Label {
-    job: String,
-    /// By sink: the offset of its file's first byte.
-    first_bytes: BTreeMap<String, u64>,
-}
 
 /// What has been done.
 #[derive(Clone, Copy, Debug)]
@@ -43,42 +33,22 @@ impl Client {
         selection: Selection,
         directory: &Path,
     ) -> Result<Freed> {
-        let refuse = |why: String| bad_input(format!("{}: {why}", directory.display()));
-        fs::create_dir_all(directory).map_err(|error| refuse(error.to_string()))?;
-        let lock = File::open(directory)?;
-        if let Err(fs::TryLockError::WouldBlock) = lock.try_lock() {
-            return Err(refuse("another export is writing there".into()));
-        }
         self.refresh().await?;
         let job = self.job(name)?.clone();
-        let selection = selection.kept(&job);
-        let path = |sink: &u32| directory.join(format!("{}.bin", job.sinks[sink].name));
-        label(&job, &selection, directory).map_err(|why| refuse(format!("{why:#}")))?;
-
-        let (mut exported, mut open) = (0, None);
-        let append = |sink, bytes: &[u8]| {
-            let file = match open.take_if(|(last, _)| *last == sink) {
-                Some((_, file)) => file,
-                None => File::options().append(true).open(path(&sink))?,
-            };
-            exported += bytes.len() as u64;
-            Ok(open.insert((sink, file)).1.write_all(bytes)?)
-        };
-        self.read_output(&job, &selection, &mut Cursor::default(), append)
-            .await
-            .context("nothing is freed")?;
-        let written = selection
-            .sinks
-            .iter()
-            .map(path)
-            .chain(directory.ancestors().take(2).filter(|it| it.is_dir()).map(Into::into));
-        crate::Durability::Synced.ensure(&Vec::from_iter(written))?;
+        let mut selection = selection.kept(&job);
+        let mut archive = Archive::open(directory, &job, &mut selection)?;
+        let add = |sink, bytes: &[u8]| archive.add(sink, bytes);
+        let read = self.read_output(&job, &selection, &mut Cursor::default(), add).await;
+        let exported = read.and_then(|()| archive.finish()).context("nothing is freed")?;
 
         let offsets =
             Vec::from_iter(selection.sinks.iter().map(|sink| (*sink, job.sinks[sink].position.bytes)));
-        let is_same = |now: &Job| now.submission.folder == job.submission.folder;
+        let is_news = |now: &Job| {
+            now.submission.folder == job.submission.folder
+                && offsets.iter().any(|(sink, offset)| now.freed.get(sink).unwrap_or(&0) < offset)
+        };
         self.change_job(name, |now| {
-            Ok(is_same(now).then(|| Change::Job(name.into(), JobChange::Free(offsets.clone()))))
+            Ok(is_news(now).then(|| Change::Job(name.into(), JobChange::Free(offsets.clone()))))
         })
         .await?;
         Ok(Freed { exported, lingering: self.delete_freed(self.job(name)?).await? })
@@ -92,6 +62,10 @@ impl Client {
             Picked { needs_earlier: numbers.start > 0, numbers, items: outputs.to_vec(), bytes }
         };
         let mut chapters = std::pin::pin!(self.replay(job, pick).await?);
+        let now = unix_time();
+        let deletable =
+            |sink| job.sinks[&sink].deletable(now).max(job.freed.get(&sink).copied().unwrap_or(0));
+        let deletable = BTreeMap::from_iter(job.sinks.keys().map(|&sink| (sink, deletable(sink))));
         // By object: its freed bytes, and whether that is all.
         let mut objects = BTreeMap::<String, (u64, bool)>::new();
         while let Some(chapter) = chapters.try_next().await? {
@@ -99,7 +73,7 @@ impl Client {
                 let (freed, is_all) =
                     objects.entry(saved.object.clone()).or_insert((0, job.is_settled(&saved.object)));
                 for segment in &saved.segments {
-                    let is_freed = segment.to.bytes <= job.first_kept(segment.sink);
+                    let is_freed = segment.to.bytes <= deletable[&segment.sink];
                     *freed += if is_freed { segment.to.bytes - segment.from.bytes } else { 0 };
                     *is_all &= is_freed;
                 }
@@ -111,38 +85,4 @@ impl Client {
         }
         Ok(objects.into_values().map(|(freed, _)| freed).sum())
     }
-}
-
-/// Claims the directory for the job, and has each sink's file end where its kept output begins.
-fn label(job: &Job, selection: &Selection, directory: &Path) -> Result<()> {
-    let (path, folder) = (directory.join(LABEL), &job.submission.folder);
-    let mut label = match path.try_exists()? {
-        true => serde_json::from_slice(&fs::read(&path)?)?,
-        false => Label { job: folder.clone(), first_bytes: BTreeMap::new() },
-    };
-    anyhow::ensure!(label.job == *folder, "it holds the output of another job; use another directory");
-    let mut lengths = vec![];
-    for &sink in &selection.sinks {
-        let (name, start) = (&job.sinks[&sink].name, selection.start(sink));
-        let file = directory.join(format!("{name}.bin"));
-        let length = if file.try_exists()? { file.metadata()?.len() } else { 0 };
-        anyhow::ensure!(
-            length == 0 || label.first_bytes.contains_key(name),
-            "it has a {name}.bin already; use another directory"
-        );
-        let first = *label.first_bytes.entry(name.clone()).or_insert(start);
-        anyhow::ensure!(
-            (first..=first + length).contains(&start),
-            "its {name}.bin does not reach the output that is left; use another directory"
-        );
-        lengths.push((file, start - first));
-    }
-    let mut staged = tempfile::NamedTempFile::new_in(directory)?;
-    staged.write_all(&serde_json::to_vec_pretty(&label)?)?;
-    staged.as_file().sync_all()?;
-    staged.persist(path)?;
-    // Anything beyond is from an export that was interrupted, and is still in the store.
-    lengths.into_iter().try_for_each(|(file, length)| {
-        Ok(File::options().create(true).append(true).open(file)?.set_len(length)?)
-    })
 }

@@ -14,8 +14,10 @@
 
 #![forbid(unsafe_code)]
 
+mod archive;
 mod client;
 mod damage;
+mod destination;
 mod export;
 mod freeing;
 mod history;
@@ -31,7 +33,8 @@ mod tests;
 
 pub use client::Client;
 pub use damage::Damage;
-pub use export::{Durability, SinkFiles};
+pub use destination::{Durability, PartialFolder};
+pub use export::SinkFiles;
 pub use freeing::Freed;
 pub use history::Cursor;
 pub use kahn_protocol::ledger;

@@ -1,5 +1,7 @@
 //! The client against a directory store, with the test in the leader's place.
 
+mod archives;
+
 use std::fs;
 
 use anyhow::Result;

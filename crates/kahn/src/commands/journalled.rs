@@ -1,15 +1,15 @@
 //! `export --input`: the live input that a job's journal still holds.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kahn_client::ledger::Job;
-use kahn_client::{Client, bad_input};
+use kahn_client::{Client, PartialFolder, bad_input};
 use kahn_ingest::Journal;
 use kahn_network::ByteSize;
 
@@ -33,18 +33,19 @@ pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool)
     let held =
         progress.into_iter().map(|(source, held)| (source, held.trimmed.min(held.durable)..held.durable));
     let mut input = Input { journal, folder, held: held.collect() };
-    fs::create_dir_all(directory).map_err(|error| bad_input(format!("{}: {error}", directory.display())))?;
+    let partial = PartialFolder::create(directory)?;
+    let extension = if as_vdif { "vdif" } else { "bin" };
+    let paths = input.held.keys().map(|source| partial.new_file(&format!("{source}.{extension}")));
+    let paths = paths.collect::<Result<Vec<_>>>()?;
     if as_vdif {
-        input.write_vdif(client, job, directory).await?;
+        input.write_vdif(client, job, &paths).await?;
     } else {
-        for source in input.held.keys() {
-            let path = directory.join(format!("{source}.bin"));
-            let mut file =
-                File::create_new(&path).map_err(|error| bad_input(format!("{}: {error}", path.display())))?;
+        for (source, path) in input.held.keys().zip(&paths) {
+            let mut file = File::create_new(path)?;
             input.read(source, |bytes| Ok(file.write_all(bytes)?)).await?;
-            file.sync_all()?;
         }
     }
+    partial.finish_new(&paths)?;
     let line = |(source, held): (&String, &Range<u64>)| {
         format!("{source}: {} from byte {}", ByteSize(held.end - held.start), held.start)
     };
@@ -60,7 +61,7 @@ impl Input<'_> {
                 self.journal.read_within(self.folder, source, offset, (length, length), PATIENCE).await;
             let lacking = || {
                 format!(
-                    "`{source}` cannot be read from byte {offset}, so its file is cut short; is the job using it up?"
+                    "`{source}` cannot be read from byte {offset}, so nothing is exported; is the job using it up?"
                 )
             };
             let (pieces, _) = read.with_context(lacking)?.with_context(lacking)?;
@@ -74,15 +75,14 @@ impl Input<'_> {
 
     /// Recordings are played from their first samples, so all start at the same one.
     #[cfg(feature = "radio")]
-    async fn write_vdif(&mut self, client: &Client, job: &Job, directory: &Path) -> Result<()> {
+    async fn write_vdif(&mut self, client: &Client, job: &Job, paths: &[PathBuf]) -> Result<()> {
         let band = super::observe::band_of(&client.network(job).await?);
         let band = band.ok_or_else(|| bad_input("the job is not an observation"))?;
         let first = self.held.values().map(|held| held.start).max().unwrap_or(0);
         let first = first.next_multiple_of(2);
         self.held.values_mut().for_each(|held| *held = first..(held.end & !1).max(first));
-        for source in self.held.keys() {
-            let path = directory.join(format!("{source}.vdif"));
-            let mut writer = kahn_recordings::Writer::create(&path, band.sample_rate as u32)
+        for (source, path) in self.held.keys().zip(paths) {
+            let mut writer = kahn_recordings::Writer::create(path, band.sample_rate as u32)
                 .map_err(|why| bad_input(format!("{why:#}")))?;
             self.read(source, |bytes| writer.write(bytemuck::cast_slice(bytes))).await?;
             writer.finish()?;
@@ -91,7 +91,7 @@ impl Input<'_> {
     }
 
     #[cfg(not(feature = "radio"))]
-    async fn write_vdif(&mut self, _: &Client, _: &Job, _: &Path) -> Result<()> {
+    async fn write_vdif(&mut self, _: &Client, _: &Job, _: &[PathBuf]) -> Result<()> {
         Err(bad_input("this build has no radio kinds"))
     }
 }

@@ -112,7 +112,12 @@ impl Export {
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
         if self.free {
             // A tail frees itself, and so could leave a gap in its file.
-            sinks.sinks.retain(|sink| job.sinks[sink].tail.is_none());
+            let tails = Vec::from_iter(sinks.sinks.iter().filter(|&sink| job.sinks[sink].is_tail()));
+            if let Some(first) = tails.first() {
+                let count = counted(tails.len() as u64, "tail");
+                note(format!("--free leaves out {count}, such as `{}`", job.sinks[first].name));
+            }
+            sinks.sinks.retain(|sink| !job.sinks[sink].is_tail());
             let Freed { exported, lingering } =
                 client.export_and_free(&self.job.name, sinks, &self.directory).await?;
             note(format!("{} is exported and freed", ByteSize(exported)));

@@ -23,7 +23,7 @@ pub use self::job::{Chapter, Job, Sink};
 pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;
 pub use self::strays::{Strays, output_folder, output_object};
-pub use self::tails::{Keep, Tail};
+pub use self::tails::{FOLLOWING_SECONDS, Keep, Tail};
 use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.
@@ -60,6 +60,9 @@ pub struct Ledger {
     /// The folders of removed jobs that may still hold objects, each with its job's name.
     #[serde(default)]
     pub removed: BTreeMap<String, String>,
+    /// The same for jobs that the log lost when it was restored. Their objects stay until they are removed by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub forgotten: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,17 +112,29 @@ impl Ledger {
                     self.jobs.values_mut().for_each(|job| job.lose_leader(self.beat));
                 }
                 Change::Submit(name, submission, options) => {
+                    self.forgotten.remove(&submission.folder);
                     self.jobs.entry(name.clone()).or_insert_with(|| Job::new(submission, *options));
                 }
                 Change::Remove(name) if self.jobs.get(name).is_some_and(|job| job.state.has_stopped()) => {
                     let job = self.jobs.remove(name);
                     self.removed.extend(job.map(|job| (job.submission.folder, name.clone())));
                 }
+                Change::Remove(name) if !self.jobs.contains_key(name) => {
+                    self.removed.extend(self.forgotten.extract_if(.., |_, forgotten| forgotten == name));
+                }
                 Change::Remove(_) => {}
+                Change::Found(folders) => {
+                    self.forgotten.clone_from(folders);
+                    for folder in
+                        self.jobs.values().map(|job| &job.submission.folder).chain(self.removed.keys())
+                    {
+                        self.forgotten.remove(folder);
+                    }
+                }
                 Change::Emptied(folder) => drop(self.removed.remove(folder)),
                 Change::Restore(run) => {
                     self.last_run = self.last_run.max(*run);
-                    self.jobs.values_mut().for_each(|job| job.strays.clear());
+                    self.jobs.values_mut().for_each(Job::spare_strays);
                 }
                 Change::Job(name, change) => {
                     if let JobChange::Begin(run) = change {

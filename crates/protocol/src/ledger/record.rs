@@ -42,6 +42,8 @@ pub enum Change {
     Job(String, JobChange),
     /// The log is from a backup. Later runs have higher numbers than this, and output that it has forgotten is kept.
     Restore(RunId),
+    /// After a restore, the store has these jobs' folders, each with its job's name.
+    Found(BTreeMap<String, String>),
 }
 
 /// A change to a job.

@@ -18,11 +18,14 @@ pub struct Strays {
     /// By worker, the number of its last saved object. A worker's objects are committed in order. One that
     /// is shared counts as saved once anybody's output in it is.
     last_saved: BTreeMap<u32, u64>,
+    /// The log is from a backup, and may have forgotten some of what the run saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_spared: bool,
 }
 
 impl Default for Strays {
     fn default() -> Self {
-        Self { checkpoints: vec![0], last_saved: BTreeMap::new() }
+        Self { checkpoints: vec![0], last_saved: BTreeMap::new(), is_spared: false }
     }
 }
 
@@ -43,6 +46,7 @@ impl Strays {
     /// Whether an object in one of the folders was never saved. It is final once a later run has begun.
     pub fn includes(&self, object: &str) -> bool {
         maker(object)
+            .filter(|_| !self.is_spared)
             .is_some_and(|(worker, number)| self.last_saved.get(&worker).is_none_or(|&last| number > last))
     }
 }
@@ -58,6 +62,12 @@ pub fn output_object(folder: &str, worker: u32, number: u64) -> String {
 }
 
 impl super::Job {
+    /// Keeps all that its runs have put so far. The latest may go on, so what is known of that one stays.
+    pub(super) fn spare_strays(&mut self) {
+        self.strays.retain(|&run, _| run == self.run);
+        self.strays.values_mut().for_each(|strays| strays.is_spared = true);
+    }
+
     /// Whether no more of an object of output will be saved. Workers that share one commit their parts apart.
     pub fn is_settled(&self, object: &str) -> bool {
         let open = self.strays.get(&self.run).into_iter().flat_map(|strays| &strays.checkpoints);

@@ -7,7 +7,7 @@ use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::PieceEntry;
-use kahn_protocol::ledger::{RunChange, RunId, output_folder};
+use kahn_protocol::ledger::{FOLLOWING_SECONDS, RunChange, RunId, Sink, output_folder};
 use kahn_protocol::time::{SECOND, Time};
 
 use crate::io::{Io, Reply, Request, Requests, Ticket};
@@ -32,8 +32,6 @@ impl Obsolete {
     }
 }
 
-const FOLLOWING_SECONDS: f64 = 2.0;
-
 enum Step {
     Trim,
     /// The objects of tails, up to these offsets.
@@ -54,6 +52,8 @@ pub(super) struct Cleanup {
     began: Time,
     pub duration: Time,
     tails_due: Time,
+    /// Every sink has ended, and what tails freed last goes at `tails_due`.
+    has_last_tails: bool,
 }
 
 impl Cleanup {
@@ -62,7 +62,7 @@ impl Cleanup {
     }
 
     pub fn is_done(&self) -> bool {
-        self.requests.pending().next().is_none()
+        self.requests.pending().next().is_none() && !self.has_last_tails
     }
 
     pub fn cancel(&mut self, io: &mut Io) {
@@ -106,9 +106,11 @@ impl Cleanup {
     /// Now and then, deletes what tails have freed, once their followers have had time to read it.
     pub fn drop_tails(&mut self, scope: &mut Scope) {
         let is_under_way = || self.requests.pending().any(|(step, ..)| matches!(step, Step::Tails(_)));
-        if scope.io.now >= self.tails_due && !scope.job.submission.tails.is_empty() && !is_under_way() {
+        let has_tails = self.has_last_tails || !scope.job.submission.tails.is_empty();
+        if scope.io.now >= self.tails_due && has_tails && !is_under_way() {
             self.tails_due = scope.io.now + SECOND;
-            self.drop_tails_until(scope, scope.io.unix - FOLLOWING_SECONDS);
+            let is_last = std::mem::take(&mut self.has_last_tails);
+            self.drop_tails_until(scope, if is_last { f64::MAX } else { scope.io.unix });
         }
     }
 
@@ -116,9 +118,8 @@ impl Cleanup {
         let (mut names, mut offsets) = (vec![], BTreeMap::new());
         for (&number, sink) in &scope.job.sinks {
             let objects = sink.tail.iter().flat_map(|tail| &tail.objects);
-            for (_, end, name) in
-                objects.take_while(|&&(saved_at, end, _)| end <= sink.freed && saved_at <= time)
-            {
+            let deletable = sink.deletable(time);
+            for (_, end, name) in objects.take_while(|&&(_, end, _)| end <= deletable) {
                 names.push(name.clone());
                 offsets.insert(number, *end);
             }
@@ -132,14 +133,20 @@ impl Cleanup {
         }
     }
 
-    /// Every sink has ended.
-    pub fn finish(&mut self, scope: &mut Scope) {
+    /// Every sink has ended. Returns how long it will wait for the followers of tails.
+    pub fn finish(&mut self, scope: &mut Scope) -> Time {
         self.cancel(scope.io);
-        self.drop_tails_until(scope, f64::MAX);
+        let has_freed = |sink: &Sink| {
+            sink.tail.iter().flat_map(|tail| tail.objects.front()).any(|&(_, end, _)| end <= sink.freed)
+        };
+        self.has_last_tails = scope.job.sinks.values().any(has_freed);
+        let wait = if self.has_last_tails { FOLLOWING_SECONDS as Time * SECOND } else { 0 };
+        self.tails_due = scope.io.now + wait;
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let used =
             self.ended_sources.keys().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
         self.begin(scope, &used, Obsolete::All);
+        wait
     }
 
     fn begin(&mut self, scope: &mut Scope, used: &BTreeMap<ProcessId, u64>, obsolete: Obsolete) {

@@ -359,7 +359,7 @@ impl Job {
 
     pub fn advance(&mut self, scope: &mut Scope) {
         self.cleanup.advance(scope.io);
-        if matches!(self.state, State::Placed(_)) {
+        if matches!(self.state, State::Placed(_) | State::Tidying(_)) {
             self.cleanup.drop_tails(scope);
         }
         let has_ended = || scope.job.sinks.values().all(|sink| sink.ending.is_some());
@@ -682,7 +682,7 @@ impl Job {
         self.leave_state(State::Tidying(scope.io.now + TIDYING_TIMEOUT));
         self.cancel_requests(scope.io);
         scope.members.stop_runs(scope.io, |run| run == self.run);
-        self.cleanup.finish(scope);
+        self.state = State::Tidying(scope.io.now + TIDYING_TIMEOUT + self.cleanup.finish(scope));
     }
 
     /// Stops a job whose sinks have all ended or are stuck.

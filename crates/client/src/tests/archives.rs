@@ -1,0 +1,113 @@
+//! Exports that free, beside restores, interruptions and other exports.
+
+use std::path::Path;
+
+use super::*;
+use crate::{Durability, SinkFiles};
+
+async fn free(client: &mut Client, directory: &Path) -> Result<u64> {
+    let selection = Selection::all(client.job(JOB)?);
+    Ok(client.export_and_free(JOB, selection, directory).await?.exported)
+}
+
+fn held(directory: &TempDir) -> String {
+    fs::read_to_string(directory.path().join("out_0.bin")).unwrap()
+}
+
+/// Leaves the label as it was before it had checksums.
+fn age_label(directory: &TempDir) -> Result<()> {
+    let path = directory.path().join("kahn-export.json");
+    let mut label: serde_json::Map<_, _> = serde_json::from_slice(&fs::read(&path)?)?;
+    label.retain(|key, _| key == "job" || key == "first_bytes");
+    Ok(fs::write(path, serde_json::to_vec(&label)?)?)
+}
+
+#[tokio::test]
+async fn a_restored_store_adds_to_an_archive_only_what_follows_it() -> Result<()> {
+    for (is_old, again, whole) in
+        [(false, "two ", true), (true, "two ", true), (false, "TWO ", false), (true, "TWO ", false)]
+    {
+        let ((store, mut client), archive, backup) = (with_job(1).await?, TempDir::new()?, TempDir::new()?);
+        save(&mut client, &["one "]).await?;
+        free(&mut client, archive.path()).await?;
+        assert!(
+            std::process::Command::new("cp")
+                .arg("-aT")
+                .args([store.path(), backup.path()])
+                .status()?
+                .success()
+        );
+        save(&mut client, &["two "]).await?;
+        free(&mut client, archive.path()).await?;
+        if is_old {
+            age_label(&archive)?;
+        }
+
+        let mut restored = open(&backup).await?;
+        assert!(free(&mut restored, archive.path()).await.unwrap_err().is::<BadInput>());
+        assert_eq!(held(&archive), "one two ");
+        save(&mut restored, &[&format!("{again}three")]).await?;
+        assert_eq!(free(&mut restored, archive.path()).await.ok(), whole.then_some(5));
+        assert_eq!(held(&archive), if whole { "one two three" } else { "one two " });
+        assert_eq!(restored.job(JOB)?.freed.values().sum::<u64>(), if whole { 13 } else { 4 });
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_a_power_cut_left_unsynced_is_written_again() -> Result<()> {
+    let ((_store, mut client), archive) = (with_job(1).await?, TempDir::new()?);
+    save(&mut client, &["one "]).await?;
+    free(&mut client, archive.path()).await?;
+    save(&mut client, &["two three"]).await?;
+    fs::write(archive.path().join("out_0.bin"), "one t\0\0\0")?;
+    free(&mut client, archive.path()).await?;
+    assert_eq!(held(&archive), "one two three");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_that_began_earlier_does_not_replace_an_archive() -> Result<()> {
+    let ((_store, mut client), archive) = (with_job(1).await?, TempDir::new()?);
+    let plain = SinkFiles::create(archive.path(), [(0, "out_0")])?;
+    save(&mut client, &["only copy"]).await?;
+    free(&mut client, archive.path()).await?;
+    assert!(plain.finish(Durability::Scratch).unwrap_err().is::<BadInput>());
+    assert_eq!(held(&archive), "only copy");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_in_the_middle_of_a_run_makes_no_saved_object_a_stray() -> Result<()> {
+    let (_store, mut client) = with_job(1).await?;
+    let object = "jobs/job/output/0-0/1-5";
+    let saved = SavedObject { object: object.into(), start: 0, segments: vec![] };
+    commit(&mut client, JobChange::InRun(0, RunChange::Save(saved))).await?;
+    client.commit(|_| Ok(Some(Change::Restore(1000)))).await?;
+    save(&mut client, &["another worker's"]).await?;
+    assert!(!client.job(JOB)?.strays.values().any(|strays| strays.includes(object)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tail_stays_for_its_readers_and_an_export_that_it_overtakes_begins_again() -> Result<()> {
+    let (store, files) = (TempDir::new()?, TempDir::new()?);
+    let (mut client, mut registry) = (open(&store).await?, kahn_kinds::registry());
+    registry.trust_all();
+    let network = Network::from_json(
+        r#"{"name": "job", "channels": [{"from": "in", "to": "out_0"}],
+            "processes": {"in": {"kind": "count"}, "out_0": {"kind": "tail", "bytes": 3}}}"#,
+    )?;
+    client.submit(&network, &network.resolve(&registry)?, &registry, JobOptions::default()).await?;
+    let first = save(&mut client, &["one"]).await?;
+    let early = client.job(JOB)?.clone();
+    save(&mut client, &["two"]).await?;
+    let sink = client.job(JOB)?.sinks.values().next().unwrap();
+    let gone_at = sink.tail.as_ref().unwrap().objects[1].0 + FOLLOWING_SECONDS;
+    assert_eq!([sink.deletable(gone_at - 1e-5), sink.deletable(gone_at + 1e-5)], [0, 3]);
+
+    client.store().delete(&first).await?;
+    client.export(&early, &Selection::all(&early), files.path()).await?;
+    assert_eq!(held(&files), "two");
+    Ok(())
+}
