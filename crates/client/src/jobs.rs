@@ -46,7 +46,19 @@ impl Client {
         accepts_new_build: bool,
     ) -> Result<&Job> {
         let as_given = network;
-        let absolute = match network.with_pinned_files(registry)? {
+        let mut absolute =
+            network.with_pinned_files(registry).map_err(|why| bad_input(format!("{why:#}")))?;
+        self.refresh().await?;
+        if let Some(job) =
+            self.ledger().jobs.get(&network.name).filter(|job| absolute.is_some() && !job.state.is_final())
+        {
+            // A file may have grown since. One that is another is told of below, as a different network.
+            let resumed = network.with_pins_of(&self.network(job).await?, |_| false, registry);
+            if let Ok(resumed) = resumed {
+                absolute = Some(resumed.with_pinned_files(registry)?.unwrap_or(resumed));
+            }
+        }
+        let absolute = match absolute {
             Some(network) => Some((network.resolve(registry).map_err(bad_input)?, network)),
             None => None,
         };
@@ -55,7 +67,6 @@ impl Client {
         let (name, json) = (&network.name, Bytes::from(network.to_json()));
         let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
         let mut submission = Submission::new(folder, network, &json, graph, registry);
-        self.refresh().await?;
         if !self.ledger().jobs.contains_key(name) {
             for (object, bytes) in
                 [submission.attach_graph(graph), (submission.network.object.clone(), json.clone())]

@@ -23,8 +23,17 @@ impl Client {
     pub async fn mend(&mut self, network: &Network, afresh: &[String], registry: &Registry) -> Result<()> {
         let name = &network.name;
         self.refresh().await?;
-        let (job, pinned) = (self.job(name)?.clone(), network.with_pinned_files(registry)?);
-        let mut network = pinned.unwrap_or_else(|| network.clone());
+        let job = self.job(name)?.clone();
+        let is_afresh = |process: &str| Difference::is_named(afresh, process);
+        let network = network.with_pins_of(&self.network(&job).await?, is_afresh, registry).map_err(|why| {
+            bad_input(format!(
+                "job `{name}` cannot be mended: {why:#}\nto read this file from its beginning, add --afresh with that process"
+            ))
+        })?;
+        let mut network = network
+            .with_pinned_files(registry)
+            .map_err(|why| bad_input(format!("{why:#}")))?
+            .unwrap_or(network);
         network.lockstep = job.submission.lockstep;
         let (graph, json) = (network.resolve(registry).map_err(bad_input)?, Bytes::from(network.to_json()));
         let old = &job.submission;
@@ -111,6 +120,7 @@ impl Client {
                         return Err(refuse(why));
                     }
                 }
+                Some(Err(_)) if !can_run && !job.state.has_stopped() && self.has_leader().await? => {}
                 Some(Err(why)) if !can_run => {
                     return Err(refuse(anyhow::anyhow!(
                         "{why:#}\nresume it with its old network and build, and mend it while it runs"
@@ -118,7 +128,7 @@ impl Client {
                 }
                 _ if job.pause.is_none() && !std::mem::replace(has_asked, true) => {
                     let ask = Change::Job(name.clone(), JobChange::AskToPause(difference.affected()));
-                    self.change_job(name, |_| Ok(Some(ask.clone()))).await?;
+                    self.change_job(name, |now| Ok((now.mends == job.mends).then(|| ask.clone()))).await?;
                 }
                 _ => _ = self.poll(name).await?,
             }
@@ -172,3 +182,6 @@ impl Client {
         Ok(self.patience.retry(|| self.store.put(&name, vec![bytes.clone()])).await?)
     }
 }
+
+#[cfg(test)]
+mod tests;

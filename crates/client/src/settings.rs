@@ -30,8 +30,9 @@ impl Client {
             }
             let mut all = job.settings.clone();
             for change in changes {
+                let change = SettingChange { at: None, ..change.clone() };
                 change.check(&graph, registry, &all).map_err(|why| bad_input(format!("{why:#}")))?;
-                all.push(SettingChange { at: None, ..change.clone() });
+                all.push(change);
             }
             first.store(job.settings.len(), std::sync::atomic::Ordering::Relaxed);
             Ok(Some(Change::Job(name.into(), JobChange::AskToSet(all.split_off(job.settings.len())))))

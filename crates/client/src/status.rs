@@ -112,6 +112,21 @@ impl Client {
         Ok(self)
     }
 
+    /// Whether a leader is alive, for a command that would otherwise leave its work for later. No date is trusted: it
+    /// takes a whole absence, by this machine's own clock, to say no.
+    pub async fn has_leader(&mut self) -> Result<bool> {
+        let is_unsure = |client: &Self| {
+            client.ledger().leader.is_some()
+                && client.beat_seen_at.is_none()
+                && client.opened_at.elapsed() < Duration::from_nanos(LEADER_ABSENCE)
+        };
+        while self.leader().is_none() && is_unsure(self) {
+            tokio::time::sleep(TWO_BEATS / 20).await;
+            self.refresh().await?;
+        }
+        Ok(self.leader().is_some())
+    }
+
     /// A job's status, as last read.
     pub fn status<'a>(&'a self, name: &'a str) -> Result<Status<'a>> {
         let job = self.job(name)?;

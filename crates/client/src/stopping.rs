@@ -34,15 +34,16 @@ impl Client {
                 "job `{name}` was submitted by a kahn without `stop`; use `kahn cancel {name}`"
             )));
         }
-        let mut fed = BTreeMap::new();
-        if !submission.live_sources.is_empty() {
-            let progress = Journal::new(self.store.clone()).progress(&submission.folder).await?;
-            let durable = |(id, name): &(_, String)| Some((*id, progress.get(name)?.durable));
-            fed.extend(submission.live_sources.iter().filter_map(durable));
-        }
+        let progress = match submission.live_sources.is_empty() {
+            true => Default::default(),
+            false => Journal::new(self.store.clone()).progress(&submission.folder).await?,
+        };
         self.change_job(name, |job| {
+            // A mend may have given the sources other ids by now.
+            let durable = |(id, name): &(_, String)| Some((*id, progress.get(name)?.durable));
+            let fed = job.submission.live_sources.iter().filter_map(durable).collect();
             let is_news = job.stopping.is_none() && !job.state.is_final();
-            Ok(is_news.then(|| Change::Job(name.into(), JobChange::AskToStop { fed: fed.clone() })))
+            Ok(is_news.then(|| Change::Job(name.into(), JobChange::AskToStop { fed })))
         })
         .await
     }
@@ -60,7 +61,7 @@ impl Client {
             if let Some(positions) = job.stop_positions() {
                 open.iter_mut().for_each(|(source, end)| *end = positions[source].bytes.unwrap_or(0));
                 break;
-            } else if job.state.has_stopped() || self.leader().is_none() {
+            } else if job.state.has_stopped() || !self.has_leader().await? {
                 return Ok(Shortfalls::new());
             }
             self.poll(name).await?;

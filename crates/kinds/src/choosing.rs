@@ -82,7 +82,7 @@ impl Kind for Slice {
 
     #[inline(always)]
     fn read(&self, index: &u64, reads: &mut Reads) -> Read<Token> {
-        let is_done = self.take.is_some_and(|take| index.checked_sub(self.skip) == Some(take));
+        let is_done = self.take.is_some_and(|take| index.checked_sub(self.skip) >= Some(take));
         if is_done { reads.end() } else { reads.read(Self::IN) }
     }
 

@@ -52,7 +52,7 @@ impl Kind for Count {
 
     #[inline(always)]
     fn read(&self, index: &u64, reads: &mut Reads) -> Read<()> {
-        if self.tokens == Some(*index) { reads.end() } else { Ok(()) }
+        if self.tokens.is_some_and(|tokens| *index >= tokens) { reads.end() } else { Ok(()) }
     }
 
     #[inline(always)]
@@ -114,7 +114,7 @@ impl Kind for Random {
 
     #[inline(always)]
     fn read(&self, index: &u64, reads: &mut Reads) -> Read<()> {
-        if self.tokens == Some(*index) { reads.end() } else { Ok(()) }
+        if self.tokens.is_some_and(|tokens| *index >= tokens) { reads.end() } else { Ok(()) }
     }
 
     #[inline(always)]

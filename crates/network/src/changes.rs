@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use kahn_process::{Declaration, Params, PortCounts, Registry, Schedule, Settings};
+use kahn_process::{Declaration, Params, Registry, Schedule, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::{Graph, GraphProcess, ProcessId, stage_of};
@@ -36,6 +36,11 @@ impl SettingChange {
         name == self.processes || self.processes.contains('*') && stage_of(name) == self.processes
     }
 
+    /// Whether it has taken effect in the process with this name, or may yet.
+    pub fn applies_to(&self, name: &str) -> bool {
+        self.position(name).is_some() || self.at.is_none() && self.is_for(name)
+    }
+
     /// The processes that it is for.
     pub fn targets<'a>(&'a self, graph: &'a Graph) -> impl Iterator<Item = (ProcessId, &'a GraphProcess)> {
         (0..).zip(&graph.processes).filter(|(_, process)| self.is_for(&process.name))
@@ -53,7 +58,7 @@ impl SettingChange {
     pub fn check(&self, graph: &Graph, registry: &Registry, earlier: &[Self]) -> Result<()> {
         ensure!(!self.values.is_empty(), "no setting is given");
         ensure!(self.targets(graph).next().is_some(), "there is no process `{}`", self.processes);
-        for (_, process) in self.targets(graph) {
+        for (_, process) in self.targets(graph).filter(|(_, process)| self.applies_to(&process.name)) {
             self.check_one(process, registry, earlier)
                 .with_context(|| format!("process `{}`", process.name))?;
         }
@@ -75,10 +80,10 @@ impl SettingChange {
             }
         }
         let mut params = process.params.clone();
-        for change in earlier.iter().filter(|change| change.is_for(&process.name)).chain([self]) {
+        for change in earlier.iter().filter(|change| change.applies_to(&process.name)).chain([self]) {
             Settings::apply(&mut params, &change.values)?;
         }
-        let connected = PortCounts { inputs: process.inputs.len(), outputs: process.outputs.len() };
+        let connected = process.port_counts();
         let (old, new) = ((kind.declare)(&process.params, connected)?, (kind.declare)(&params, connected)?);
         let ports = |declared: &Declaration| {
             let inputs =

@@ -50,6 +50,13 @@ pub struct GraphProcess {
     pub saved: Option<SavedOutput>,
 }
 
+impl GraphProcess {
+    /// How many of its ports have channels.
+    pub fn port_counts(&self) -> kahn_process::PortCounts {
+        kahn_process::PortCounts { inputs: self.inputs.len(), outputs: self.outputs.len() }
+    }
+}
+
 /// What a sink writes to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedOutput {

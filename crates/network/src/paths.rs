@@ -1,20 +1,20 @@
 //! Making the paths among a network's parameters absolute, so that they mean the same on every worker.
 
 use std::collections::HashMap;
-use std::io;
 use std::path::{self, Path};
 
+use anyhow::{Context, Result, anyhow};
 use kahn_process::engine::guarded;
-use kahn_process::{KindEntry, Params, PortCounts, Registry};
+use kahn_process::{Declaration, KindEntry, Params, PortCounts, Registry};
 use serde_json::Value;
 
-use crate::Network;
+use crate::{Network, ProcessSpec};
 
 impl Network {
     /// The network with each relative `PathBuf` parameter joined to the current directory, and with what kinds
     /// [pin](kahn_process::Declaration::pinned) of their files. It is `None` if that changes nothing.
-    pub fn with_pinned_files(&self, registry: &Registry) -> io::Result<Option<Network>> {
-        let (mut absolute, mut is_path) = (None, HashMap::new());
+    pub fn with_pinned_files(&self, registry: &Registry) -> Result<Option<Network>> {
+        let (mut absolute, mut is_path, mut graph) = (None, HashMap::new(), None);
         for (index, process) in self.processes.iter().enumerate() {
             let Some(kind) = registry.get(&process.kind) else { continue };
             let mut texts = Vec::new();
@@ -27,27 +27,70 @@ impl Network {
                 let probe = || wants_path(kind, &process.params, &place);
                 if *is_path.entry((kind.name, field)).or_insert_with(probe) {
                     let path = path::absolute(text)?.into_os_string().into_string();
-                    let path = path.map_err(|path| io::Error::other(format!("{path:?} is not UTF-8")))?;
+                    let path = path.map_err(|path| anyhow!("{path:?} is not UTF-8"))?;
                     let network: &mut Network = absolute.get_or_insert_with(|| self.clone());
                     *value_at(&mut network.processes[index].params, &place) = path.into();
                 }
             }
-            for (key, value) in pinned(kind, &process.params) {
+            let declaration = match declare_with_file(kind, &process.params, PortCounts::default()) {
+                Ok(declaration) => declaration,
+                // It may only miss its ports. Any other error would leave its file unpinned.
+                Err(_) => {
+                    let graph = match &graph {
+                        Some(graph) => graph,
+                        None => graph.insert(self.resolve(registry)?),
+                    };
+                    let own = graph.process(graph.find(&process.name).expect("it has been resolved"));
+                    declare_with_file(kind, &process.params, own.port_counts())
+                        .with_context(|| format!("process `{}`", process.name))?
+                }
+            };
+            for (key, value) in
+                declaration.pinned.into_iter().filter(|(key, _)| !process.params.contains_key(key))
+            {
                 absolute.get_or_insert_with(|| self.clone()).processes[index].params.insert(key, value);
             }
         }
         Ok(absolute)
     }
+
+    /// The network with what an earlier form of its job pinned of the files that processes read, since those go on from
+    /// where they were in them. Says why, if such a file is no longer the same. Processes that start `afresh` are left out.
+    pub fn with_pins_of(
+        &self,
+        old: &Network,
+        afresh: impl Fn(&str) -> bool,
+        registry: &Registry,
+    ) -> Result<Network> {
+        let old: HashMap<_, _> = old.processes.iter().map(|process| (&process.name, process)).collect();
+        let mut network = self.clone();
+        for ProcessSpec { name, kind, params, .. } in &mut network.processes {
+            let old = old.get(name).filter(|old| old.kind == *kind && !afresh(name));
+            let (Some(old), Some(kind)) = (old, registry.get(kind)) else { continue };
+            // The old file may have been moved.
+            let declare = |params| declare_with_file(kind, params, PortCounts::default()).ok();
+            let declared = declare(&old.params).or_else(|| declare(params));
+            let Some(declared) = declared.filter(|declared| declared.reads_file.is_some()) else { continue };
+            let pins =
+                declared.pinned.keys().filter_map(|key| Some((key.clone(), old.params.get(key)?.clone())));
+            let pins = Params::from_iter(pins);
+            if !pins.is_empty() {
+                params.extend(pins);
+                guarded(|| (kind.instantiate)(params)?.open())
+                    .with_context(|| format!("process `{name}`"))?;
+            }
+        }
+        Ok(network)
+    }
 }
 
-/// What a kind would add to its parameters. Most processes name no file, and are not asked.
-fn pinned(kind: &KindEntry, params: &Params) -> Params {
-    let declare = || guarded(|| (kind.declare)(params, PortCounts::default())).ok();
+/// Most processes name no file, and are not asked.
+fn declare_with_file(kind: &KindEntry, params: &Params, connected: PortCounts) -> Result<Declaration> {
     let may_name_file = |value: &Value| value.is_string() || value[0].is_string();
-    let declaration = params.values().any(may_name_file).then(declare).flatten();
-    let mut pinned = declaration.map(|declaration| declaration.pinned).unwrap_or_default();
-    pinned.retain(|key, _| !params.contains_key(key));
-    pinned
+    match params.values().any(may_name_file) {
+        true => guarded(|| (kind.declare)(params, connected)),
+        false => Ok(Declaration::default()),
+    }
 }
 
 /// One step into a process's parameters. The first is a key.

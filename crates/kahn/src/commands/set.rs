@@ -34,14 +34,18 @@ impl Set {
         let network = client.network(client.job(name)?).await?;
         let changes = self.changes(&network).map_err(|why| bad_input(format!("{why:#}")))?;
         for number in client.ask_to_set(name, &changes, registry).await? {
-            while client.job(name)?.settings.get(number).is_some_and(|change| change.at.is_none()) {
+            loop {
+                let can_run = !client.job(name)?.state.has_stopped() && client.has_leader().await?;
                 let status = client.status(name)?;
+                if status.changes.get(number).is_none_or(|change| change.at.is_some()) {
+                    break;
+                }
                 ensure!(
                     !status.state.is_final(),
                     "job `{name}` is {} without the change",
                     state_name(status.state)
                 );
-                if status.state.has_stopped() || client.leader().is_none() {
+                if !can_run {
                     let cause = status.cause.unwrap_or(NO_WORKER);
                     return print(format!(
                         "the change is recorded, and is made when job `{name}` next runs ({cause})"

@@ -40,10 +40,11 @@ impl Stop {
         let shortfalls = client.end_live_streams(name).await?;
         self.end_silent_streams(&client, &shortfalls).await?;
         loop {
+            let can_run = !client.job(name)?.state.has_stopped() && client.has_leader().await?;
             let status = client.status(name)?;
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {
                 break;
-            } else if status.state.has_stopped() || client.leader().is_none() {
+            } else if !can_run {
                 let cause = status.cause.unwrap_or(NO_WORKER);
                 print(format!(
                     "the stop is recorded, and job `{name}` finishes when it next runs ({cause})"

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
+use kahn_network::changes::SettingChange;
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Event, EventKind, Job, JobState, Sink, Submission};
@@ -40,6 +41,9 @@ pub struct Mend {
     pub sink_numbers: BTreeMap<ProcessId, ProcessId>,
     pub reached: BTreeMap<ProcessId, u64>,
     pub settings_reached: BTreeMap<ProcessId, u64>,
+    /// Before format 5 they stayed as they were.
+    #[serde(default)]
+    pub settings: Option<Vec<SettingChange>>,
 }
 
 impl Job {
@@ -60,7 +64,20 @@ impl Job {
     }
 
     pub(super) fn mend(&mut self, mend: Mend, time: f64) {
-        let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached } = mend;
+        let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached, settings } =
+            mend;
+        if let Some(settings) = settings {
+            self.settings = settings;
+        }
+        if let Some(stopping) = &mut self.stopping {
+            let old = self.submission.live_sources.iter();
+            let fed = BTreeMap::from_iter(old.filter_map(|(id, name)| Some((name, *stopping.fed.get(id)?))));
+            stopping.fed = submission
+                .live_sources
+                .iter()
+                .filter_map(|(id, name)| Some((*id, *fed.get(name)?)))
+                .collect();
+        }
         self.end_pause(time);
         self.forget_lights();
         (self.submission, self.checkpoint, self.archive) = (submission, checkpoint, None);

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
-use kahn_process::engine::Ending;
+use kahn_process::engine::{Ending, guarded};
 use kahn_process::{Registry, Role};
 
+use super::streams::{Origin, origins};
 use crate::ledger::{Checkpoint, Job, Mend, Seam, Sink, Submission};
 
 /// A network, as a job has it or is to have it.
@@ -26,6 +28,8 @@ pub struct Difference<'a> {
     /// By new process: the old one of its name. And the reverse.
     pub(super) before: Vec<Option<ProcessId>>,
     pub(super) after: Vec<Option<ProcessId>>,
+    /// By new channel.
+    pub(super) origins: Vec<Origin>,
     /// The new processes that start from their first state, though they have an old one.
     pub(super) afresh: BTreeSet<ProcessId>,
     /// The new processes that may write other tokens than they would have: in themselves, and for any reason.
@@ -34,6 +38,11 @@ pub struct Difference<'a> {
 }
 
 impl<'a> Difference<'a> {
+    /// Whether a process is among those that are to start afresh, by its name or its stage's.
+    pub fn is_named(afresh: &[String], process: &str) -> bool {
+        afresh.iter().any(|name| name == process || *name == kahn_network::stage_of(process))
+    }
+
     /// Says why, if no checkpoint could be carried over. The processes in `afresh`, by name or stage, lose their state.
     pub fn new(
         job: &Job,
@@ -41,18 +50,26 @@ impl<'a> Difference<'a> {
         afresh: &[String],
         registry: &'a Registry,
     ) -> Result<Self> {
-        ensure!(job.stopping.is_none(), "it has been asked to stop, so its sources' ends are settled");
+        let sources = |graph: &'a Graph| {
+            let sources = graph.processes.iter().filter(|process| process.inputs.is_empty());
+            BTreeSet::from_iter(sources.map(|process| &process.name))
+        };
+        ensure!(
+            job.stop_positions().is_none() || sources(old.graph) == sources(new.graph),
+            "it has been asked to stop, and its sources' ends are settled, so none can be added or removed"
+        );
         // The leader is then deleting its checkpoint and its live input.
         ensure!(job.running_sinks().next().is_some(), "all its sinks have ended");
-        let namesakes =
-            |from: &Graph, to: &Graph| from.processes.iter().map(|process| to.find(&process.name)).collect();
+        let namesakes = |from: &Graph, to: &Graph| {
+            Vec::from_iter(from.processes.iter().map(|process| to.find(&process.name)))
+        };
         let (before, after) = (namesakes(new.graph, old.graph), namesakes(old.graph, new.graph));
         let (afresh_ids, changed, affected) = Default::default();
-        let mut this = Self { old, new, registry, before, after, afresh: afresh_ids, changed, affected };
+        let origins = origins(old.graph, new.graph, &before);
+        let mut this =
+            Self { old, new, registry, before, after, origins, afresh: afresh_ids, changed, affected };
         for name in afresh {
-            let is_meant = |process: &GraphProcess| {
-                process.name == *name || kahn_network::stage_of(&process.name) == *name
-            };
+            let is_meant = |process: &GraphProcess| Self::is_named(std::slice::from_ref(name), &process.name);
             let meant =
                 Vec::from_iter((0..).zip(&new.graph.processes).filter(|(_, process)| is_meant(process)));
             ensure!(!meant.is_empty(), "there is no process `{name}` to start afresh");
@@ -74,10 +91,11 @@ impl<'a> Difference<'a> {
         for (id, process) in (0..).zip(&new.graph.processes) {
             this.check(job, id).with_context(|| format!("process `{}`", process.name))?;
         }
-        for (number, change) in job.settings.iter().enumerate() {
+        let settings = this.settings(job);
+        for (number, change) in settings.iter().enumerate() {
             if change.targets(new.graph).next().is_some() {
                 change
-                    .check(new.graph, registry, &job.settings[..number])
+                    .check(new.graph, registry, &settings[..number])
                     .context("an earlier `kahn set` no longer fits")?;
             }
         }
@@ -112,7 +130,10 @@ impl<'a> Difference<'a> {
             "its state is that of another kind or version; add `--afresh {}` to do without it",
             new.name
         );
-        let changes = job.settings.iter().filter(|change| change.is_for(&new.name));
+        if old.kind == new.kind && old.params != new.params {
+            self.check_port_names([old, new])?;
+        }
+        let changes = job.settings.iter().filter(|change| change.applies_to(&new.name));
         for key in changes.flat_map(|change| change.values.keys()) {
             let [old, new] = [old, new].map(|process| {
                 let mut parts = key.split('.');
@@ -124,34 +145,81 @@ impl<'a> Difference<'a> {
         Ok(())
     }
 
+    /// Channels are known by their ports' numbers, and so may a state be.
+    fn check_port_names(&self, processes: [&GraphProcess; 2]) -> Result<()> {
+        let [Some(old), Some(new)] = processes.map(|process| {
+            let kind = self.registry.get(&process.kind)?;
+            let declared = guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?;
+            let inputs = declared.inputs.iter().map(|port| (("input", port.name), port.first));
+            let outputs = declared.outputs.iter().map(|port| (("output", port.name), port.first));
+            Some(BTreeMap::from_iter(inputs.chain(outputs)))
+        }) else {
+            return Ok(());
+        };
+        for (port @ (side, name), number) in old {
+            ensure!(
+                new.get(&port).is_none_or(|&now| now == number),
+                "its {side} `{name}` must stay port {number}; declare its ports in their old order"
+            );
+        }
+        Ok(())
+    }
+
     pub(super) fn old_process(&self, id: ProcessId) -> Option<&'a GraphProcess> {
         self.before[id as usize].map(|id| self.old.graph.process(id))
     }
 
-    /// The old channels that a new one's writer wrote, and its reader read, on the same ports.
-    pub(super) fn old_channels(&self, channel: ChannelId) -> [Option<ChannelId>; 2] {
-        let new = self.new.graph.channel(channel);
-        [
-            self.old_process(new.writer)
-                .and_then(|writer| writer.outputs.get(new.writer_port as usize).copied()),
-            self.old_process(new.reader)
-                .and_then(|reader| reader.inputs.get(new.reader_port as usize).copied()),
-        ]
+    /// The job's changes of settings. One that has been made is not for a process that is added now.
+    fn settings(&self, job: &Job) -> Vec<SettingChange> {
+        let mut settings = job.settings.clone();
+        for change in settings.iter_mut().filter(|change| change.at.is_some()) {
+            let is_added = |(id, process): (_, &GraphProcess)| {
+                self.old_process(id).is_none() && change.applies_to(&process.name)
+            };
+            if change.targets(self.new.graph).any(is_added) {
+                let own =
+                    |(_, old): (_, &GraphProcess)| Some((old.name.clone(), change.position(&old.name)?));
+                change.at = Some(Positions::Each(change.targets(self.old.graph).filter_map(own).collect()));
+            }
+        }
+        settings
+    }
+
+    /// Whether one of a new process's inputs now has the positions of another stream.
+    fn is_renumbered(&self, id: ProcessId) -> bool {
+        let mut origins = self.new.graph.process(id).inputs.iter().map(|&input| self.origins[input as usize]);
+        origins.any(|origin| origin.same().is_none() && (origin.written.is_some() || origin.read.is_none()))
+    }
+
+    pub(super) fn loses_ports(&self, id: ProcessId) -> bool {
+        let new = self.new.graph.process(id);
+        self.old_process(id)
+            .is_some_and(|old| old.inputs.len() > new.inputs.len() || old.outputs.len() > new.outputs.len())
     }
 
     fn is_changed(&self, id: ProcessId) -> bool {
         let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return true };
-        let is_rewired = |&input: &ChannelId| matches!(self.old_channels(input), [written, read] if written != read || read.is_none());
+        let origin = |&channel: &ChannelId| self.origins[channel as usize];
+        let has_other_initial = |(&old, &new): (&ChannelId, &ChannelId)| {
+            self.old.graph.channel(old).initial != self.new.graph.channel(new).initial
+        };
         self.afresh.contains(&id)
-            || (&old.params, old.inputs.len(), old.outputs.len())
-                != (&new.params, new.inputs.len(), new.outputs.len())
+            || old.params != new.params
             || self.old.submission.code.get(&old.kind) != self.new.submission.code.get(&new.kind)
-            || new.inputs.iter().any(is_rewired)
+            || new.inputs.iter().map(|input| origin(input).same()).ne(old.inputs.iter().copied().map(Some))
+            || new.outputs.iter().map(|output| origin(output).written).ne(old
+                .outputs
+                .iter()
+                .copied()
+                .map(Some))
+            || old.inputs.iter().zip(&new.inputs).any(has_other_initial)
     }
 
     /// The old processes that must be saved just where their readers are.
     pub fn affected(&self) -> Vec<ProcessId> {
-        self.affected.iter().filter_map(|&id| self.before[id as usize]).collect()
+        let writers = self.diverted().map(|channel| self.old.graph.channel(channel).writer);
+        let affected = self.affected.iter().filter_map(|&id| self.before[id as usize]);
+        BTreeSet::from_iter(affected.chain(writers)).into_iter().collect()
     }
 
     /// The record that gives a job the new network, and a checkpoint that was [carried](Self::carry) from its own.
@@ -181,6 +249,7 @@ impl<'a> Difference<'a> {
             sink_numbers.insert(id, number);
         }
         let renamed = |(&id, &value): (&ProcessId, &u64)| Some((self.after[id as usize]?, value));
+        let settings_reached = job.settings_reached.iter().filter_map(renamed);
         Mend {
             seam,
             submission: Submission { sinks: vec![], ..self.new.submission.clone() },
@@ -191,7 +260,8 @@ impl<'a> Difference<'a> {
             sinks,
             sink_numbers,
             reached: job.reached.iter().filter_map(renamed).collect(),
-            settings_reached: job.settings_reached.iter().filter_map(renamed).collect(),
+            settings_reached: settings_reached.filter(|&(id, _)| !self.is_renumbered(id)).collect(),
+            settings: Some(self.settings(job)),
         }
     }
 }

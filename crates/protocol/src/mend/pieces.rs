@@ -1,23 +1,22 @@
 //! The new checkpoint's pieces.
-//!
-//! A stream belongs to the port that writes it. Its numbering and its unread tokens go to whichever reader it now has.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use kahn_network::{ChannelId, GraphProcess, ProcessId};
+use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::{Batch, guarded};
 
 use super::Difference;
+use super::streams::Origin;
 use crate::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
 use crate::ledger::Job;
 
 /// This checkpoint won't do, but one that is taken while the job stands still would.
 #[derive(Debug, thiserror::Error)]
 #[error("its checkpoint was taken on the move: {0}")]
-pub struct Unaligned(String);
+pub struct Unaligned(pub(super) String);
 
 /// A piece of the new checkpoint.
 pub enum Carried {
@@ -32,7 +31,16 @@ pub enum Carried {
 const UNUSED: PortSnapshot = PortSnapshot { position: 0, grown_share: 0, checksum: None };
 
 /// By old process.
-type Snapshots = BTreeMap<ProcessId, Snapshot>;
+pub(super) type Snapshots = BTreeMap<ProcessId, Snapshot>;
+
+/// Where an old channel's writer and its reader stand.
+pub(super) fn old_ends(graph: &Graph, snapshots: &Snapshots, channel: ChannelId) -> [PortSnapshot; 2] {
+    let old = graph.channel(channel);
+    [
+        snapshots.get(&old.writer).map_or(UNUSED, |writer| writer.outputs[old.writer_port as usize]),
+        snapshots.get(&old.reader).map_or(UNUSED, |reader| reader.inputs[old.reader_port as usize]),
+    ]
+}
 
 impl Difference<'_> {
     /// Turns the pieces of a job's checkpoint, and its snapshots, into those of the new network. Both are empty if it
@@ -44,10 +52,22 @@ impl Difference<'_> {
         }
         let (mut carried, channels) = (vec![], 0..self.new.graph.channels.len() as ChannelId);
         let describe = |channel| format!("the channel {}", self.new.graph.channel_name(channel));
-        let ends =
-            channels.clone().map(|id| self.ends(id, snapshots, &mut carried).with_context(|| describe(id)));
-        let ends: Vec<_> = ends.collect::<Result<_>>()?;
-        let successors = BTreeMap::from_iter(channels.filter_map(|id| Some((self.old_channels(id)[0]?, id))));
+        let ends = channels.map(|id| self.ends(id, snapshots).with_context(|| describe(id)));
+        let mut ends: Vec<_> = ends.collect::<Result<_>>()?;
+        self.check_streams(snapshots)?;
+        if self.new.submission.lockstep {
+            self.count_in_step(&mut ends);
+        }
+        for channel in self.still_to_fill(snapshots)? {
+            let (new, [writer, _]) = (self.new.graph.channel(channel), &mut ends[channel as usize]);
+            let (first, mut batch) = (writer.position, Batch::default());
+            new.initial.iter().for_each(|value| batch.push_bytes(&value.to_le_bytes()));
+            writer.position += batch.len();
+            let weight = batch.len() * new.sizes.lightest().max(8);
+            let span = TokenSpan { channel, indexes: first..writer.position, weight };
+            carried.push(Carried::New(new.reader, Some(span), Piece::Tokens { channel, first, batch }));
+        }
+        let successors = self.successors();
         for entry in entries {
             let Some(span) = &entry.tokens else {
                 let kept = self.after[entry.process as usize].filter(|id| !self.affected.contains(id));
@@ -55,18 +75,7 @@ impl Difference<'_> {
                 continue;
             };
             let old = self.old.graph.channel(span.channel);
-            let Some(&channel) = successors.get(&span.channel) else {
-                let reader = self.after[old.reader as usize].map(|id| self.new.graph.process(id));
-                if let Some(reader) = reader.filter(|reader| (old.reader_port as usize) < reader.inputs.len())
-                {
-                    let writer = &self.old.graph.process(old.writer).name;
-                    bail!(
-                        "`{}` has yet to read tokens of `{writer}`, which would be lost; try again when it has",
-                        reader.name
-                    );
-                }
-                continue;
-            };
+            let Some(&channel) = successors.get(&span.channel) else { continue };
             let new = self.new.graph.channel(channel);
             ensure!(
                 old.sizes == new.sizes || old.sizes.largest <= new.sizes.largest && !new.sizes.uniform,
@@ -87,7 +96,8 @@ impl Difference<'_> {
     }
 
     fn check_sinks(&self, job: &Job, snapshots: &Snapshots) -> Result<()> {
-        for id in self.affected().into_iter().filter(|&id| self.old.graph.process(id).role == Role::Sink) {
+        let affected = self.affected.iter().filter_map(|&id| self.before[id as usize]);
+        for id in affected.filter(|&id| self.old.graph.process(id).role == Role::Sink) {
             let (sink, snapshot) = (job.sink(id), snapshots.get(&id));
             let read = |port: usize| snapshot.map_or(0, |snapshot| snapshot.inputs[port].position);
             let mut consumed =
@@ -106,40 +116,18 @@ impl Difference<'_> {
     }
 
     /// Where a new channel's writer and its reader stand.
-    fn ends(
-        &self,
-        channel: ChannelId,
-        snapshots: &Snapshots,
-        carried: &mut Vec<Carried>,
-    ) -> Result<[PortSnapshot; 2]> {
+    fn ends(&self, channel: ChannelId, snapshots: &Snapshots) -> Result<[PortSnapshot; 2]> {
         let new = self.new.graph.channel(channel);
-        let old_ends = |channel: ChannelId| {
-            let old = self.old.graph.channel(channel);
-            let port = |process, ports: fn(&Snapshot) -> &[PortSnapshot], port: u32| {
-                snapshots.get(&process).map_or(UNUSED, |snapshot| ports(snapshot)[port as usize])
-            };
-            [
-                port(old.writer, |it| &it.outputs, old.writer_port),
-                port(old.reader, |it| &it.inputs, old.reader_port),
-            ]
-        };
-        let [written, read] = self.old_channels(channel);
+        let old_ends = |channel| old_ends(self.old.graph, snapshots, channel);
+        let Origin { written, read } = self.origins[channel as usize];
         let has_ended = |old: Option<ChannelId>| old.is_some_and(|old| old_ends(old)[1].position == u64::MAX);
         ensure!(
             written == read || !has_ended(written) && !has_ended(read),
             "it cannot take the place of one whose reader has ended"
         );
         let Some([writer, reader]) = written.map(old_ends) else {
-            let first = read.map_or(0, |read| old_ends(read)[1].position);
-            let mut batch = Batch::default();
-            new.initial.iter().for_each(|value| batch.push_bytes(&value.to_le_bytes()));
-            let indexes = first..first + batch.len();
-            let ends = [indexes.end, first].map(|position| PortSnapshot { position, ..UNUSED });
-            if !batch.is_empty() {
-                let span = TokenSpan { channel, indexes, weight: batch.len() * new.sizes.lightest().max(8) };
-                carried.push(Carried::New(new.reader, Some(span), Piece::Tokens { channel, first, batch }));
-            }
-            return Ok(ends);
+            let position = read.map_or(0, |read| old_ends(read)[1].position);
+            return Ok([PortSnapshot { position, ..UNUSED }; 2]);
         };
         if !self.affected.contains(&new.writer) {
             return Ok([writer, reader]);
@@ -149,6 +137,37 @@ impl Difference<'_> {
         }
         // With no reader ahead there is no replay to check.
         Ok([writer, reader].map(|port| PortSnapshot { checksum: None, ..port }))
+    }
+
+    /// In lockstep a position is a block, the same for all. So a branch that is new counts on from where it leaves the rest.
+    fn count_in_step(&self, ends: &mut [[PortSnapshot; 2]]) {
+        let graph = self.new.graph;
+        let is_new = |channel: ChannelId| {
+            let Origin { written, read } = self.origins[channel as usize];
+            written.or(read).is_none()
+        };
+        let is_old_writer = |channel: &ChannelId| self.old_process(graph.channel(*channel).writer).is_some();
+        let mut pending =
+            Vec::from_iter((0..ends.len() as ChannelId).filter(|id| !is_new(*id) || is_old_writer(id)));
+        while let Some(id) = pending.pop() {
+            let channel = graph.channel(id);
+            let (writer, reader) = (graph.process(channel.writer), graph.process(channel.reader));
+            if is_new(id) && reader.role != Role::Sink {
+                let position = match is_old_writer(&id) {
+                    true => writer
+                        .outputs
+                        .iter()
+                        .map(|&output| ends[output as usize][0].position)
+                        .filter(|&at| at < u64::MAX)
+                        .max(),
+                    false => Some(ends[writer.inputs[0] as usize][1].position),
+                };
+                ends[id as usize] = [PortSnapshot { position: position.unwrap_or(0), ..UNUSED }; 2];
+            }
+            if channel.reader_port == 0 && self.old_process(channel.reader).is_none() {
+                pending.extend(reader.outputs.iter().filter(|&&output| is_new(output)));
+            }
+        }
     }
 
     /// A new process that starts from nothing needs none.
@@ -165,7 +184,8 @@ impl Difference<'_> {
         let mut outputs = Vec::from_iter(new.outputs.iter().map(|&output| ends[output as usize][0]));
         match new.role {
             Role::Sink => {
-                outputs.push(PortSnapshot { checksum: None, ..old.map_or(UNUSED, |old| old.outputs[0]) })
+                // The checksum of what it reads begins again, as the log forgets the old one.
+                outputs.push(PortSnapshot { checksum: Some(0), ..old.map_or(UNUSED, |old| old.outputs[0]) })
             }
             Role::Live { .. } => inputs.push(old.map_or(UNUSED, |old| old.inputs[0])),
             Role::Stage => {}
@@ -176,7 +196,7 @@ impl Difference<'_> {
             return Ok((!is_at_start).then_some(Snapshot { ending: None, inputs, outputs, written, state }));
         };
         let is_renumbered = inputs.iter().zip(&old.inputs).any(|(new, old)| new.position != old.position);
-        let has_settings = job.settings.iter().any(|change| change.is_for(&new.name));
+        let has_settings = job.settings.iter().any(|change| change.position(&new.name).is_some());
         ensure!(
             !(is_renumbered && has_settings),
             "its changes of settings count tokens of its old inputs; rename it"
@@ -191,7 +211,13 @@ impl Difference<'_> {
             );
             Bytes::new()
         } else if self.changed.contains(&id) {
-            self.state(new, Some(&old.state).filter(|_| !self.afresh.contains(&id)))?
+            let state = self.state(new, Some(&old.state).filter(|_| !self.afresh.contains(&id)))?;
+            ensure!(
+                !self.loses_ports(id) || state == self.state(new, None)?,
+                "its state may refer to a port that it no longer has; add `--afresh {}` to do without it",
+                new.name
+            );
+            state
         } else {
             old.state.clone()
         };

@@ -1,0 +1,151 @@
+//! Mends of a stopped job, from checkpoints that are made by hand.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use kahn_network::{Graph, Network};
+use kahn_process::Role;
+use kahn_process::engine::Batch;
+use kahn_protocol::checkpoint::{self, Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
+use kahn_protocol::ledger::{Change, Checkpoint, JobChange, JobOptions, RunChange};
+use kahn_protocol::mend::Packer;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::Client;
+
+/// Channels are `a>b`, or `a>b=7` with an initial token. A process's first letter tells its kind.
+fn network(channels: &str) -> Network {
+    let (mut processes, mut listed) = (BTreeMap::new(), vec![]);
+    for channel in channels.split(' ') {
+        let (ends, initial) = channel.split_once('=').unwrap_or((channel, ""));
+        let (from, to) = ends.split_once('>').unwrap();
+        listed.push(json!({"from": from, "to": to, "initial": Vec::from_iter(initial.parse::<u64>())}));
+        for name in [from, to].map(|end| end.split('.').next().unwrap()) {
+            let kinds = ["count", "fork", "live", "sink", "zip"];
+            let kind = kinds.into_iter().find(|kind| kind[..1] == name[..1]).unwrap_or("add");
+            processes.insert(name, json!({"kind": kind}));
+        }
+    }
+    Network::from_json(&json!({"name": "job", "processes": processes, "channels": listed}).to_string())
+        .unwrap()
+}
+
+async fn submitted(network: &Network) -> Result<(TempDir, Client, Graph)> {
+    let (directory, registry) = (tempfile::tempdir()?, kahn_kinds::registry());
+    let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await?;
+    let graph = network.resolve(&registry)?;
+    client.submit(network, &graph, &registry, JobOptions::default()).await?;
+    Ok((directory, client, graph))
+}
+
+/// Mends a job whose writers all stand at 100, as do its readers but for those of the channels in `read`. Returns the
+/// indexes of the tokens that then wait in each channel.
+async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
+    let ((_directory, mut client, graph), registry) =
+        (submitted(&network(old)).await?, kahn_kinds::registry());
+    let read =
+        |channel| read.iter().find(|(name, _)| *name == graph.channel_name(channel)).map_or(100, |it| it.1);
+    let port = |position| PortSnapshot { position, grown_share: 0, checksum: None };
+    let empty = Checkpoint { run: 0, number: 1, manifests: vec![], fed: vec![] };
+    let mut packer = Packer::new(&client.job("job")?.submission.folder, &empty, 0);
+    for (id, process) in (0..).zip(&graph.processes) {
+        let inputs = process.inputs.iter().map(|&channel| port(read(channel))).collect();
+        let outputs = vec![port(100); process.outputs.len() + usize::from(process.role == Role::Sink)];
+        let state = (registry.get(&process.kind).unwrap().instantiate)(&process.params)?.save()?.into();
+        let snapshot = Snapshot { ending: None, inputs, outputs, written: Default::default(), state };
+        packer.add(id, None, &Piece::Snapshot(snapshot));
+        for &channel in process.inputs.iter().filter(|&&channel| read(channel) < 100) {
+            let (first, mut batch) = (read(channel), Batch::default());
+            (first..100).for_each(|index| batch.push_bytes(&index.to_le_bytes()));
+            let span = TokenSpan { channel, indexes: first..100, weight: 8 * batch.len() };
+            packer.add(id, Some(span), &Piece::Tokens { channel, first, batch });
+        }
+    }
+    let (object, checkpoint) = packer.finish(&empty);
+    client.put(object).await?;
+    let change = Change::Job("job".into(), JobChange::InRun(0, RunChange::Checkpoint(checkpoint)));
+    client.commit(|_| Ok(Some(change.clone()))).await?;
+    client.cancel("job").await?;
+
+    client.mend(&network(new), &[], &registry).await?;
+    let manifest = &client.job("job")?.checkpoint.as_ref().unwrap().manifests[0];
+    let (entries, _) = checkpoint::decode::<Vec<PieceEntry>>(&client.read_extent(manifest).await?)?;
+    let graph = network(new).resolve(&registry)?;
+    let spans = entries.into_iter().filter_map(|entry| entry.tokens);
+    Ok(Vec::from_iter(spans.map(|span| format!("{} {:?}", graph.channel_name(span.channel), span.indexes)))
+        .join(", "))
+}
+
+async fn assert_refused(old: &str, read: &[(&str, u64)], new: &str, words: &str) {
+    let why = mend(old, read, new).await.expect_err(new).to_string();
+    assert!(why.contains(words), "{why}");
+}
+
+#[tokio::test]
+async fn a_stage_goes_only_if_its_readers_are_just_where_it_is() -> Result<()> {
+    assert_eq!(mend("c>a a>s", &[("c.0->a.0", 90)], "c>s").await?, "c.0->s.0 90..100");
+    for new in ["c>a a>s", "c>s", "c>a a>d d>s"] {
+        assert_refused("c>a a>b b>s", &[("b.0->s.0", 110)], new, "b.0->s.0 is ahead").await;
+        assert_refused("c>a a>b b>s", &[("b.0->s.0", 90)], new, "tokens wait in the channel b.0->s.0").await;
+    }
+    assert_refused("c>a a>b b>s", &[("a.0->b.0", 110)], "c>s", "a.0->b.0 is ahead").await;
+    assert_refused("c>a a>b b>s", &[("a.0->b.0", 90)], "c>s", "tokens wait in the channel a.0->b.0").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn stages_change_places_only_with_no_tokens_between_them() -> Result<()> {
+    assert_eq!(mend("c>a a>b b>s", &[], "c>b b>a a>s").await?, "");
+    assert_refused("c>a a>b b>s", &[("b.0->s.0", 90)], "c>b b>a a>s", "tokens wait").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_branch_that_stays_keeps_its_own_tokens() -> Result<()> {
+    let (old, read) = ("c>f f.0>s1 f.1>s2", [("f.0->s1.0", 50), ("f.1->s2.0", 90)]);
+    assert_eq!(mend(old, &read, "c>f f.0>s2").await?, "f.0->s2.0 90..100");
+    assert_eq!(mend(old, &read, "c>f f.0>s2 f.1>s3").await?, "f.0->s2.0 90..100");
+    assert_refused(old, &read[..1], "c>f f.0>a a>s2", "tokens wait in the channel f.0->s1.0").await;
+    let read = [("c1.0->z.0", 50), ("c2.0->z.1", 90)];
+    assert_eq!(mend("c1>z.0 c2>z.1 z>s", &read, "c2>z.0 z>s").await?, "c2.0->z.0 90..100");
+    Ok(())
+}
+
+#[tokio::test]
+async fn initial_tokens_are_put_in_once() -> Result<()> {
+    for (old, new) in
+        [("c>s=7", "c>a a>s=7"), ("c>s=7", "c>a=7 a>s"), ("c>a a>s=7", "c>s=7"), ("c>a a>s=7", "c>b b>s=7")]
+    {
+        assert_eq!(mend(old, &[], new).await?, "", "{new}");
+    }
+    assert_eq!(mend("c>s", &[], "c>a a>s=7").await?, "a.0->s.0 100..101");
+    for (old, new) in [
+        ("c>s", "c>s=7"),
+        ("c>s=7", "c>s=8"),
+        ("c>s=7", "c>a a>s"),
+        ("c>s", "c>a=7 a>s"),
+        ("c>s=7", "c>a a>b=7 b>s"),
+    ] {
+        assert_refused(old, &[], new, "`initial`").await;
+    }
+    assert_refused("c>s=7", &[("c.0->s.0", 0)], "c>a a>s=7", "are unread").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stop_keeps_the_acknowledged_input_whichever_side_of_a_mend_it_is_on() -> Result<()> {
+    for is_first in [false, true] {
+        let (_directory, mut client, _) = submitted(&network("l>s")).await?;
+        let (journal, mut stopper) = (kahn_ingest::Journal::new(client.store().clone()), client.clone());
+        journal.end(&client.job("job")?.submission.folder, &[("l".into(), 800)].into()).await?;
+        if is_first {
+            stopper.ask_to_stop("job").await?;
+        }
+        client.mend(&network("l>a a>s"), &[], &kahn_kinds::registry()).await?;
+        stopper.ask_to_stop("job").await?;
+        let job = stopper.job("job")?;
+        assert_eq!(job.stopping.as_ref().unwrap().fed, [(job.submission.live_sources[0].0, 800)].into());
+    }
+    Ok(())
+}
