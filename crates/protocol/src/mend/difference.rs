@@ -52,11 +52,11 @@ impl<'a> Difference<'a> {
     ) -> Result<Self> {
         let sources = |graph: &'a Graph| {
             let sources = graph.processes.iter().filter(|process| process.inputs.is_empty());
-            BTreeSet::from_iter(sources.map(|process| &process.name))
+            BTreeSet::from_iter(sources.map(|process| (&process.name, process.outputs.len())))
         };
         ensure!(
             job.stop_positions().is_none() || sources(old.graph) == sources(new.graph),
-            "it has been asked to stop, and its sources' ends are settled, so none can be added or removed"
+            "it has been asked to stop, and its sources' ends are settled, so they must stay"
         );
         // The leader is then deleting its checkpoint and its live input.
         ensure!(job.running_sinks().next().is_some(), "all its sinks have ended");

@@ -152,7 +152,8 @@ impl Difference<'_> {
         while let Some(id) = pending.pop() {
             let channel = graph.channel(id);
             let (writer, reader) = (graph.process(channel.writer), graph.process(channel.reader));
-            if is_new(id) && reader.role != Role::Sink {
+            // A source's position is the sum of its outputs'.
+            if is_new(id) && reader.role != Role::Sink && !writer.inputs.is_empty() {
                 let position = match is_old_writer(&id) {
                     true => writer
                         .outputs

@@ -38,7 +38,7 @@ struct Rewired {
 }
 
 /// By new channel. Ports are numbered without holes, so a channel between the same two processes is still the same if
-/// one of its ports has another number. A source's are not moved, since a stop counts what it writes to the first.
+/// one of its ports has another number. A source's are not moved, since its settings count what it writes to the first.
 pub(super) fn origins(old: &Graph, new: &Graph, before: &[Option<ProcessId>]) -> Vec<Origin> {
     let old_process = |id: ProcessId| before[id as usize].map(|id| old.process(id));
     let (mut origins, mut taken) = (vec![], BTreeSet::new());

@@ -18,7 +18,8 @@ impl Checker<'_> {
         objects: &BTreeMap<String, Bytes>,
     ) {
         self.mends.push(change);
-        self.change_course(None, self.job().settings.clone(), "mends that changed output");
+        let stops = self.job().stop_positions().cloned();
+        self.change_course(stops, self.job().settings.clone(), "mends that changed output");
         checkpoint.into_iter().for_each(|checkpoint| self.check_checkpoint(checkpoint, objects));
     }
 
