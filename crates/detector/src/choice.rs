@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// A list is cut down to this many of the best, and the cheapest on each worker.
 const KEPT: usize = 32;
+/// Costs count as equal within one of this many steps to a doubling, since they are only measured.
+const COST_STEPS: f64 = 8.0;
 
 /// One end of a full queue that could grow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub(crate) struct Candidate {
     pub position: u32,
     /// How many bytes here hold what one byte holds in its branch's first queue.
     price: f64,
+    /// The same with the copies that the forks on the way would put into their other full outputs.
+    cost: f64,
     /// The weight in its branch, and the same in this queue's bytes. Both are 0 until the branch has ended.
     branch_bytes: u64,
     pub backlog: u64,
@@ -39,13 +43,13 @@ impl Candidate {
         // A backlog should pass through one disk, and not through one for each queue of its branch.
         let is_spilling = self.side.disk == DiskUse::Spilling;
         let lacks_room = self.side.room < 2 * self.full.excess && !is_spilling;
-        let price = (self.price.log2() / 2.0).round() as i32;
+        let cost = (self.cost.log2() * COST_STEPS).round() as i32;
         let is_writers_end = self.side.slot == self.full.near.slot;
         (
             lacks_room,
             self.branch_bytes,
             !is_spilling,
-            price,
+            cost,
             Reverse(self.side.room),
             Reverse(self.position),
             is_writers_end,
@@ -92,10 +96,12 @@ struct Branch {
     bytes: u64,
     /// The same, in its first queue's bytes.
     backlog: f64,
-    /// The weight written to its first queue and read from its last, and the price in its last.
+    /// The weight written to its first queue and beside that, the weight read from its last, and the price and cost there.
     written: u64,
+    written_beside: u64,
     consumed: u64,
     price: f64,
+    cost: f64,
     shortlist: Shortlist,
 }
 
@@ -104,12 +110,16 @@ impl Branch {
     /// it has read.
     fn append(&mut self, next: Self) {
         let bounded = |price: f64| price.clamp(1e-9, 1e9);
-        let scale = bounded(self.price * (next.written + 1) as f64 / (self.consumed + 1) as f64);
+        let gain = |written: u64| (written + 1) as f64 / (self.consumed + 1) as f64;
+        let scale = bounded(self.price * gain(next.written));
+        let cost_scale = bounded(self.cost * gain(next.written + next.written_beside));
         self.bytes += next.bytes;
         self.backlog += next.backlog / scale;
-        (self.consumed, self.price) = (next.consumed, bounded(scale * next.price));
+        (self.consumed, self.price, self.cost) =
+            (next.consumed, bounded(scale * next.price), bounded(cost_scale * next.cost));
         for candidate in next.shortlist.candidates {
-            self.shortlist.push(Candidate { price: bounded(scale * candidate.price), ..candidate });
+            let (price, cost) = (bounded(scale * candidate.price), bounded(cost_scale * candidate.cost));
+            self.shortlist.push(Candidate { price, cost, ..candidate });
         }
     }
 
@@ -154,6 +164,7 @@ impl Choice {
             side,
             position,
             price: 1.0,
+            cost: 1.0,
             branch_bytes: 0,
             backlog: 0,
         };
@@ -162,8 +173,10 @@ impl Choice {
             bytes: full.fill(),
             backlog: full.fill() as f64,
             written: full.written,
+            written_beside: full.written_beside,
             consumed: full.consumed,
             price: 1.0,
+            cost: 1.0,
             shortlist: Shortlist { candidates: sides.map(candidate).collect(), kept: 0 },
         };
         self.bytes += full.fill();

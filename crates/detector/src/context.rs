@@ -1,6 +1,6 @@
 //! What every kind of probe works with: the shard, the marks on its processes, and the post.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
@@ -8,7 +8,7 @@ use kahn_protocol::finding::{Evidence, Finding, Full, Hop, Side};
 use kahn_protocol::time::Time;
 
 use crate::allowance::Allowance;
-use crate::limits::FREE_SCOUTS;
+use crate::limits::{FREE_SCOUTS, MOST_FULL_OUTPUTS};
 use crate::message::{Address, Body, Message, Probe};
 use crate::view::{Blocked, Judgement, Local, Member, Overfull, Peer, QueueState, Wait, Waits};
 
@@ -24,6 +24,8 @@ pub(crate) struct Marks {
     pub wanted_until: Time,
     /// A sink cannot move until it has written every token below this index to this channel.
     pub awaited: Option<(ChannelId, u64)>,
+    /// The outputs on which probes have found it blocked. A backlog that passes it may lie in each of them.
+    full_outputs: BTreeSet<ChannelId>,
     /// The signature of the last proof that passed it.
     pub cycle: u64,
     /// How many of the scouts that it sends as a root need no allowance.
@@ -42,6 +44,7 @@ impl Marks {
             eager_until: 0,
             wanted_until: 0,
             awaited: None,
+            full_outputs: BTreeSet::new(),
             cycle: 0,
             free_scouts: FREE_SCOUTS,
             has_gift: false,
@@ -152,7 +155,7 @@ impl<S: Waits> Context<'_, S> {
     }
 
     /// Describes a wait. If it is a write to another shard, [`Self::add_far_side`] completes it there.
-    pub fn hop(&self, process: Local, blocked: &Blocked) -> Hop {
+    pub fn hop(&mut self, process: Local, blocked: &Blocked) -> Hop {
         let queue = self.shard.queue(blocked.channel);
         let full = blocked.is_write().then(|| {
             let Overfull { excess, since, .. } =
@@ -165,6 +168,7 @@ impl<S: Waits> Context<'_, S> {
                 excess,
                 seen_at: self.now,
                 written: queue.written,
+                written_beside: self.note_full_output(process, blocked),
                 consumed: queue.consumed,
                 unmoved: if matches!(blocked.peer, Peer::Here(_)) { self.unmoved(&queue) } else { 0 },
                 waited: self.age(since),
@@ -179,6 +183,16 @@ impl<S: Waits> Context<'_, S> {
             position: queue.position,
             full,
         }
+    }
+
+    /// Returns the weight that the process has written to its other outputs that have been full.
+    fn note_full_output(&mut self, process: Local, blocked: &Blocked) -> u64 {
+        let outputs = &mut self.marks[process as usize].full_outputs;
+        if blocked.is_root && outputs.len() < MOST_FULL_OUTPUTS {
+            outputs.insert(blocked.channel);
+        }
+        let others = outputs.iter().filter(|&&output| output != blocked.channel);
+        others.map(|&output| self.shard.queue(output).written).sum()
     }
 
     pub fn add_far_side(&self, hop: &mut Hop) {

@@ -92,11 +92,11 @@ fn with_media(candidates: Vec<Candidate>) -> Vec<(Candidate, Medium)> {
         let wanted = candidates.iter().filter(move |candidate| is_wanted(candidate.side.disk));
         wanted.map(move |candidate| (candidate.clone(), medium))
     };
-    let last = again(Medium::Memory, |disk| disk != DiskUse::None);
+    let last = again(Medium::Memory, |disk| matches!(disk, DiskUse::Possible | DiskUse::Spilling));
     let mut tries = Vec::from_iter(last.chain(again(Medium::Disk, |disk| disk == DiskUse::Possible)));
     tries.extend(candidates.into_iter().map(|candidate| {
         let medium = match candidate.side.disk {
-            DiskUse::None => Medium::Memory,
+            DiskUse::None | DiskUse::Full | DiskUse::Failing => Medium::Memory,
             DiskUse::Possible => Medium::SpareMemory,
             DiskUse::Spilling => Medium::Disk,
         };

@@ -32,6 +32,9 @@ pub const PREDICTION_LIFE: Time = 2 * SECOND;
 /// A prediction that cannot be met in full must still add this part of a queue's capacity.
 pub const LEAST_PREDICTED_PART: u64 = 4;
 
+/// A backlog after a fork is priced by no more than this many of its outputs.
+pub const MOST_FULL_OUTPUTS: usize = 1024;
+
 /// A sink first asks when it has waited this long.
 pub const FIRST_INQUIRY: Time = 100 * MILLISECOND;
 /// An inquiry stops at a junction after this many steps within a shard.

@@ -5,11 +5,13 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::SPARED_BYTES;
 use crate::direct::{self, Buffer, PAGE};
 
 /// A file has its length from the start, since writes that extend one cannot overlap. It is closed once all of it has
@@ -19,18 +21,98 @@ const FILE_BYTES: u64 = 1 << 30;
 const FREED_AT_ONCE: u64 = 64 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// A series of such files in one directory.
-pub struct Scratch {
+/// The directory of a worker's files, and the room that they have there.
+///
+/// Workers that share a file system each see all of its free space, so that is looked at for every write.
+pub struct Space {
     directory: PathBuf,
+    most: AtomicU64,
+    taken: AtomicU64,
+    largest_refused: AtomicU64,
+}
+
+/// The error of a write that a [`Space`] had no room for.
+#[derive(Debug)]
+pub struct NoRoom;
+
+impl std::fmt::Display for NoRoom {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("it is full")
+    }
+}
+
+impl std::error::Error for NoRoom {}
+
+impl Space {
+    /// It has no room yet.
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, most: 0.into(), taken: 0.into(), largest_refused: 0.into() }
+    }
+
+    /// Lets the files take this much in all. Returns how much of it can be counted on, since a write is refused whole.
+    pub fn allow(&self, most: u64) -> u64 {
+        self.most.store(most, SeqCst);
+        most.saturating_sub(self.largest_refused.load(SeqCst))
+    }
+
+    /// What the files take of the file system.
+    pub fn taken(&self) -> u64 {
+        self.taken.load(SeqCst)
+    }
+
+    /// Refuses a write of this length if, with so much of it still to come, too little would be left.
+    fn check(&self, file: &File, length: u64, to_come: u64) -> io::Result<()> {
+        let system = rustix::fs::fstatvfs(file)?;
+        if self.taken() <= self.most.load(SeqCst)
+            && system.f_bavail * system.f_frsize >= SPARED_BYTES + to_come
+        {
+            return Ok(());
+        }
+        self.largest_refused.fetch_max(length, SeqCst);
+        Err(io::Error::other(NoRoom))
+    }
+}
+
+/// A file, and what it takes of its space.
+struct Counted {
+    file: File,
+    space: Arc<Space>,
+    taken: AtomicU64,
+}
+
+impl Counted {
+    fn count(&self, added: u64, freed: u64) {
+        self.taken.fetch_add(added.wrapping_sub(freed), SeqCst);
+        self.space.taken.fetch_add(added.wrapping_sub(freed), SeqCst);
+    }
+
+    fn free(&self, bytes: std::ops::Range<u64>) {
+        let (length, flags) =
+            (bytes.end - bytes.start, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+        if fallocate(&self.file, flags, bytes.start, length).is_ok() {
+            self.count(0, length);
+        }
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.count(0, self.taken.load(SeqCst));
+    }
+}
+
+/// A series of such files in one space.
+pub struct Scratch {
+    space: Arc<Space>,
     /// The one that is being filled, and its end.
-    open: Mutex<Option<(Arc<File>, u64)>>,
+    open: Mutex<Option<(Arc<Counted>, u64)>>,
     /// The bytes that are needed, and the scraps that are not.
     spent: Mutex<(u64, Vec<Scrap>)>,
 }
 
 /// Some bytes in one of them.
 pub struct Scrap {
-    file: Arc<File>,
+    file: Arc<Counted>,
     offset: u64,
     length: u64,
     checksum: u32,
@@ -47,30 +129,29 @@ impl Default for Bounce {
 
 impl Scratch {
     /// It makes no file until the first write.
-    pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), open: Mutex::default(), spent: Mutex::default() }
+    pub fn new(space: Arc<Space>) -> Self {
+        Self { space, open: Mutex::default(), spent: Mutex::default() }
     }
 
     /// Writes some parts, back to back.
     pub fn write(&self, parts: &[&[u8]], bounce: &mut Bounce) -> io::Result<Scrap> {
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
-        let (file, offset) = self.allot(length.next_multiple_of(PAGE as u64))?;
+        let pages = length.next_multiple_of(PAGE as u64);
+        let (file, offset) = self.allot(pages)?;
+        file.count(pages, 0);
+        self.space.check(&file.file, pages, pages).inspect_err(|_| file.count(0, pages))?;
         let (mut end, mut checksum) = (offset, crc32fast::Hasher::new());
         let placed = parts.iter().map(|&part| {
             checksum.update(part);
             end += part.len() as u64;
             (end - part.len() as u64, part)
         });
-        let written = bounce.0.write(&file, offset, placed);
-        let scrap = Scrap { file, offset, length, checksum: checksum.finalize() };
+        // Others may have passed the first check at the same time.
+        let written =
+            bounce.0.write(&file.file, offset, placed).and_then(|_| self.space.check(&file.file, pages, 0));
+        written.inspect_err(|_| file.free(offset..offset + pages))?;
         self.spent.lock().expect("no holder panics").0 += length;
-        match written {
-            Ok(_) => Ok(scrap),
-            Err(error) => {
-                self.free(scrap);
-                Err(error)
-            }
-        }
+        Ok(Scrap { file, offset, length, checksum: checksum.finalize() })
     }
 
     /// Gives a scrap's room back to the file system, soon.
@@ -85,19 +166,18 @@ impl Scratch {
         };
         due.sort_by_key(|scrap| (Arc::as_ptr(&scrap.file), scrap.offset));
         for row in due.chunk_by(|one, next| Arc::ptr_eq(&one.file, &next.file) && one.end() == next.offset) {
-            let (first, flags) = (&row[0], FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
-            _ = fallocate(&*first.file, flags, first.offset, row[row.len() - 1].end() - first.offset);
+            row[0].file.free(row[0].offset..row[row.len() - 1].end());
         }
     }
 
-    fn allot(&self, length: u64) -> io::Result<(Arc<File>, u64)> {
+    fn allot(&self, length: u64) -> io::Result<(Arc<Counted>, u64)> {
         let open = &mut *self.open.lock().expect("no writer panics");
         let (file, offset) = match open.take().filter(|(_, end)| end + length <= FILE_BYTES) {
             Some(open) => open,
             None => {
-                let file = direct::bypass_cache(tempfile::tempfile_in(&self.directory)?);
+                let file = direct::bypass_cache(tempfile::tempfile_in(&self.space.directory)?);
                 file.set_len(FILE_BYTES)?;
-                (file.into(), 0)
+                (Counted { file, space: self.space.clone(), taken: 0.into() }.into(), 0)
             }
         };
         *open = Some((file.clone(), offset + length));
@@ -148,7 +228,7 @@ impl io::BufRead for Reader<'_> {
         if self.unread.is_empty() {
             let length = (self.scrap.length - self.fetched).min(self.pages.len() as u64) as usize;
             let pages = &mut self.pages[..length.next_multiple_of(PAGE)];
-            self.scrap.file.read_exact_at(pages, self.scrap.offset + self.fetched)?;
+            self.scrap.file.file.read_exact_at(pages, self.scrap.offset + self.fetched)?;
             self.checksum.update(&pages[..length]);
             (self.unread, self.fetched) = (0..length, self.fetched + length as u64);
         }
@@ -165,5 +245,36 @@ impl Read for Reader<'_> {
         let count = io::BufRead::fill_buf(self)?.read(bytes)?;
         self.unread.start += count;
         Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_held_to_their_space_in_whole_pages() {
+        let (directory, bounce, page) = (tempfile::tempdir().unwrap(), &mut Bounce::default(), PAGE as u64);
+        let space = Arc::new(Space::new(directory.path().into()));
+        let scratch = Scratch::new(space.clone());
+        space.allow(3 * page);
+        let mut scraps = Vec::from_iter((0..3).map(|_| scratch.write(&[b"short"], bounce).unwrap()));
+        let refusal = scratch.write(&[b"short"], bounce).err().unwrap();
+        assert!(refusal.get_ref().unwrap().is::<NoRoom>());
+        assert_eq!((space.taken(), space.allow(3 * page)), (3 * page, 2 * page));
+
+        scratch.free(scraps.pop().unwrap());
+        scraps.push(scratch.write(&[b"short"], bounce).unwrap());
+        drop((scratch, scraps));
+        assert_eq!(space.taken(), 0);
+    }
+
+    #[test]
+    fn no_write_takes_what_is_left_to_others_whatever_is_allowed() {
+        let (file, space) = (tempfile::tempfile().unwrap(), Space::new(PathBuf::new()));
+        let system = rustix::fs::fstatvfs(&file).unwrap();
+        let nearly_all = system.f_blocks * system.f_frsize - SPARED_BYTES / 2;
+        space.allow(u64::MAX);
+        assert!(space.check(&file, 1, 1).is_ok() && space.check(&file, nearly_all, nearly_all).is_err());
     }
 }

@@ -60,6 +60,8 @@ pub struct Full {
     pub seen_at: Time,
     /// Weight written in this run.
     pub written: u64,
+    /// The same for its writer's other outputs that have been seen full too.
+    pub written_beside: u64,
     /// Weight read in this run.
     pub consumed: u64,
     /// How long the reader has taken nothing.
@@ -98,9 +100,13 @@ pub struct Side {
 /// What a queue has to do with its worker's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskUse {
-    /// There is none, or it is full.
+    /// There is none.
     #[default]
     None,
+    /// It is full.
+    Full,
+    /// It has just failed to write or read.
+    Failing,
     /// It has room.
     Possible,
     /// The queue goes on there. Its share and its weight include that part.

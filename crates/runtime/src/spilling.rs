@@ -1,18 +1,17 @@
 //! The threads that carry queues' tokens to the worker's disk and back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, Read};
-use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::BufMut;
-use kahn_disk::scratch::{Bounce, Reader, Scrap, Scratch};
+use kahn_disk::scratch::{Bounce, NoRoom, Reader, Scrap, Scratch, Space};
 use kahn_ingest::Service;
 use kahn_process::Filling;
 use kahn_process::engine::Batch;
-use kahn_protocol::budget::Budget;
+use kahn_protocol::budget::{Account, Budget};
 use kahn_protocol::ledger::RunId;
 use kahn_shard::{ChunkId, DiskReply, DiskRequest, Order};
 
@@ -22,52 +21,88 @@ use crate::memory;
 /// Enough to keep a disk busy while some of them copy and sum.
 const THREADS: usize = 4;
 const OFFER_PERIOD: Duration = Duration::from_millis(250);
-/// A disk that has failed is offered to no queue for this long.
-const UNFIT_FOR: Duration = Duration::from_secs(10);
+/// One failure may be chance. A disk that fails again is offered to no queue for twice as long each time, up to this.
+const LONGEST_REST: Duration = Duration::from_secs(10);
+const FAILURE_MEMORY: Duration = Duration::from_secs(600);
 
 pub(crate) struct Spiller {
-    directory: PathBuf,
+    holder: Service,
+    space: Arc<Space>,
     budget: Arc<Budget>,
     lanes: Weak<Lanes>,
-    /// The threads start with the first request.
-    tasks: OnceLock<Sender<(Arc<Spilled>, DiskRequest)>>,
-    failed_at: Mutex<Option<Instant>>,
+    /// One for each request. The threads start with the first.
+    tasks: OnceLock<Sender<Weak<Spilled>>>,
+    /// When the disk last failed, and how long it rests for that.
+    rest: Mutex<Option<(Instant, Duration)>>,
 }
 
-/// One shard's tokens on the disk. They go when this is dropped.
+/// One shard's tokens on the disk and on their way there. They go when this is dropped, even if the disk hangs.
 pub(crate) struct Spilled {
+    requests: Mutex<VecDeque<DiskRequest>>,
+    files: Arc<Files>,
+}
+
+/// What a thread needs while it serves a shard.
+struct Files {
     run: RunId,
     thread: u32,
     scratch: Scratch,
     /// With the length of the part before the long tokens.
     chunks: Mutex<BTreeMap<ChunkId, (Scrap, usize)>>,
+    /// The bytes that threads are writing, and the account that pays for them once the shard no longer does.
+    in_hand: Mutex<(u64, Account)>,
+}
+
+impl Spilled {
+    /// The next request, and its bytes.
+    fn take_request(&self) -> (Arc<Files>, DiskRequest, u64) {
+        let request = lock(&self.requests).pop_front().expect("each task has its request");
+        let bytes = if let DiskRequest::Write(_, batch) = &request { batch.payload_bytes() } else { 0 };
+        lock(&self.files.in_hand).0 += bytes;
+        (self.files.clone(), request, bytes)
+    }
+}
+
+impl Drop for Spilled {
+    fn drop(&mut self) {
+        let (bytes, account) = &mut *lock(&self.files.in_hand);
+        account.overdraw(*bytes);
+    }
 }
 
 impl Spiller {
     /// Lends queues what live input leaves of the holder's disk.
     pub fn start(holder: Service, budget: Arc<Budget>, lanes: Weak<Lanes>) -> io::Result<Arc<Self>> {
-        let (tasks, failed_at) = Default::default();
-        let spiller = Arc::new(Self { directory: holder.directory(), budget, lanes, tasks, failed_at });
-        spiller.offer(&holder);
+        let ((tasks, rest), space) = (Default::default(), Space::new(holder.directory()).into());
+        let spiller = Arc::new(Self { holder, space, budget, lanes, tasks, rest });
+        spiller.offer();
         let offering = spiller.clone();
         std::thread::Builder::new().name("lend".into()).spawn(move || {
             loop {
                 std::thread::sleep(OFFER_PERIOD);
-                offering.offer(&holder);
+                offering.offer();
             }
         })?;
         Ok(spiller)
     }
 
-    fn offer(&self, holder: &Service) {
-        let disk = &self.budget.disk;
-        let (limit, is_recalled) = holder.lend(disk.lent(), disk.used());
-        let failed_at = lock(&self.failed_at);
-        disk.offer(if failed_at.is_some_and(|at| at.elapsed() < UNFIT_FOR) { 0 } else { limit }, is_recalled);
+    fn offer(&self) {
+        let (disk, taken) = (&self.budget.disk, self.space.taken());
+        // Loans count tokens' weight, but files also have their lengths, whole pages, and parts that are yet to be freed.
+        let overhead = taken.saturating_sub(disk.used());
+        let (most, is_recalled) = self.holder.lend(disk.lent() + overhead, taken);
+        let (limit, rest) = (self.space.allow(most).saturating_sub(overhead), lock(&self.rest));
+        let is_resting = rest.is_some_and(|(since, length)| since.elapsed() < length);
+        disk.offer(if is_resting { 0 } else { limit }, is_recalled);
+        if is_resting {
+            disk.withhold(true);
+        }
     }
 
     pub fn open(&self, run: RunId, thread: u32) -> Arc<Spilled> {
-        Arc::new(Spilled { run, thread, scratch: Scratch::new(&self.directory), chunks: Mutex::default() })
+        let (scratch, in_hand) = (Scratch::new(self.space.clone()), (0, Account::new(&self.budget)).into());
+        let files = Files { run, thread, scratch, chunks: Mutex::default(), in_hand }.into();
+        Arc::new(Spilled { requests: Mutex::default(), files })
     }
 
     pub fn ask(self: &Arc<Self>, spilled: &Arc<Spilled>, request: DiskRequest) {
@@ -81,51 +116,66 @@ impl Spiller {
             }
             tasks
         });
-        tasks.send((spilled.clone(), request)).expect("its threads never end");
+        lock(&spilled.requests).push_back(request);
+        tasks.send(Arc::downgrade(spilled)).expect("its threads never end");
     }
 
-    fn serve(&self, queue: &Mutex<Receiver<(Arc<Spilled>, DiskRequest)>>) {
+    fn serve(&self, queue: &Mutex<Receiver<Weak<Spilled>>>) {
         let mut bounce = Bounce::default();
         loop {
-            let Ok((spilled, request)) = lock(queue).recv() else { return };
-            let answer = |reply| {
-                let mail = Mail::Order(spilled.run, Order::Disk(reply));
-                self.lanes.upgrade().inspect(|lanes| lanes.post(spilled.thread, [mail]));
+            let Ok(spilled) = lock(queue).recv() else { return };
+            let Some((files, request, bytes)) = spilled.upgrade().map(|spilled| spilled.take_request())
+            else {
+                continue;
             };
-            let take = |id| lock(&spilled.chunks).remove(&id).expect("only what was written is asked for");
-            match request {
-                DiskRequest::Write(id, batch) => match write(&spilled.scratch, &batch, &mut bounce) {
-                    Ok(chunk) => {
-                        lock(&spilled.chunks).insert(id, chunk);
-                        drop(batch);
-                        answer(DiskReply::Written(id));
-                    }
-                    Err(error) => {
-                        self.note_failure(&error);
-                        answer(DiskReply::Refused(id, batch));
-                    }
-                },
-                DiskRequest::Read(id) => {
-                    let (scrap, head) = take(id);
-                    let read = scrap.read(&mut bounce, |reader| decode(reader, head, scrap.length()));
-                    answer(match read.inspect_err(|error| self.note_failure(error)) {
-                        Ok(batch) => DiskReply::Read(id, batch),
-                        Err(error) => DiskReply::Lost(error.to_string()),
-                    });
-                    spilled.scratch.free(scrap);
-                }
-                DiskRequest::Free(id) => spilled.scratch.free(take(id).0),
-            }
+            self.carry_out(&files, request, &mut bounce);
+            lock(&files.in_hand).0 -= bytes;
             memory::tidy();
         }
     }
 
-    fn note_failure(&self, error: &io::Error) {
-        let mut failed_at = lock(&self.failed_at);
-        if failed_at.replace(Instant::now()).is_none_or(|before| before.elapsed() > UNFIT_FOR) {
-            tracing::warn!("{} cannot hold backlogs: {error}", self.directory.display());
+    fn carry_out(&self, files: &Files, request: DiskRequest, bounce: &mut Bounce) {
+        let answer = |reply| {
+            let mail = Mail::Order(files.run, Order::Disk(reply));
+            self.lanes.upgrade().inspect(|lanes| lanes.post(files.thread, [mail]));
+        };
+        let take = |id| lock(&files.chunks).remove(&id).expect("only what was written is asked for");
+        match request {
+            DiskRequest::Write(id, batch) => match write(&files.scratch, &batch, bounce) {
+                Ok(chunk) => {
+                    lock(&files.chunks).insert(id, chunk);
+                    drop(batch);
+                    answer(DiskReply::Written(id));
+                }
+                Err(error) => {
+                    self.note_failure(&error);
+                    answer(DiskReply::Refused(id, batch));
+                }
+            },
+            DiskRequest::Read(id) => {
+                let (scrap, head) = take(id);
+                let read = scrap.read(bounce, |reader| decode(reader, head, scrap.length()));
+                answer(match read.inspect_err(|error| self.note_failure(error)) {
+                    Ok(batch) => DiskReply::Read(id, batch),
+                    Err(error) => DiskReply::Lost(error.to_string()),
+                });
+                files.scratch.free(scrap);
+            }
+            DiskRequest::Free(id) => files.scratch.free(take(id).0),
         }
-        self.budget.disk.offer(0, false);
+    }
+
+    fn note_failure(&self, error: &io::Error) {
+        let (mut rest, is_full) =
+            (lock(&self.rest), error.get_ref().is_some_and(|inner| inner.is::<NoRoom>()));
+        let last = rest.filter(|(since, _)| since.elapsed() < FAILURE_MEMORY);
+        // Requests that were under way together fail together.
+        if !is_full && last.is_none_or(|(since, length)| since.elapsed() >= length) {
+            tracing::warn!("{} cannot hold backlogs: {error}", self.holder.directory().display());
+            let length = last.map_or(OFFER_PERIOD / 2, |(_, length)| LONGEST_REST.min(2 * length));
+            *rest = Some((Instant::now(), length));
+        }
+        self.budget.disk.withhold(!is_full);
     }
 }
 

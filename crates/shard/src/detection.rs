@@ -232,11 +232,7 @@ impl Waits for View<'_> {
         QueueState {
             share: end.share + self.spills.loan(index).map_or(0, |loan| loan.bytes().max(stored)),
             fill: queue.weight() + stored,
-            disk: match self.spills.loan(index) {
-                Some(_) => DiskUse::Spilling,
-                None if self.capacity.budget().disk.room_for(Claim::Needed) > 0 => DiskUse::Possible,
-                None => DiskUse::None,
-            },
+            disk: self.spills.loan(index).map_or(self.capacity.budget().disk.state(), |_| DiskUse::Spilling),
             room: self.capacity.budget().room(),
             position: queue.pushed(),
             written: queue.written_weight(),

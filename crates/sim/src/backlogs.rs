@@ -1,22 +1,27 @@
-//! Scenarios with one backlog that is larger than a worker's memory.
+//! Scenarios with backlogs that take most of a worker's memory, or more.
 
 use fastrand::Rng;
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;
-use kahn_protocol::time::{MICROSECOND, MILLISECOND};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, Time};
 use serde_json::{Value, json};
 
 use crate::faults::Trap;
 use crate::scenario::{Hardware, Scenario, Workload};
 use crate::{pick, spread};
 
-struct Draft {
+pub struct Draft {
     network: Network,
     groups: Vec<Option<String>>,
 }
 
 impl Draft {
-    fn add(&mut self, kind: &str, params: Value, inputs: &[String]) -> String {
+    /// Its processes take the groups from the end, while there are any.
+    pub fn new(groups: Vec<Option<String>>) -> Self {
+        Self { network: Network::new("0"), groups }
+    }
+
+    pub fn add(&mut self, kind: &str, params: Value, inputs: &[String]) -> String {
         let (id, Value::Object(mut params)) = (self.network.processes.len(), params) else { unreachable!() };
         params.retain(|_, value| !value.is_null());
         params.insert("id".into(), json!([0, id]));
@@ -27,23 +32,38 @@ impl Draft {
         }
         format!("p{id}")
     }
+
+    /// A stream that lacks its first `lag` tokens, and the fork whose other outputs must hold as many.
+    pub fn delay(&mut self, source: Value, lag: u64) -> (String, String) {
+        let source = self.add("count", source, &[]);
+        let fork = self.add("fork", json!({}), &[source]);
+        let small = self.add("map", json!({}), &[format!("{fork}.0")]);
+        (self.add("slice", json!({ "skip": lag }), &[small]), fork)
+    }
+
+    /// Joins some streams, `gulp` tokens of each at a time, and saves the result.
+    pub fn finish(mut self, streams: &[String], gulp: u64, firing_time: Time, workers: u32) -> Workload {
+        let zip = self.add("zip", json!({ "counts": vec![gulp; streams.len()] }), streams);
+        self.add("sink", json!({}), &[zip]);
+        let options = JobOptions { workers: Some(workers), ..JobOptions::default() };
+        Workload::with_even_pace(self.network, firing_time, options)
+    }
 }
 
-/// A stream is joined with a later part of itself.
-pub fn draw(random: &mut Rng) -> Scenario {
+/// A stream is joined with a later part of itself, along one branch or along many.
+pub fn draw(random: &mut Rng, is_wide: bool) -> Scenario {
     let (machines, memory) = (pick(random, &[1, 1, 2, 3, 4]), random.u64(600 << 10..900 << 10));
     let size = pick(random, &[600, 1000, 2048, 4096]);
-    let lag = spread(random, memory / 2, 4 * memory) / size;
+    let branches = if is_wide { pick(random, &[2, 3, 8, 16]) } else { 1 };
+    let size = if is_wide { size / 8 / branches * 8 } else { size };
+    let lag = spread(random, memory / 2, 4 * memory) / size / branches;
     let tokens = lag + spread(random, 1, 2 * lag);
     let is_grouped = random.bool();
     let groups = (0..12).map(|_| is_grouped.then(|| random.u32(..machines).to_string())).collect();
-    let mut draft = Draft { network: Network::new("0"), groups };
+    let mut draft = Draft::new(groups);
 
     let rate = random.bool().then(|| tokens / random.u64(1..15));
-    let source = draft.add("count", json!({ "tokens": tokens, "size": size, "rate": rate }), &[]);
-    let fork = draft.add("fork", json!({}), &[source]);
-    let small = draft.add("map", json!({}), &[format!("{fork}.0")]);
-    let late = draft.add("slice", json!({ "skip": lag }), &[small]);
+    let (late, fork) = draft.delay(json!({ "tokens": tokens, "size": size, "rate": rate }), lag);
     let mut held = format!("{fork}.1");
     for _ in 0..random.u32(..4) {
         held = draft.add("add", json!({}), &[held]);
@@ -51,13 +71,15 @@ pub fn draw(random: &mut Rng) -> Scenario {
     if random.u32(..4) == 0 {
         held = draft.add("churn", json!({ "reads": 1, "writes": 2, "size": 2 * size }), &[held]);
     }
+    let mut streams = vec![late, held];
+    if is_wide && random.u32(..3) == 0 {
+        let fan = draft.add("fork", json!({}), &streams.split_off(1));
+        streams.extend((0..branches).map(|port| format!("{fan}.{port}")));
+    } else {
+        streams.extend((2..=branches).map(|port| format!("{fork}.{port}")));
+    }
     let gulp = pick(random, &[1, 1, 7]);
-    let zip = draft.add("zip", json!({ "counts": [gulp, gulp] }), &[late, held]);
-    draft.add("sink", json!({}), &[zip]);
-
-    let options = JobOptions { workers: Some(machines), ..JobOptions::default() };
-    let workload =
-        Workload::with_even_pace(draft.network, spread(random, MICROSECOND, 300 * MICROSECOND), options);
+    let workload = draft.finish(&streams, gulp, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
     let disk = pick(random, &[0, memory, 8 * memory, 1 << 30, 1 << 30]);
     let machine =
         |_| Hardware { threads: pick(random, &[1, 2]), memory, staging: 20_000, disk, is_as_timed: false };

@@ -80,8 +80,9 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(random: &mut Rng) -> Self {
-        if random.clone().u64(..).is_multiple_of(25) {
-            return crate::backlogs::draw(random);
+        let lot = random.clone().u64(..);
+        if lot.is_multiple_of(25) || lot % 50 == 1 {
+            return crate::backlogs::draw(random, lot % 50 == 1);
         }
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
         let machines = match random.u32(..1000) {

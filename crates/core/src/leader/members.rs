@@ -36,6 +36,8 @@ pub(super) struct Member {
     pub runs: BTreeMap<RunId, Share>,
     /// The parts of light checkpoints that it holds.
     pub parts: BTreeMap<PartId, PartSummary>,
+    /// When a run last let go of its memory here.
+    pub released_at: Time,
     heard_at: Time,
     status_at: Option<Time>,
     heartbeat_gap: Latency<Time>,
@@ -71,8 +73,8 @@ pub(super) struct Members {
     output_gap: Time,
     /// When the first and the last of the latest group of workers joined.
     arrivals: (Time, Time),
-    /// When a run last let go of its memory.
-    pub released_at: Time,
+    /// When a run last let go of its memory anywhere.
+    released_at: Time,
     /// The memory that the leader's own worker holds for each job's graph.
     pub leading: BTreeMap<String, u64>,
 }
@@ -154,6 +156,7 @@ impl Members {
             profile,
             runs: runs.iter().map(share).collect(),
             parts: BTreeMap::new(),
+            released_at: now,
             heard_at: now,
             status_at: None,
             heartbeat_gap: Latency::default(),
@@ -215,7 +218,7 @@ impl Members {
         for (&link, member) in &mut self.by_link {
             for (run, _) in member.runs.extract_if(.., |&run, _| has_ended(run)) {
                 io.send(link, Control::Stop(run));
-                self.released_at = io.now;
+                (self.released_at, member.released_at) = (io.now, io.now);
             }
         }
     }

@@ -12,13 +12,21 @@ pub struct Account {
     reserved: u64,
     granted: u64,
     transient: u64,
+    contenders: u64,
     has_overdrawn: bool,
 }
 
 impl Account {
     /// An empty account.
     pub fn new(budget: &Arc<Budget>) -> Self {
-        Self { budget: budget.clone(), reserved: 0, granted: 0, transient: 0, has_overdrawn: false }
+        Self {
+            budget: budget.clone(),
+            reserved: 0,
+            granted: 0,
+            transient: 0,
+            contenders: 0,
+            has_overdrawn: false,
+        }
     }
 
     /// The budget that it is part of.
@@ -88,6 +96,12 @@ impl Account {
         self.budget.granted.fetch_add(after.wrapping_sub(before), SeqCst);
     }
 
+    /// Notes that so many of its queues have ceased to [contend](Budget::contenders), and so many have begun.
+    pub fn note_contenders(&mut self, ceased: u64, begun: u64) {
+        self.contenders = self.contenders + begun - ceased;
+        self.budget.contenders.fetch_add(begun.wrapping_sub(ceased), SeqCst);
+    }
+
     /// Notes that the holder's firings may take this much for a moment.
     pub fn note_transient(&mut self, bytes: u64) {
         self.transient += bytes;
@@ -98,6 +112,7 @@ impl Account {
 impl Drop for Account {
     fn drop(&mut self) {
         self.note_granted(self.granted, 0);
+        self.note_contenders(self.contenders, 0);
         self.release(self.reserved);
         self.budget.transient.fetch_sub(self.transient, SeqCst);
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::{Budget, Claim};
+use crate::finding::DiskUse;
 
 /// What a worker's disk can lend to queues, and what it has. Without a disk that is nothing.
 #[derive(Debug, Default)]
@@ -13,6 +14,9 @@ pub struct DiskRoom {
     lent: AtomicU64,
     used: AtomicU64,
     is_recalled: AtomicBool,
+    /// It has been offered, and the last offer was withdrawn for a failure.
+    exists: AtomicBool,
+    is_failing: AtomicBool,
 }
 
 impl DiskRoom {
@@ -20,6 +24,24 @@ impl DiskRoom {
     pub fn offer(&self, limit: u64, is_recalled: bool) {
         self.limit.store(limit, SeqCst);
         self.is_recalled.store(is_recalled, SeqCst);
+        self.exists.store(true, SeqCst);
+        self.is_failing.store(false, SeqCst);
+    }
+
+    /// Lends no more until the next offer, since it is full or has failed.
+    pub fn withhold(&self, is_failing: bool) {
+        self.limit.store(0, SeqCst);
+        self.is_failing.store(is_failing, SeqCst);
+    }
+
+    /// What a queue that has no loan could do with it.
+    pub fn state(&self) -> DiskUse {
+        match self.exists.load(SeqCst) {
+            false => DiskUse::None,
+            true if self.is_failing.load(SeqCst) => DiskUse::Failing,
+            true if self.room_for(Claim::Needed) == 0 => DiskUse::Full,
+            true => DiskUse::Possible,
+        }
     }
 
     /// How much may be lent in all.

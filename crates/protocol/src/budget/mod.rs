@@ -65,6 +65,7 @@ pub struct Budget {
     granted: AtomicU64,
     /// The most that the runs' firings take and give back, which a measurement may not have seen.
     transient: AtomicU64,
+    contenders: AtomicU64,
     /// How much more may be reserved past the limit.
     allowance: AtomicU64,
     is_exhausted: AtomicBool,
@@ -117,6 +118,11 @@ impl Budget {
                 self.room().min(discretionary(self.limit).saturating_sub(self.granted.load(SeqCst)))
             }
         }
+    }
+
+    /// How many queues have just grown, and so share its room.
+    pub fn contenders(&self) -> u64 {
+        self.contenders.load(SeqCst)
     }
 
     /// Whether more is reserved than the limit, so that only measuring keeps the worker under its cap.

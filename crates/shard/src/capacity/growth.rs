@@ -43,6 +43,8 @@ pub(super) struct Room {
     pub discretionary: u64,
     /// The whole budget.
     pub budget: u64,
+    /// How many queues [contend](super::contest) for it, this one included.
+    pub contenders: u64,
 }
 
 /// The queue's new share, or `None` if there is no room for it.
@@ -56,8 +58,8 @@ pub(super) fn grown_share(need: Need, room: Room) -> Option<u64> {
     let wish = need.least.saturating_add(step(need, room)).max(need.remembered);
     // On the way back to a stated capacity there is no growth to report.
     let wish = if need.least <= need.stated { wish.min(need.stated) } else { wish };
-    // Half is left for the next queue, until so little remains that halving would only add detections.
-    let spend = if room.claimable < room.budget / 64 { room.claimable } else { room.claimable / 2 };
+    // A part is left for the next queue, until so little remains that this would only add detections.
+    let spend = room.claimable / (room.contenders + u64::from(room.claimable >= room.budget / 64));
     Some(need.footprint.affordable(wish, held + spend).max(need.least))
 }
 
@@ -95,9 +97,10 @@ mod tests {
     }
 
     prop_compose! {
-        fn rooms()(sizes in prop::array::uniform3(bytes())) -> Room {
+        fn rooms()(sizes in prop::array::uniform3(bytes()), contenders in 1..20u64) -> Room {
             let [discretionary, claimable, budget] = sizes;
-            Room { discretionary, claimable: discretionary + claimable, budget: discretionary + claimable + budget }
+            let claimable = discretionary + claimable;
+            Room { discretionary, claimable, budget: claimable + budget, contenders }
         }
     }
 
@@ -130,7 +133,7 @@ mod tests {
         #[test]
         fn with_memory_to_spare_the_step_is_whole(need in needs()) {
             let need = Need { remembered: 0, stated: 0, least: need.least + 1, ..need };
-            let room = Room { claimable: 1 << 50, discretionary: 1 << 49, budget: 1 << 50 };
+            let room = Room { claimable: 1 << 50, discretionary: 1 << 49, budget: 1 << 50, contenders: 1 };
             prop_assert_eq!(grown_share(need, room), Some(need.least + need.step));
         }
 
@@ -141,7 +144,8 @@ mod tests {
             let grow = || {
                 (need.least, need.step) = (need.granted + token, 3 * need.granted);
                 let claimable = budget - need.footprint.grant(need.granted);
-                grown_share(need, Room { claimable, discretionary: 0, budget }).map(|share| need.granted = share)
+                let room = Room { claimable, discretionary: 0, budget, contenders: 1 };
+                grown_share(need, room).map(|share| need.granted = share)
             };
             prop_assert!(std::iter::from_fn(grow).take(200).count() < 200);
         }

@@ -2,6 +2,7 @@
 //!
 //! Whoever raises a share must then tell the queue's writer that there is room.
 
+mod contest;
 mod growth;
 mod slack;
 mod spilling;
@@ -14,6 +15,7 @@ use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
+use self::contest::Contest;
 use self::growth::{Need, Room};
 use self::slack::{Meter, Rank};
 use crate::channels::{Channels, Far};
@@ -48,6 +50,7 @@ struct Grant {
     peak: u64,
     was_tight: bool,
     regrowths: u32,
+    contest: Contest,
     /// The position at which it last lacked the memory to grow, and since when.
     refused: Option<(u64, Time)>,
     /// The queue will never hold a token again, and its least memory has gone back too.
@@ -182,7 +185,7 @@ impl Capacity {
         let position = channels.queue(index).pushed();
         grant.refused.take_if(|&mut (at, _)| at != position);
         let (_, refused_at) = *grant.refused.get_or_insert((position, now));
-        let Grant { granted, pinned, remembered, stated, .. } = *grant;
+        let Grant { granted, pinned, remembered, stated, contest, .. } = *grant;
         let (least, left) =
             (least + pinned, budget.room().saturating_sub(budget.limit() / spilling::SPILLING_PART));
         let (footprint, alike, refused_for) = (end.footprint, end.alike.into(), now - refused_at);
@@ -192,6 +195,7 @@ impl Capacity {
                 claimable: budget.room_for(claim).min(if leaves_room { left } else { u64::MAX }),
                 discretionary: budget.room_for(Claim::Unclaimed),
                 budget: budget.limit(),
+                contenders: budget.contenders() + u64::from(!contest.is_counted),
             },
         )? - pinned;
         self.raise_to(now, channels, index, share, claim).then_some(share)
@@ -213,7 +217,19 @@ impl Capacity {
         grant.regrowths += u32::from(std::mem::take(&mut grant.remembered) > 0);
         grant.watch_from(now);
         (grant.slack, grant.refused) = (0, None);
+        grant.contest.enter(now, channels.queue(index), share);
+        self.recount(now, index);
         true
+    }
+
+    /// Returns whether a queue contends, and has the budget count it just if it does.
+    fn recount(&mut self, now: Time, index: QueueIndex) -> bool {
+        let contest = &mut self.grants[index].contest;
+        let is_on = contest.is_on(now);
+        if std::mem::replace(&mut contest.is_counted, is_on) != is_on {
+            self.account.note_contenders(u64::from(!is_on), u64::from(is_on));
+        }
+        is_on
     }
 
     /// Lowers a share. The writer is held back until the queue has drained to it; no credit is revoked.
@@ -263,15 +279,18 @@ impl Capacity {
     pub fn reclaim(&mut self, now: Time, channels: &mut Channels, squeeze: bool, spared: &[ChannelId]) {
         for index in channels.indexes() {
             self.retire_if_over(channels, index);
+            let contends = self.recount(now, index);
             let (grant, end) = (&self.grants[index], &channels[index]);
             let kept = grant.base.min(KEPT_SHARE);
             if grant.granted <= kept || spared.contains(&end.channel) {
                 continue;
             }
-            // A queue that has just grown is plainly needed, and would only have to grow again.
-            let is_needed =
-                end.share - grant.slack > grant.base && now < grant.reviewed_at + 100 * MILLISECOND;
-            let in_use = if squeeze && !is_needed { 0 } else { channels.occupancy(index) };
+            // A queue that has just grown, or is unread since, is plainly needed, and would only have to grow again.
+            let in_use = match channels.occupancy(index) {
+                occupancy if contends => occupancy + contest::kept_part(self.budget()),
+                _ if squeeze && !grant.contest.is_unread(channels.queue(index)) => 0,
+                occupancy => occupancy,
+            };
             self.shrink(channels, index, kept.max(in_use));
         }
     }
@@ -305,6 +324,7 @@ impl Capacity {
         let (mut raised, mut wishes) = (vec![], BTreeMap::<Rank, Vec<_>>::new());
         for index in channels.indexes() {
             self.retire_if_over(channels, index);
+            self.recount(now, index);
             if self.restore_base(channels, index) {
                 raised.push(index);
             }

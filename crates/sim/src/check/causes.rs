@@ -15,6 +15,8 @@ use crate::scenario::{Scenario, Workload};
 const ITEM_BYTES: u64 = 8 << 10;
 const SINK_BYTES: u64 = 64 << 10;
 const PEER_BYTES: u64 = 320 << 10;
+/// A queue may lose its growth unused, and grow again, this often in a row.
+const MOST_REGROWTHS: u32 = 16;
 
 impl Checker<'_> {
     pub fn judge(&mut self, now: Time, run: RunId, finding: &Finding) {
@@ -76,6 +78,18 @@ fn enough_memory(Workload { graph, paces, feeds, .. }: &Workload, machines: usiz
     2 * graph.channels.iter().map(backlog).sum::<u64>() + fixed
 }
 
+/// A job in which queues take each other's growth back moves a few tokens a round, and never stands still for long.
+fn judge_headway(picture: &mut Picture, &Grew { channel: id, from, to, .. }: &Grew) {
+    let (channel, token) = (&mut picture.channels[id as usize], picture.graph.channel(id).sizes.heaviest());
+    let ((used_at, capacity, regrowths), written) = (channel.last_growth, channel.ends[0].pushed);
+    let regrowths = if from < capacity && written < used_at { regrowths + 1 } else { 0 };
+    channel.last_growth = (written + (to - from) / token / 8, to, regrowths);
+    assert!(
+        regrowths <= MOST_REGROWTHS,
+        "the job crawls, while channel {id} grows again and again: {picture}"
+    );
+}
+
 /// Returns what to count it as.
 fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
     let Grew { channel, from, to, reason, .. } = *grew;
@@ -83,6 +97,7 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
     let still_rises = &mut picture.channels[channel as usize].still_rises;
     let was_still = std::mem::replace(still_rises, still_rises.saturating_sub(1)) > 0;
     assert!(to > from, "channel {channel} grew from {from} to {to}");
+    judge_headway(picture, grew);
     assert!(grew.cycle.contains(&picture.graph.channel(channel).writer) || reason == GrowthReason::Predicted);
     let cycle = from_least(grew.cycle.clone());
     match reason {

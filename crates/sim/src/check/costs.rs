@@ -42,8 +42,9 @@ impl Checker<'_> {
             episodes.filter(|episode| episode.is_spent && episode.cycle.len() < 20).collect();
         let limit = |length: usize| 50 * MILLISECOND + 4 * length as Time * scenario.message_time;
         let slow = broken.iter().filter(|episode| episode.lasted > limit(episode.cycle.len())).count();
+        let slow_part = if scenario.traps.is_empty() && self.naps.is_empty() { 4 } else { 2 };
         assert!(
-            broken.len() < MANY_DEADLOCKS || 2 * slow < broken.len(),
+            broken.len() < MANY_DEADLOCKS || slow_part * slow < broken.len(),
             "{slow} of {} deadlocks were slow",
             broken.len()
         );

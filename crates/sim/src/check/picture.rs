@@ -58,6 +58,8 @@ pub struct Channel {
     pub still_rises: u32,
     /// When its capacity rose, if no growth has been reported since.
     pub unreported_since: Option<Time>,
+    /// The tokens written once its last growth is of use, its capacity after that, and how many in a row were of none.
+    pub last_growth: (u64, u64, u32),
 }
 
 /// A deadlock, from its forming until anything on it changes.

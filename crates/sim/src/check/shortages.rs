@@ -40,11 +40,12 @@ impl Checker<'_> {
         if cause.contains("its queues") {
             self.runs.last_key_value().is_some_and(|(_, picture)| picture.was_out_of_memory)
         } else if cause.contains("other jobs hold the memory of worker") {
-            is_tight && self.scenario.workloads.len() > 1
+            is_tight && self.scenario.workloads.len() > 1 && short_at.is_some()
         } else if cause.contains("no memory for one of its parts") {
             short_at.is_some_and(|at| committed_at < at + ABSTENTION)
         } else {
             is_tight
+                && short_at.is_some()
                 && cause.starts_with("its light checkpoint cannot be restored")
                 && cause.contains("--memory")
         }

@@ -1,6 +1,7 @@
 //! Scenarios that are set up by hand, since a seed would hardly draw them. Every check of a seed applies.
 
 mod detection;
+mod growth;
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;
@@ -107,6 +108,16 @@ fn a_job_that_needs_every_worker_gets_them_as_soon_as_a_cut_heals() {
     let job = Pipelines { token_bytes: 1 << 20, tokens_a_second: 1, ..Pipelines::light(3, 70) };
     let traps = [after(3, Fault::Pair, 40), after(60, Fault::Crash, 2)];
     let waits = (0..10).map(|seed| drill(seed, 3, 6500 << 10, &[job], &traps));
+    assert!(waits.fold(Tally::default(), Tally::merge).count("waits for workers") > 0);
+}
+
+#[test]
+fn a_job_that_needs_every_worker_gets_them_beside_five_others() {
+    let small = Pipelines::light(3, 70);
+    let jobs =
+        [Pipelines { token_bytes: 1 << 20, tokens_a_second: 1, ..small }, small, small, small, small, small];
+    let traps = [after(3, Fault::Pair, 45), after(60, Fault::Crash, 2)];
+    let waits = (0..4).map(|seed| drill(seed, 3, 6500 << 10, &jobs, &traps));
     assert!(waits.fold(Tally::default(), Tally::merge).count("waits for workers") > 0);
 }
 

@@ -18,6 +18,8 @@ use crate::leader::scope::Scope;
 const CONFIRMATION: Time = SECOND;
 /// Beside other jobs it takes longer, for word of the memory that they hold.
 const SHARED_CONFIRMATION: Time = 2500 * MILLISECOND;
+/// Runs that end on its workers put the judgement off by no more than this, since short jobs may end for ever.
+const LONGEST_DELAY: Time = 2 * SECOND;
 /// A cycle that stays parked this long is reported, even while other sinks go on.
 const PARKED_REPORT: Time = 3 * SECOND;
 
@@ -40,6 +42,8 @@ pub(in crate::leader::job) struct Exhaustion {
     parked: BTreeMap<u64, (Arc<Cycle>, Time)>,
     /// When a process last ended, and so gave memory back.
     over_at: Time,
+    /// When other jobs were last seen to hold the memory.
+    crowded_at: Time,
     /// Cycles by their least process.
     reported: BTreeSet<ProcessId>,
     /// When cycles were last offered for spreading.
@@ -84,15 +88,21 @@ impl Exhaustion {
         let changed_at = self.held.values().map(|held| held.since.max(self.over_at)).max()?;
         let hops = self.held.values().flat_map(|held| &held.cycle.hops);
         let involved = BTreeSet::from_iter(hops.map(|hop| describe.roster.host_of(hop.process)));
-        let members = involved.iter().filter_map(|worker| scope.members.find(worker.id));
-        let shared: Vec<_> =
-            members.map(|(_, member)| member).filter(|member| member.runs.len() > 1).collect();
-        let confirmed_at = changed_at.max(scope.members.released_at)
-            + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
-        let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
-        let is_out = scope.job.running_sinks().all(is_confirmed);
+        let members = involved.iter().filter_map(|worker| Some(scope.members.find(worker.id)?.1));
+        let released_at = members.clone().map(|member| member.released_at).max().unwrap_or(0);
+        let shared: Vec<_> = members.filter(|member| member.runs.len() > 1).collect();
         let crowded = shared.iter().filter(|member| member.is_crowded(scope.run));
         let crowded: Vec<_> = crowded.map(|member| member.contact()).collect();
+        let mut settled_at = released_at.clamp(changed_at, changed_at + LONGEST_DELAY);
+        if crowded.is_empty() {
+            // What they held must be tried before the job is given up.
+            settled_at = settled_at.max(self.crowded_at);
+        } else {
+            self.crowded_at = scope.io.now;
+        }
+        let confirmed_at = settled_at + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
+        let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
+        let is_out = scope.job.running_sinks().all(is_confirmed);
         let is_lasting = |held: &&Held| is_out || held.seen_at >= held.since + PARKED_REPORT;
         for held in self.held.values().filter(is_lasting).filter(|_| crowded.is_empty()) {
             if self.reported.insert(held.cycle.processes[0]) {
