@@ -34,7 +34,7 @@ groups:
         annotations: { summary: "A deadlock has stopped {{ $value }} of the sinks of {{ $labels.kahn_job }}" }
 
       - alert: KahnUnhealthy
-        expr: kahn_job_verdict{verdict=~"stalled|losing_input|falling_behind|bad_data"} == 1
+        expr: kahn_job_verdict{verdict=~"stalled|losing_input|falling_behind|bad_data|unchecked"} == 1
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.kahn_job }} is {{ $labels.verdict }}; `kahn status` says why" }

@@ -319,3 +319,15 @@ def test_each_file_imports_its_own_neighbours(shared, tmp_path):
     job = shared.submit(network)
     job.wait(60)
     assert job.read("out", "<u8").tolist() == [11, 12]
+
+
+def test_a_stage_has_no_credentials_and_its_text_stays_text(tmp_path, monkeypatch):
+    class Prying(Total):
+        def fire(self, state, words):
+            raise ValueError(f"\x1b[2J{os.environ.get('AWS_SECRET_ACCESS_KEY')}")
+
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "hidden")
+    with pytest.raises(kahn.JobStopped) as stopped:
+        kahn.Cluster(tmp_path / "store").run(line("prying", Prying()), workers=1, threads=1)
+    assert "\\u001b[2JNone" in str(stopped.value) and "\x1b" not in str(stopped.value)
+    assert "\x1b[2JNone" in stopped.value.status.cause

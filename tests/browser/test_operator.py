@@ -120,7 +120,7 @@ def test_a_failure_and_the_resume_after_its_repair_are_in_the_timeline(scene, pa
     processes["dish"] = {"kind": "recording", "path": str(recording)}
     scene.submit("played", processes, [("dish", "out")])
     recording.rename(scene.directory / "mislaid")
-    scene.worker()
+    scene.worker("--allow-programs")
     page.goto(scene.watch())
     expect(page.locator("#state")).to_have_text("failed")
     (scene.directory / "mislaid").rename(recording)

@@ -31,6 +31,11 @@ impl JournalStatus {
         (!self.live_sources.is_empty()).then_some(&self.live_sources)
     }
 
+    /// When the antennas' samples begin, in Unix seconds.
+    pub fn input_start(&self) -> Option<f64> {
+        self.antennas_start.map(|start| start as f64)
+    }
+
     /// How many holders don't answer, if the job reads from holders.
     pub fn holders_down(&self) -> usize {
         self.antennas_start.and(self.disks.as_ref()).map_or(0, |disks| disks.down)

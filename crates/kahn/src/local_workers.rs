@@ -5,7 +5,6 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use kahn_client::ledger::Submission;
-use kahn_process::Registry;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
 /// The workers that are still alive. Dropping this kills them, which is as safe as any crash.
@@ -20,7 +19,7 @@ impl LocalWorkers {
         memory: u64,
         store: &str,
         job: &Submission,
-        registry: &Registry,
+        allows_programs: bool,
     ) -> Result<Self> {
         let mut workers = Self(Vec::new());
         for (number, flags) in (1..).zip(flags) {
@@ -33,8 +32,7 @@ impl LocalWorkers {
                 format!("--only-job={}", job.folder),
                 format!("--parent={}", std::process::id()),
             ]);
-            // A worker that allows programs starts Python to see what it has, which takes a moment.
-            if job.kinds.keys().any(|kind| registry.has_environment(kind)) {
+            if allows_programs {
                 command.arg("--allow-programs");
             }
             // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.

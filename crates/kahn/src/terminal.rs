@@ -40,8 +40,20 @@ impl Output {
     }
 
     pub fn line(&mut self, text: impl Display) -> Result<()> {
-        self.write(format!("{}\n", text.to_string().trim_end()).as_bytes())
+        self.write(format!("{}\n", inert(text).trim_end()).as_bytes())
     }
+}
+
+/// Causes and alarms hold stages' own text, which a terminal must not obey. JSON reads these escapes too.
+fn inert(text: impl Display) -> String {
+    let mut shown = String::new();
+    for letter in text.to_string().chars() {
+        match letter.is_control() && !matches!(letter, '\n' | '\t') {
+            true => shown += &format!("\\u{:04x}", u32::from(letter)),
+            false => shown.push(letter),
+        }
+    }
+    shown
 }
 
 pub fn print(text: impl Display) -> Result<()> {
@@ -59,7 +71,7 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
 
 /// Writes a line to standard error, if anybody is there.
 pub fn note(text: impl Display) {
-    Log.write_all(format!("{text}\n").as_bytes()).ok();
+    Log.write_all(format!("{}\n", inert(text)).as_bytes()).ok();
 }
 
 /// A state as it is spelled in JSON.

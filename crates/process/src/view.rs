@@ -34,6 +34,11 @@ pub trait Saved {
     /// How many bytes a sink has saved.
     fn length(&self, sink: &str) -> Result<u64>;
 
+    /// How many of the first of those have been freed, and cannot be read.
+    fn freed(&self, _sink: &str) -> Result<u64> {
+        Ok(0)
+    }
+
     /// Some of those bytes, at most [`MOST_READ_BYTES`].
     fn read(&mut self, sink: &str, bytes: Range<u64>) -> Result<&[u8]>;
 }
@@ -42,11 +47,14 @@ pub trait Saved {
 pub const MOST_READ_BYTES: u64 = 256 << 20;
 
 impl dyn Saved + '_ {
-    /// Up to `most` of a sink's last whole rows of `width` elements, and the number of the first.
+    /// Up to `most` of a sink's last whole rows of `width` elements, and the number of the first. Freed rows are left out.
     pub fn last_rows<T: Pod>(&mut self, sink: &str, width: usize, most: usize) -> Result<(u64, Vec<T>)> {
         let row = (width * size_of::<T>()) as u64;
         let end = self.length(sink)?.checked_div(row).unwrap_or(0);
-        let first = end.saturating_sub(most as u64);
+        let first = end.saturating_sub(most as u64).max(self.freed(sink)?.div_ceil(row.max(1)));
+        if first >= end {
+            return Ok((end, vec![]));
+        }
         Ok((first, bytemuck::pod_collect_to_vec(self.read(sink, first * row..end * row)?)))
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::assignment::Assignment;
 use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
+use crate::finding::Chain;
 use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
 use crate::light::{PartId, PartSummary, Transfer};
 use crate::load::MachineTime;
@@ -231,6 +232,9 @@ pub enum News {
     StoreWait(Option<StoreWait>),
     /// This process doesn't return.
     Hung(ProcessId),
+    /// A stall that an earlier leader has logged has now lasted so long. With no chain, the process doesn't return;
+    /// with one, it is a sink, and the flag says whether memory is lacking.
+    StillStalled(ProcessId, Time, Option<(Chain, bool)>),
 }
 
 /// What a worker waits for the store to do.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kahn_network::ProcessId;
 use serde::{Deserialize, Serialize};
 
 use crate::time::Time;
@@ -33,6 +34,8 @@ pub struct Usage {
     pub spilled_bytes: u64,
     /// How long the first of those disks to fill will last, if one is filling.
     pub spill_seconds_left: Option<u64>,
+    /// For each live source that still reads, the offset in its stream at which its next token ends.
+    pub next_ends: BTreeMap<ProcessId, u64>,
 }
 
 /// Counters for the processes of one kind.
@@ -103,6 +106,7 @@ impl Usage {
         self.token_bytes += other.token_bytes;
         self.slack_bytes += other.slack_bytes;
         self.spilled_bytes += other.spilled_bytes;
+        self.next_ends.extend(&other.next_ends);
         self.spill_seconds_left = self.spill_seconds_left.into_iter().chain(other.spill_seconds_left).min();
     }
 

@@ -28,7 +28,7 @@ pub mod vdif;
 mod writer;
 
 pub use faults::Faults;
-use kahn_process::Registry;
+use kahn_process::{Environment, Kind, Registry};
 use kahn_vdif::packing;
 pub use kahn_vdif::{REAL_MARGIN, SAMPLE_RATE, Sample, Sideband, real_to_complex};
 pub use player::{Player, Progress};
@@ -39,7 +39,7 @@ pub use writer::{StatedBand, Writer};
 /// The samples in one of an antenna's blocks.
 pub const BLOCK_SAMPLES: usize = 262_144;
 
-/// Adds the `recording` kind.
+/// Adds the `recording` kind. It opens a worker's files, so only a worker that allows programs has it.
 pub fn register(registry: &mut Registry) {
-    registry.add::<Recording>();
+    registry.add::<Recording>().add_environment(Environment::plain(Recording::NAME));
 }

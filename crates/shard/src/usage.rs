@@ -18,7 +18,7 @@ pub(crate) fn count(processes: &Processes, channels: &Channels, age: Duration) -
         usage.stages.insert(stage, StageUsage { firings, nanoseconds, ..StageUsage::default() });
     }
     count_processes(processes, channels, age, &mut usage.stages);
-    let kinds = count_queues(processes, channels, &mut usage.stages);
+    let kinds = count_queues(processes, channels, &mut usage);
     for (tally, queues) in processes.tallies().iter().zip(kinds) {
         let lag_nanoseconds = usage.stages[&tally.stage].lag_nanoseconds.unwrap_or(0);
         let (firings, nanoseconds) = (tally.firings, tally.nanoseconds);
@@ -48,7 +48,7 @@ fn count_processes(processes: &Processes, channels: &Channels, age: Duration, st
 }
 
 /// Also returns the sums of the queues that each tally's processes write.
-fn count_queues(processes: &Processes, channels: &Channels, stages: &mut Stages) -> Vec<KindUsage> {
+fn count_queues(processes: &Processes, channels: &Channels, usage: &mut Usage) -> Vec<KindUsage> {
     let mut kinds = vec![KindUsage::default(); processes.tallies().len()];
     for (end, queue) in channels.iter() {
         let mut own = KindUsage { queued_bytes: queue.weight(), ..KindUsage::default() };
@@ -58,14 +58,18 @@ fn count_queues(processes: &Processes, channels: &Channels, stages: &mut Stages)
             own.capacity_bytes = (end.share + end.far_share()).max(token_bytes);
             kinds[processes[writer].tally].add(&own);
         }
-        let stage = stages.entry(end.stages.0).or_default();
+        let stage = usage.stages.entry(end.stages.0).or_default();
         if end.is_channel() {
             let queues = stage.outputs.entry(end.stages.1).or_default();
             queues.written_bytes += own.written_bytes;
             queues.queued_bytes += own.queued_bytes;
             queues.capacity_bytes += own.capacity_bytes;
         } else if matches!(end.far, Far::Journal(_)) {
-            let position = processes[end.owner()].ports.source_position(channels.queues());
+            let source = &processes[end.owner()];
+            let position = source.ports.source_position(channels.queues());
+            if !matches!(source.wait, Wait::Over(_)) {
+                usage.next_ends.insert(source.id, position.saturating_add(1).saturating_mul(token_bytes));
+            }
             *stage.fed_bytes.get_or_insert(0) += position * token_bytes;
         }
     }

@@ -21,6 +21,7 @@ const LEVELS = {
   waiting: "warning",
   catching_up: "warning",
   bad_data: "warning",
+  unchecked: "warning",
 };
 const FAILURES = ["deadlocked", "out_of_memory", "failed"];
 

@@ -4,10 +4,10 @@ import { byId, html, show, svg, tip } from "./dom.js";
 import { bytes, clock, counted, duration, number, sum, time, words } from "./format.js";
 
 const LANES = [
-  ["growths", ["grow"]],
+  ["growths", ["grow", "spill"]],
   ["stalls, gaps", ["stall", "gap"]],
   ["recoveries", ["recovery"]],
-  ["moves, resumes", ["move", "resume"]],
+  ["moves, changes", ["move", "resume", "change", "mend"]],
   ["failures", ["deadlock", "out_of_memory", "failure"]],
 ];
 const [LEAST_WIDTH, LEFT, LANE] = [300, 130, 20];

@@ -25,6 +25,15 @@ export function ofEvent({ event, grown, stages }) {
     recovery: () => ["Recovery", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     failure: () => ["Failure", event.cause],
     resume: () => ["Resumed", `After ${duration(event.paused_ms / 1000)}: ${event.cause}`],
+    change: () => ["Change", `${event.processes}: ${JSON.stringify(event.values)}`],
+    mend: () => [
+      "Mend",
+      ["changed", "added", "removed"]
+        .filter((how) => event[how].length > 0)
+        .map((how) => `${how}: ${clipped(event[how].join(", "), 400)}`)
+        .join("; "),
+    ],
+    spill: () => ["Spill", `${event.channel} went on to disk.`],
     grow: () => [
       { deadlock: "Deadlock broken", starvation: "Starvation ended", predicted: "Deadlock forestalled" }[
         event.reason

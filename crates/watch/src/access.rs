@@ -17,7 +17,6 @@ const SHORTEST_TOKEN: usize = 16;
 #[derive(Clone)]
 pub struct Access {
     token: Option<String>,
-    checks_users: bool,
 }
 
 impl Access {
@@ -35,21 +34,20 @@ impl Access {
             }),
             "a token is one word of at least {SHORTEST_TOKEN} ASCII letters, digits or signs"
         );
-        Ok(Self { token: token.map(String::from), checks_users: token.is_none() && kernel_tells_users()? })
+        ensure!(
+            token.is_some() || kernel_tells_users()?,
+            "this kernel doesn't tell who connects, so any user of the machine could look; add --token-file"
+        );
+        Ok(Self { token: token.map(String::from) })
     }
 
     /// Without a token the connection must come from the server's user or from root.
     pub(crate) fn check_user(&self, ends: Ends) -> Result<(), (StatusCode, &'static str)> {
         let is_trusted = |user: Uid| user.is_root() || user == geteuid();
-        (!self.checks_users || ends.client_user().is_some_and(is_trusted)).then_some(()).ok_or((
+        (self.token.is_some() || ends.client_user().is_some_and(is_trusted)).then_some(()).ok_or((
             StatusCode::FORBIDDEN,
             "without a token, this server answers only its own user and root; start it with --token-file",
         ))
-    }
-
-    /// Whether every user of this machine can look.
-    pub fn is_open(&self) -> bool {
-        self.token.is_none() && !self.checks_users
     }
 
     /// Without a token the request must name this machine. Any site can point a name of its own at

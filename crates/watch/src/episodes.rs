@@ -26,12 +26,15 @@ pub enum Sort {
     Move,
     Failure,
     Resume,
+    Change,
+    Mend,
+    Spill,
 }
 
 impl Sort {
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 12] = {
         use Sort::*;
-        [Grow, Stall, Recovery, Deadlock, OutOfMemory, Gap, Move, Failure, Resume]
+        [Grow, Stall, Recovery, Deadlock, OutOfMemory, Gap, Move, Failure, Resume, Change, Mend, Spill]
     };
 }
 
@@ -135,14 +138,18 @@ impl Episode {
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
             EventKind::Failure { cause, .. } => (Sort::Failure, cause.clone(), 0.0, 0),
             EventKind::Resume { cause, paused_ms } => (Sort::Resume, cause.clone(), *paused_ms, 0),
-            EventKind::Change { .. } | EventKind::Mend(_) => (Sort::Move, event.kind.to_string(), 0.0, 0),
-            EventKind::Spill { channel, .. } => (Sort::Grow, format!("{channel} to disk"), 0.0, 0),
+            EventKind::Change { .. } => (Sort::Change, event.kind.to_string(), 0.0, 0),
+            EventKind::Mend(_) => (Sort::Mend, event.kind.to_string(), 0.0, 0),
+            EventKind::Spill { channel, .. } => (Sort::Spill, format!("{channel} to disk"), 0.0, 0),
             EventKind::Deadlock { cycle, .. } => (Sort::Deadlock, stages(cycle), 0.0, 0),
             EventKind::OutOfMemory { cycle, .. } => (Sort::OutOfMemory, stages(cycle), 0.0, 0),
         };
         // Each recovery names its own workers.
-        let likeness =
-            if matches!(sort, Sort::Recovery | Sort::Move) { id.to_string() } else { stage_of(&subject) };
+        let likeness = if matches!(sort, Sort::Recovery | Sort::Move | Sort::Change | Sort::Mend) {
+            id.to_string()
+        } else {
+            stage_of(&subject)
+        };
         let (first, last, example) = (event.time, event.time, Arc::new(event.clone()));
         Self { id, sort, subject, first, last, count: 1, worst_ms, largest_bytes, likeness, example, grown }
     }

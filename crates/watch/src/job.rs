@@ -20,7 +20,7 @@ use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
 use crate::workers::Worker;
-use crate::{Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
+use crate::{Alarms, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -105,6 +105,8 @@ pub struct JobWatch {
     /// By stage.
     saved: Window<Vec<Option<u64>>>,
     samples: Window<Sample>,
+    /// The journal as it was before the last pause, for the first sample after it.
+    before_pause: Option<Sample>,
     trend: VecDeque<Moment>,
     history: Rc<RefCell<History>>,
     cursor: Cursor,
@@ -121,6 +123,8 @@ pub struct Reading<'a> {
     /// Set if it has live sources, and their journal could be read.
     pub journal: Option<BTreeMap<String, Progress>>,
     pub holders_down: usize,
+    pub input_start: Option<f64>,
+    pub log_trouble: Option<String>,
     pub views: Option<(Arc<Views>, Arc<Job>)>,
     pub workers: &'a [Worker],
 }
@@ -137,6 +141,7 @@ impl JobWatch {
             usage,
             saved,
             samples,
+            before_pause: None,
             trend,
             history,
             cursor,
@@ -168,7 +173,18 @@ impl JobWatch {
     }
 
     pub fn view(&mut self, reading: Reading) -> JobView {
-        let Reading { time, job, status, usage, journal, holders_down, views, workers } = reading;
+        let Reading {
+            time,
+            job,
+            status,
+            usage,
+            journal,
+            holders_down,
+            input_start,
+            log_trouble,
+            views,
+            workers,
+        } = reading;
         let workers = workers.iter().map(|worker| &worker.view);
         let fed = journal.as_ref().map(|sources| total(sources.values()));
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
@@ -176,22 +192,33 @@ impl JobWatch {
         }
         // What was lost in a pause says nothing of whether the job is now gaining.
         if usage.is_some() && self.usage.earlier().is_none() {
-            self.samples = Window::default();
+            let last = std::mem::take(&mut self.samples).into_last();
+            self.before_pause =
+                last.map(|Sample { time, journal, .. }| Sample { time, journal, ..Sample::default() });
         }
         if let Some(usage) = usage {
             self.usage.push_from_zero(usage.mean_nanoseconds() as f64 / 1e9, usage.clone());
         }
         let mut saved = vec![None; self.outline.stages.len()];
-        for (&id, sink) in &job.sinks {
-            *saved[self.outline.stage_of[id as usize]].get_or_insert(0) += sink.position.bytes;
+        for sink in job.sinks.values() {
+            // A sink that a mend has removed has no stage.
+            if let Some(stage) = self.outline.stage(&sink.name) {
+                *saved[stage].get_or_insert(0) += sink.position.bytes;
+            }
         }
         self.saved.push(time, saved.clone());
 
-        let alarms = self.views.as_ref().map(|views| views.known_alarms()).unwrap_or_default();
-        let now = Sample { alarms, holders_down, ..Sample::new(time, job, usage.cloned(), journal) }
-            .with_workers(status.name, workers.clone());
+        let alarms = self.views.as_ref().map_or(Some(Alarms::default()), |views| views.known_alarms());
+        let now = Sample {
+            alarms,
+            holders_down,
+            input_start,
+            log_trouble,
+            ..Sample::new(time, job, usage.cloned(), journal)
+        }
+        .with_workers(status.name, workers.clone());
         self.samples.push(time, now.clone());
-        let (earlier, lag) = (self.samples.earlier(), now.lag);
+        let (earlier, lag) = (self.samples.earlier().or(self.before_pause.as_ref()), now.lag);
         let journal_rate = |bytes| now.rate_since(earlier?, bytes);
         let intake = journal_rate(|source| source.durable).filter(|&rate| rate > 0.0);
         let received = journal_rate(|source| source.durable.saturating_sub(source.gap_bytes));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kahn_ingest::Progress;
+use kahn_network::ProcessId;
 use kahn_protocol::ledger::Job;
 use kahn_protocol::usage::Usage;
 use serde::Serialize;
@@ -28,9 +29,14 @@ impl Lag {
     }
 }
 
-/// A job that isn't running will read on from its checkpoint. There, a source that has ended is at `u64::MAX`.
+/// Where each live source stands in the job's checkpoint. One that has ended is at `u64::MAX`.
+pub(crate) fn checkpointed(job: &Job) -> BTreeMap<ProcessId, u64> {
+    job.checkpoint.iter().flat_map(|last| &last.fed).copied().collect()
+}
+
+/// A job that isn't running will read on from its checkpoint.
 fn unread(job: &Job, usage: Option<&Usage>, journal: &BTreeMap<String, Progress>) -> u64 {
-    let offsets: BTreeMap<_, _> = job.checkpoint.iter().flat_map(|last| &last.fed).copied().collect();
+    let offsets = checkpointed(job);
     let (mut durable, mut since_checkpoint) = (0, 0);
     for (id, name) in &job.submission.live_sources {
         let bytes = journal.get(name).map_or(0, |progress| progress.durable);

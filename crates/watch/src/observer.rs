@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use kahn_client::{Client, NO_WORKER};
 use kahn_ingest::{DiskStatus, Journal};
 use kahn_process::Registry;
+use kahn_process::engine::guarded;
 use kahn_protocol::ledger::JobState;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::usage::Usage;
@@ -22,7 +23,7 @@ use crate::workers::{Worker, WorkerRates};
 const FRESH_FOR: Duration = Duration::from_secs(1);
 /// A page must be able to say that the store is down, and a scrape has 10 s.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Alarms that take longer to read are shown at the next look.
+/// Alarms that take longer to read are shown at the next look, if recent ones are known.
 const ALARM_PATIENCE: Duration = Duration::from_millis(500);
 /// A job that nobody has asked about for this long is no longer followed.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
@@ -181,30 +182,35 @@ impl Observer {
             return Ok(view.clone());
         }
         followed.watch.read_events(&self.archive, job).await;
-        let journal = match job.submission.live_sources.is_empty() {
-            true => None,
-            false => promptly(self.journal.progress(folder)).await.ok(),
+        let live =
+            async { tokio::try_join!(self.journal.progress(folder), self.journal.array().binding(folder)) };
+        let (journal, binding) = match job.submission.live_sources.is_empty() {
+            true => (None, None),
+            false => promptly(live).await.ok().unzip(),
         };
-        let holders_down = match self.cluster.disks.as_ref().map_or(0, |disks| disks.down) {
-            down @ 1.. if let Ok(Some(_)) = promptly(self.journal.array().binding(folder)).await => down,
-            _ => 0,
-        };
+        let input_start = binding.flatten().map(|binding| binding.start as f64);
+        let holders_down = input_start.and(self.cluster.disks.as_ref()).map_or(0, |disks| disks.down);
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
         let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
-            _ = timeout(ALARM_PATIENCE, views.read_alarms(&self.archive, job)).await;
+            let patience = if views.known_alarms().is_some() { ALARM_PATIENCE } else { PATIENCE };
+            _ = timeout(patience, views.read_alarms(&self.archive, job)).await;
         }
         let workers = &self.cluster.workers;
-        let view = followed.watch.view(Reading {
+        let reading = Reading {
             time: self.cluster.time,
             job,
             status,
             usage,
             journal,
             holders_down,
+            input_start,
+            log_trouble: self.cluster.store_trouble.clone(),
             views,
             workers,
-        });
+        };
+        // One job must not take the others' page and metrics with it.
+        let view = guarded(|| Ok(followed.watch.view(reading))).context("the job cannot be shown")?;
         Ok(followed.view.insert(Arc::new(view)).clone())
     }
 }

@@ -11,11 +11,10 @@ use kahn_protocol::usage::Usage;
 use serde::Serialize;
 
 use crate::episodes::without_counts;
+use crate::lateness::{BEHIND_SECONDS, Lateness};
 use crate::limit::limit;
-use crate::{Lag, Loss, Outline};
+use crate::{Alarms, Lag, Loss, Outline};
 
-/// A job that is no further behind than this keeps up.
-const BEHIND_SECONDS: f64 = 10.0;
 const MOST_NAMED: usize = 3;
 
 /// How a job is doing.
@@ -24,8 +23,10 @@ const MOST_NAMED: usize = 3;
 pub enum Health {
     /// It has yet to start, or to get its first input.
     Waiting,
-    /// It runs, and keeps up.
+    /// It runs, all has been checked, and all is well.
     Healthy,
+    /// It runs, and nothing is known to be wrong, but not all could be checked.
+    Unchecked,
     /// It keeps up, but one of its views raises an alarm.
     BadData,
     /// It is behind, and gaining.
@@ -43,9 +44,20 @@ pub enum Health {
 }
 
 impl Health {
-    pub(crate) const ALL: [Self; 9] = {
+    pub(crate) const ALL: [Self; 10] = {
         use Health::*;
-        [Waiting, Healthy, BadData, CatchingUp, FallingBehind, LosingInput, Stalled, Stopped, Finished]
+        [
+            Waiting,
+            Healthy,
+            Unchecked,
+            BadData,
+            CatchingUp,
+            FallingBehind,
+            LosingInput,
+            Stalled,
+            Stopped,
+            Finished,
+        ]
     };
 }
 
@@ -54,7 +66,7 @@ impl Health {
 pub struct Verdict {
     /// The worst that holds.
     pub health: Health,
-    /// All that is wrong, worst first.
+    /// All that is wrong, worst first, and then all that could not be checked.
     pub reasons: Vec<String>,
 }
 
@@ -71,8 +83,12 @@ pub struct Sample {
     pub lag: Lag,
     /// For each worker that runs it, the nanoseconds that its threads have spent in firings, and in all.
     pub workers: BTreeMap<String, (u64, u64)>,
-    /// What its views find wrong with its data.
-    pub alarms: Vec<String>,
+    /// What its views make of its data, unless they could not be asked in time.
+    pub alarms: Option<Alarms>,
+    /// Set if the log could not be read, so that the job's record is an old one.
+    pub log_trouble: Option<String>,
+    /// When its live input began, in Unix seconds, if that is not when the job did.
+    pub input_start: Option<f64>,
     /// How many holders of the journal don't answer, if its sources read from holders.
     pub holders_down: usize,
 }
@@ -110,10 +126,16 @@ impl Sample {
     }
 
     /// Whether a verdict depends on which way the job is going.
-    pub fn needs_trend(&self, status: &Status) -> bool {
-        status.state == JobState::Running
-            && (self.seconds_behind(self.mean_intake(status)) > BEHIND_SECONDS
-                || self.sources().any(|source| source.gap_bytes > 0 && !source.ended))
+    pub fn needs_trend(&self, job: &Job) -> bool {
+        self.may_be_losing() || self.may_be_late(job)
+    }
+
+    fn may_be_losing(&self) -> bool {
+        self.sources().any(|source| source.gap_bytes > 0 && !source.ended)
+    }
+
+    fn may_be_late(&self, job: &Job) -> bool {
+        Lateness::of(job, self, self).total(self) > BEHIND_SECONDS
     }
 
     pub(crate) fn sources(&self) -> impl Iterator<Item = &Progress> {
@@ -126,16 +148,6 @@ impl Sample {
             |sample: &Self| sample.journal.is_some().then(|| sample.sources().map(bytes).sum::<u64>());
         let risen = total(self)?.saturating_sub(total(earlier)?);
         (self.time > earlier.time).then(|| risen as f64 / (self.time - earlier.time))
-    }
-
-    fn mean_intake(&self, status: &Status) -> f64 {
-        let age = status.origin.map_or(0.0, |origin| self.time - origin);
-        self.sources().map(|source| source.durable as f64).sum::<f64>() / age.max(1.0)
-    }
-
-    fn seconds_behind(&self, intake: f64) -> f64 {
-        let unread = self.lag.unread_bytes.map_or(0.0, |bytes| bytes as f64 / intake.max(1.0));
-        unread.max(self.lag.lag_seconds.unwrap_or(0.0))
     }
 }
 
@@ -150,14 +162,13 @@ impl Verdict {
                 (Health::Waiting, vec!["no input has come yet".into()])
             }
             Health::Healthy => {
-                let findings = [
-                    deadlock(status),
-                    stall(job, status, now),
-                    loss(now, trend),
-                    lateness(status, now, trend),
-                ];
-                let alarms = now.alarms.iter().map(|alarm| (Health::BadData, alarm.clone()));
-                let (healths, reasons): (Vec<_>, _) = findings.into_iter().flatten().chain(alarms).unzip();
+                let findings =
+                    [deadlock(status), stall(job, status, now), loss(now, trend), lateness(job, now, trend)];
+                let raised = now.alarms.iter().flat_map(|alarms| &alarms.raised);
+                let alarms = raised.map(|alarm| (Health::BadData, alarm.clone()));
+                let doubts = doubts(job, now, trend).into_iter().map(|doubt| (Health::Unchecked, doubt));
+                let (healths, reasons): (Vec<_>, _) =
+                    findings.into_iter().flatten().chain(alarms).chain(doubts).unzip();
                 (healths.first().copied().unwrap_or(Health::Healthy), reasons)
             }
             health => (health, cause()),
@@ -189,6 +200,33 @@ impl fmt::Display for Verdict {
         let colon = if self.reasons.is_empty() { "" } else { ": " };
         write!(formatter, "{}{colon}{}", self.health, self.reasons.join("; "))
     }
+}
+
+/// Every reading that a verdict rests on, and is missing.
+fn doubts(job: &Job, now: &Sample, trend: Option<Trend>) -> Vec<String> {
+    let Sample { usage, journal, alarms, log_trouble, .. } = now;
+    let earlier = trend.map(|trend| trend.earlier);
+    let lacking = [
+        (usage.is_none(), "the leader has given no counters, so its pace is not known"),
+        (
+            journal.is_none() && !job.submission.live_sources.is_empty(),
+            "its live input could not be looked at",
+        ),
+        (alarms.is_none(), "its latest output could not be read in time"),
+        (
+            now.may_be_losing() && earlier.is_none_or(|earlier| earlier.journal.is_none()),
+            "it has had gaps, and a second reading must tell whether they go on",
+        ),
+        (
+            earlier.is_none_or(|earlier| earlier.usage.is_none())
+                && now.may_be_late(job)
+                && lateness(job, now, None).is_none(),
+            "it has a backlog, and a second reading must tell whether that makes it late",
+        ),
+    ];
+    let log = log_trouble.iter().map(|trouble| format!("the log could not be read: {trouble}"));
+    let lacking = lacking.into_iter().filter(|(is_so, _)| *is_so).map(|(_, doubt)| doubt.into());
+    log.chain(lacking).chain(alarms.iter().flat_map(|alarms| alarms.errors.clone())).collect()
 }
 
 fn awaits_input(job: &Job, status: &Status, now: &Sample) -> bool {
@@ -244,12 +282,13 @@ fn loss(now: &Sample, trend: Option<Trend>) -> Option<Finding> {
     Some((Health::LosingInput, reason))
 }
 
-fn lateness(status: &Status, now: &Sample, trend: Option<Trend>) -> Option<Finding> {
-    let intake = now.mean_intake(status);
-    let behind = Some(now.seconds_behind(intake)).filter(|&seconds| seconds > BEHIND_SECONDS)?;
+fn lateness(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Finding> {
+    let trend = trend.filter(|trend| trend.earlier.usage.is_some());
+    let lateness = Lateness::of(job, now, trend.map_or(&Sample::default(), |trend| trend.earlier));
+    let behind = Some(lateness.total(now)).filter(|&seconds| seconds > BEHIND_SECONDS)?;
     let late = format!("{behind:.0} s behind");
     let Some(Trend { earlier, outline }) = trend else { return Some((Health::FallingBehind, late)) };
-    let gain = (earlier.seconds_behind(intake) - behind) / (now.time - earlier.time);
+    let gain = (lateness.total(earlier) - behind) / (now.time - earlier.time);
     if gain > 0.0 {
         return Some((Health::CatchingUp, format!("{late}, and level in about {:.0} s", behind / gain)));
     }

@@ -31,6 +31,10 @@ impl<T: Default> Window<T> {
         self.0.front().filter(|_| self.0.len() > 1).map(|(_, counters)| counters)
     }
 
+    pub fn into_last(mut self) -> Option<T> {
+        self.0.pop_back().map(|(_, counters)| counters)
+    }
+
     /// How much a counter rises in a second, once there are two readings.
     pub fn rate(&self, counter: impl Fn(&T) -> u64) -> Option<f64> {
         let ((began, first), (ended, last)) = (self.0.front()?, self.0.back()?);

@@ -60,11 +60,16 @@ class Cluster:
         workers: int | None = None,
         threads: int | None = None,
         memory: Size | None = None,
+        allow_programs: bool = False,
     ) -> Job:
-        """Runs a job to its end on workers that it starts here. Raises `JobStopped` unless it finishes."""
+        """Runs a job to its end on workers that it starts here. Raises `JobStopped` unless it finishes.
+
+        On a bucket, a job with Python stages, commands or files needs `allow_programs`.
+        """
+        flags: dict[str, Any] = {"workers": workers, "threads": threads, "memory": memory}
         job = self.job(network.name)
         with _file_of(network) as path, job.explaining_stop():
-            self.binary.call("run", path, store=self.store, workers=workers, threads=threads, memory=memory)
+            self.binary.call("run", path, store=self.store, allow_programs=allow_programs, **flags)
         return job
 
     @contextmanager

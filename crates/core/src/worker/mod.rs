@@ -141,7 +141,7 @@ impl Worker {
     /// There is a new link to a leader. Returns the runs, and has their news start again.
     pub fn rejoin(&mut self, now: Time) -> Vec<RunReport> {
         let report = |run: &mut Run| {
-            run.outbox.rewind();
+            run.outbox.rewind(now);
             run.complained_at = None;
             run.surveys.values_mut().for_each(|open| open.stale += std::mem::take(&mut open.current));
             RunReport { age: run.started.map(|(age, at)| age + (now - at)), ..run.report.clone() }
@@ -194,7 +194,7 @@ impl Worker {
             Control::Committed(id, number) => {
                 if let Some(run) = self.runs.get_mut(&id) {
                     run.outbox.output_until(number).for_each(|segment| run.light.note_saved(segment));
-                    run.outbox.note_committed(number);
+                    run.outbox.note_committed(io.now, number);
                 }
             }
             Control::Stop(run) => self.stop(io, run),

@@ -1,9 +1,14 @@
 //! A run's news for the leader, and how long each piece is kept to be told again to another.
 
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::Notice;
-use kahn_protocol::finding::Finding;
+use kahn_protocol::finding::{Chain, Finding};
 use kahn_protocol::ledger::Segment;
+use kahn_protocol::limits::HUNG;
+use kahn_protocol::time::Time;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Keep {
@@ -20,6 +25,7 @@ fn keep(news: &News) -> Keep {
     match news {
         News::Output(Some(_), _) | News::Hung(_) => Keep::UntilCommitted,
         News::Part(part) => Keep::ForCheckpoint(part.number),
+        News::StillStalled(..) => Keep::Not,
         News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
         News::Notice(Notice::Consumed(_)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
@@ -43,6 +49,15 @@ pub(super) struct Outbox {
     last_number: u64,
     unsent: Vec<(u64, News)>,
     kept: Vec<(u64, News)>,
+    /// The committed stalls that have not ended. The log keeps only the longest, so a new leader needs them again.
+    stalls: BTreeMap<ProcessId, Stall>,
+}
+
+struct Stall {
+    number: u64,
+    /// It had lasted so long at that time.
+    age: (Time, Time),
+    wait: Option<(Chain, bool)>,
 }
 
 impl Outbox {
@@ -66,9 +81,13 @@ impl Outbox {
     }
 
     /// There is a new link, on which all that is kept goes first.
-    pub fn rewind(&mut self) {
+    pub fn rewind(&mut self, now: Time) {
         self.take_unsent();
         self.unsent = std::mem::take(&mut self.kept);
+        self.unsent.extend(self.stalls.iter().map(|(&process, Stall { number, age: (age, at), wait })| {
+            (*number, News::StillStalled(process, age + (now - at), wait.clone()))
+        }));
+        self.unsent.sort_by_key(|(number, _)| *number);
     }
 
     /// The output in the news that is kept, up to this number.
@@ -79,8 +98,23 @@ impl Outbox {
         })
     }
 
-    pub fn note_committed(&mut self, last: u64) {
-        self.kept.retain(|(number, news)| *number > last || !awaits_commit(news));
+    pub fn note_committed(&mut self, now: Time, last: u64) {
+        for (number, news) in
+            self.kept.extract_if(.., |(number, news)| *number <= last && awaits_commit(news))
+        {
+            let (process, age, wait) = match news {
+                News::Hung(process) => (process, HUNG, None),
+                News::Notice(Notice::Finding(Finding::Stall { sink, waited, chain, lacks_memory })) => {
+                    (sink, waited, Some((chain, lacks_memory)))
+                }
+                News::Notice(Notice::Finding(Finding::Resumed(process))) => {
+                    self.stalls.remove(&process);
+                    continue;
+                }
+                _ => continue,
+            };
+            self.stalls.insert(process, Stall { number, age: (age, now), wait });
+        }
     }
 
     pub fn note_checkpoint(&mut self, ordered: u64) {

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use kahn_process::Registry;
 use kahn_runtime::WorkerConfig;
 
-use crate::terminal::{counted, note, print};
+use crate::terminal::{confirm, counted, note};
 
 /// If every worker of a large cluster called all of the others, a start would take a million connections.
 const PEERS_AT_START: usize = 8;
@@ -27,8 +27,8 @@ pub async fn print_all(worker: &WorkerConfig, registry: &Registry) -> Result<()>
     checks.extend(reach::all(worker, registry, usize::MAX).await);
     for Check { subject, finding } in &checks {
         match finding {
-            Ok(found) => print(format!("{subject:16}ok: {found}"))?,
-            Err(advice) => print(format!("{subject:16}WRONG: {advice}"))?,
+            Ok(found) => confirm(format!("{subject:16}ok: {found}")),
+            Err(advice) => confirm(format!("{subject:16}WRONG: {advice}")),
         }
     }
     let failed = checks.iter().filter(|check| check.finding.is_err()).count();

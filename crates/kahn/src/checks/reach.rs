@@ -15,7 +15,7 @@ use crate::terminal::counted;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const BUILD_ADVICE: &str =
-    "use the binary that submitted it, and --allow-programs for Python stages, commands or files";
+    "use the binary that submitted it, and --allow-programs for Python stages, commands, files or recordings";
 const CALLS_AT_ONCE: usize = 64;
 
 /// Calls the leader, and up to `most_peers` other workers.

@@ -10,7 +10,7 @@ use kahn_client::{Client, Cursor};
 use kahn_network::{ByteSize, Network};
 use kahn_process::Registry;
 use kahn_runtime::Overview;
-use kahn_watch::{Health, Lag, Loss, Outline, Sample, Trend, Verdict, Views, unfit_workers};
+use kahn_watch::{Alarms, Health, Lag, Loss, Outline, Sample, Trend, Verdict, Views, unfit_workers};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -70,8 +70,8 @@ impl Status {
         let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
         let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
         let (is_running, needs_trend) =
-            (client.status(name)?.state == JobState::Running, now.needs_trend(&client.status(name)?));
-        let (mut before, mut data_unchecked) = (None, is_running);
+            (client.status(name)?.state == JobState::Running, now.needs_trend(client.job(name)?));
+        let mut before = None;
         let later = tokio::time::sleep(TREND_SPAN);
         // A network that cannot be read costs only the trend and the alarms.
         if is_running && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await {
@@ -82,8 +82,9 @@ impl Status {
                 client.refresh().await?;
                 (journal, now, _) = sample(&client, name).await?;
             }
-            (data_unchecked, now.alarms) = (alarms.is_none(), alarms.unwrap_or_default());
+            now.alarms = alarms;
         }
+        let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
         let (status, lag) = (client.status(name)?, now.lag);
         let verdict = Verdict::of(client.job(name)?, &status, &now, trend);
@@ -108,7 +109,6 @@ impl Status {
                 "verdict",
                 Some(if status.cause.is_some() { verdict.health.to_string() } else { verdict.to_string() }),
             ),
-            ("data", data_unchecked.then(|| "not checked, since the latest output was slow to read".into())),
             ("cause", status.cause.map(String::from)),
             (
                 "stall",
@@ -145,7 +145,8 @@ async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, O
     let usage = jobs.remove(name).filter(|_| status.state == JobState::Running);
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     let sample = Sample::new(time, job, usage, journal.sources().cloned()).with_workers(name, &workers);
-    let sample = Sample { holders_down: journal.holders_down(), ..sample };
+    let sample =
+        Sample { holders_down: journal.holders_down(), input_start: journal.input_start(), ..sample };
     Ok((journal, sample, unfit_workers(&workers, name)))
 }
 
@@ -155,11 +156,11 @@ async fn alarms(
     name: &str,
     network: &Network,
     registry: &Registry,
-) -> Result<Option<Vec<String>>> {
-    let Some(views) = Views::of(network, registry) else { return Ok(Some(vec![])) };
+) -> Result<Option<Alarms>> {
+    let Some(views) = Views::of(network, registry) else { return Ok(Some(Alarms::default())) };
     let (reader, job) = (Arc::new(client.clone()), Arc::new(client.job(name)?.clone()));
-    let read = timeout(ALARM_PATIENCE, views.read_alarms(&reader, &job)).await;
-    Ok(matches!(read, Ok(Ok(()))).then(|| views.known_alarms()))
+    _ = timeout(ALARM_PATIENCE, views.read_alarms(&reader, &job)).await;
+    Ok(views.known_alarms())
 }
 
 fn loss_table(losses: &[Loss]) -> String {

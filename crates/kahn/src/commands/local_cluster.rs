@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
-use kahn_client::Client;
 use kahn_client::ledger::JobOptions;
+use kahn_client::{Client, bad_input};
 use kahn_network::{ByteSize, Graph, Network};
 use kahn_process::Registry;
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,6 +39,10 @@ pub struct LocalCluster {
     /// Give each worker a folder in this directory, for backlogs that don't fit in memory
     #[arg(long, value_name = "DIR")]
     disk: Option<PathBuf>,
+    /// Let the workers run programs and open files for the job, and for whoever else can write to the store and
+    /// mends it [default: only with a directory store]
+    #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_programs: bool,
     #[command(flatten)]
     pub store: StoreArgument,
     #[command(flatten)]
@@ -91,6 +95,21 @@ impl LocalCluster {
         (1..=count).map(flag).collect()
     }
 
+    /// Only a directory store is private to its owner. Workers that allow programs start Python to see what it has,
+    /// which takes a moment, so they do only for a job that needs it.
+    fn allows_programs(&self, graph: &Graph, registry: &Registry) -> Result<bool> {
+        match graph.processes.iter().find(|process| registry.has_environment(&process.kind)) {
+            Some(process) if !self.allow_programs && self.store.location.contains("://") => {
+                Err(bad_input(format!(
+                    "process `{}` uses this machine's programs or files, and whoever can write to {} could then use them \
+                 too; add --allow-programs to accept that",
+                    process.name, self.store.location
+                )))
+            }
+            found => Ok(found.is_some()),
+        }
+    }
+
     /// How many cores the workers can keep busy.
     #[cfg(feature = "radio")]
     pub fn cores(&self) -> u32 {
@@ -106,6 +125,7 @@ impl LocalCluster {
         played: Option<Played<'_>>,
     ) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
+        let allows_programs = self.allows_programs(graph, registry)?;
         let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
         let server = self.http.start(&self.store.location)?;
         let flags = self.worker_flags(client.store().cluster_id(), count);
@@ -136,7 +156,7 @@ impl LocalCluster {
             let mut interrupts = signal(SignalKind::interrupt())?;
             let store = &self.store.location;
             let mut workers =
-                LocalWorkers::start(flags, threads, memory.0, store, &job.submission, registry)?;
+                LocalWorkers::start(flags, threads, memory.0, store, &job.submission, allows_programs)?;
             #[cfg(feature = "radio")]
             let folder = job.submission.folder.clone();
             #[cfg(feature = "radio")]

@@ -110,7 +110,7 @@ pub struct Worker {
     /// The most that the directory may take [default: four fifths of what is free]
     #[arg(long, value_name = "SIZE", requires = "disk")]
     disk_size: Option<ByteSize>,
-    /// Take jobs with Python stages, commands or files. Whoever can submit one can then act as this worker's user
+    /// Take jobs with Python stages, commands, files or recordings. Whoever can submit one can then act as this worker's user
     #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
     allow_programs: bool,
     /// Check this machine for such a worker, say what to change, and exit

@@ -73,15 +73,10 @@ impl TokenFile {
     /// Listens, if the token allows that address. Returns the token too.
     pub fn listen(&self, address: SocketAddr) -> Result<(TcpListener, Option<String>)> {
         let token = self.read().map_err(bad_input)?;
-        let access = Access::new(address, token.as_deref()).map_err(bad_input)?;
+        Access::new(address, token.as_deref()).map_err(bad_input)?;
         let listener = TcpListener::bind(address);
         let listener = listener.map_err(|error| bad_input(format!("cannot serve on {address}: {error}")))?;
         note(format!("watch at http://{}/", listener.local_addr()?));
-        if access.is_open() {
-            note(
-                "this kernel doesn't tell who connects, so any user of the machine can look; add --token-file",
-            );
-        }
         if !address.ip().is_loopback() {
             note(
                 "the token travels unencrypted: on a network that others can read, use an SSH tunnel or a TLS proxy",

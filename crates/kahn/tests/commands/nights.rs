@@ -68,7 +68,7 @@ fn two_nights_run_on_one_cluster_and_the_first_is_removed() {
     let scene = crate::scene("");
     fs::write(scene.path("array.toml"), ARRAY).unwrap();
     scene.expect(0, "observe --antennas 1 --seconds 30 --record tapes");
-    let workers = [(); 3].map(|()| scene.start("worker --threads 1"));
+    let workers = [(); 3].map(|()| scene.start("worker --threads 1 --allow-programs"));
 
     let now = || Timestamp::now().round(Unit::Second).unwrap();
     let yesterday = now() - 25.hours();

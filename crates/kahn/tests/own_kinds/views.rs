@@ -52,9 +52,12 @@ pub fn register(registry: &mut Registry) {
 }
 
 pub fn an_alarm_is_in_the_verdict_and_a_panic_is_not_fatal() {
-    for (limit, health, reasons) in
-        [(", limit = 10", "bad_data", &["dial is over 10"][..]), ("", "healthy", &[])]
-    {
+    let panic = "the view of `dial`: panicked: called `Option::unwrap()` on a `None` value";
+    for (limit, health, reasons) in [
+        (", limit = 10", "bad_data", &["dial is over 10"][..]),
+        (", limit = 9999", "healthy", &[]),
+        ("", "unchecked", &[panic]),
+    ] {
         let network = format!(
             r#"name = "job"
             channels = [{{ from = "clock", to = "dial" }}, {{ from = "dial", to = "out" }}]

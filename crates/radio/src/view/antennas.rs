@@ -26,13 +26,15 @@ struct Tally {
 pub struct Antennas<'a> {
     manifest: &'a Manifest,
     tallies: Vec<Tally>,
+    /// Whether none of the recent reports has been freed.
+    is_whole: bool,
 }
 
 impl<'a> Antennas<'a> {
     pub fn read(manifest: &'a Manifest, band: Band, saved: &mut dyn Saved) -> Result<Self> {
         let blocks = |seconds: f64| (seconds / band.block_seconds()).ceil() as u32;
         let mut tallies = vec![Tally::default(); manifest.inputs()];
-        let events = recent_events(saved, blocks(RECENT_SECONDS), manifest.inputs())?;
+        let (events, is_whole) = recent_events(saved, blocks(RECENT_SECONDS), manifest.inputs())?;
         for spell in events.iter().filter(|event| event.class != RfiEvent::NARROWBAND) {
             let tally = tallies.get_mut(usize::from(spell.antenna)).context("an unknown antenna reports")?;
             let is_gap = spell.class == RfiEvent::GAP;
@@ -44,14 +46,16 @@ impl<'a> Antennas<'a> {
             // The last report of a long gap, and of an observation, is cut short.
             tally.is_dead = is_gap && (tally.is_dead || u32::from(spell.blocks) >= blocks(DEAD_SECONDS));
         }
-        Ok(Self { manifest, tallies })
+        Ok(Self { manifest, tallies, is_whole })
     }
 
-    pub fn alarms(&self) -> Vec<String> {
+    pub fn alarms(&self) -> Result<Vec<String>> {
         let flagged = self.flagged(&self.tallies).filter(|&percent| percent > 50.0);
         let storm = flagged.map(|percent| format!("{percent:.0}% of the data is flagged as interference"));
         let dead = self.dead().map(|dead| format!("only zeros or saturated samples come from {dead}"));
-        dead.into_iter().chain(storm).collect()
+        let alarms = Vec::from_iter(dead.into_iter().chain(storm));
+        ensure!(self.is_whole || !alarms.is_empty(), "the antennas' latest reports have been freed");
+        Ok(alarms)
     }
 
     pub fn maps(&self) -> [Figure; 2] {
@@ -93,16 +97,17 @@ fn percent(tallies: &[Tally], part: impl Fn(&Tally) -> u64, whole: impl Fn(&Tall
     (whole > 0).then(|| 100.0 * part as f32 / whole as f32)
 }
 
-/// The events that end in the log's last `blocks` blocks.
-fn recent_events(saved: &mut dyn Saved, blocks: u32, inputs: usize) -> Result<Vec<RfiEvent>> {
+/// The events that end in the log's last `blocks` blocks, and whether that is all of them.
+fn recent_events(saved: &mut dyn Saved, blocks: u32, inputs: usize) -> Result<(Vec<RfiEvent>, bool)> {
     // That is enough if all are quiet.
     let mut count = (3 * inputs).max(256);
     loop {
         let (unread, mut events) = saved.last_rows::<RfiEvent>("rfi_log", 1, count)?;
         let since = events.last().map_or(0, |last| last.end_block.saturating_sub(blocks));
         let earlier = events.partition_point(|event| event.end_block <= since);
-        if earlier > 0 || unread == 0 || count >= MOST_EVENTS {
-            return Ok(events.split_off(earlier));
+        let is_whole = earlier > 0 || unread == 0 || count >= MOST_EVENTS;
+        if is_whole || events.len() < count {
+            return Ok((events.split_off(earlier), is_whole));
         }
         // Each try walks back through the store afresh, so aim a little beyond what this one's pace needs.
         let covered = events
@@ -117,7 +122,7 @@ fn recent_events(saved: &mut dyn Saved, blocks: u32, inputs: usize) -> Result<Ve
 /// Each antenna's median amplitude, over the channels that are solved.
 pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
     let (antennas, channels) = (manifest.inputs(), manifest.channels);
-    let (_, gains) = saved.last_rows::<Cf32>("gains", antennas * channels, 1)?;
+    let (first, gains) = saved.last_rows::<Cf32>("gains", antennas * channels, 1)?;
     let (_, qualities) = saved.last_rows::<Quality>("gain_quality", antennas * channels, 1)?;
     let amplitude = |(gains, qualities): (&[Cf32], &[Quality])| {
         let solved = gains.iter().zip(qualities).filter(|(_, quality)| quality.is_solved());
@@ -130,6 +135,9 @@ pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
     let is_any_solved = amplitudes.iter().any(Option::is_some);
     let note = match named(manifest, (0..antennas).filter(|&antenna| amplitudes[antenna].is_none())) {
         None => "all are solved".into(),
+        Some(_) if first > 0 && (gains.is_empty() || qualities.is_empty()) => {
+            "the last have been freed".into()
+        }
         Some(unsolved) if is_any_solved => format!("unsolved: {unsolved}"),
         Some(_) => "none is solved".into(),
     };
@@ -197,7 +205,7 @@ mod tests {
         let event = |end_block| RfiEvent { end_block, ..bytemuck::Zeroable::zeroed() };
         let events = (1..=3000).flat_map(|end_block| [event(end_block); 110]).collect();
         let mut log = Log { events, reads: 0 };
-        assert_eq!(recent_events(&mut log, 760, 1200).unwrap().len(), 760 * 110);
+        assert_eq!(recent_events(&mut log, 760, 1200).unwrap().0.len(), 760 * 110);
         assert_eq!(log.reads, 2);
     }
 }

@@ -28,7 +28,7 @@ impl View for Instrument {
     }
 
     fn alarms(&self, saved: &mut dyn Saved) -> Result<Vec<String>> {
-        Ok(Antennas::read(&self.manifest()?, self.band, saved)?.alarms())
+        Antennas::read(&self.manifest()?, self.band, saved)?.alarms()
     }
 }
 

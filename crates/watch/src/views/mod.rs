@@ -12,6 +12,7 @@ use axum::body::Bytes;
 use kahn_client::Client;
 use kahn_network::{Network, stage_of};
 use kahn_process::Registry;
+use kahn_process::engine::guarded;
 use kahn_process::view::{Figure, Saved, View};
 use kahn_protocol::ledger::Job;
 use serde::Serialize;
@@ -22,6 +23,8 @@ use self::tails::Tails;
 
 /// Each look costs the store a few calls, and a sink's end moves on little in this time.
 const FRESH_FOR: Duration = Duration::from_secs(4);
+/// Older alarms no longer say how the data is.
+const ALARMS_LAST: Duration = Duration::from_secs(30);
 const MOST_VIEWS: usize = 16;
 
 /// The views of one job's processes.
@@ -30,13 +33,22 @@ pub struct Views {
     views: Vec<(String, Box<dyn View>)>,
     /// Views take turns, so a slow one never has more than one thread.
     memory: Arc<tokio::sync::Mutex<Memory>>,
-    alarms: Mutex<Vec<String>>,
+    /// With when they were looked for.
+    alarms: Mutex<Option<(Instant, Alarms)>>,
+}
+
+/// What a job's views make of its data.
+#[derive(Clone, Debug, Default)]
+pub struct Alarms {
+    /// What is wrong with it.
+    pub raised: Vec<String>,
+    /// Why some views could not tell.
+    pub errors: Vec<String>,
 }
 
 #[derive(Default)]
 struct Memory {
     tails: Tails,
-    alarms_at: Option<Instant>,
     /// Each as JSON, by choice and by whether the job had stopped.
     sights: BTreeMap<(String, bool), (Instant, Bytes)>,
 }
@@ -64,21 +76,29 @@ impl Views {
         (!views.is_empty()).then(|| Arc::new(Self { views, memory, alarms }))
     }
 
-    /// The alarms as [`Views::read_alarms`] last found them.
-    pub fn known_alarms(&self) -> Vec<String> {
-        self.alarms.lock().expect("nothing panics with it").clone()
+    /// The alarms as [`Views::read_alarms`] last found them, if that was lately.
+    pub fn known_alarms(&self) -> Option<Alarms> {
+        self.alarms_within(ALARMS_LAST)
+    }
+
+    fn alarms_within(&self, age: Duration) -> Option<Alarms> {
+        let known = self.alarms.lock().expect("nothing panics with it");
+        known.as_ref().filter(|(at, _)| at.elapsed() < age).map(|(_, alarms)| alarms.clone())
     }
 
     /// Looks for alarms, unless that has just been done.
     pub async fn read_alarms(self: &Arc<Self>, client: &Arc<Client>, job: &Arc<Job>) -> Result<()> {
         let (views, client, job) = (self.clone(), client.clone(), job.clone());
         self.in_turn(move |memory| {
-            if memory.alarms_at.is_none_or(|at| at.elapsed() >= FRESH_FOR) {
-                let found = views.each(&mut memory.tails, &client, &job, |view, saved| view.alarms(saved));
-                // The page shows a view's errors beside its figures.
-                *views.alarms.lock().expect("nothing panics with it") =
-                    found.into_iter().flatten().flatten().collect();
-                memory.alarms_at = Some(Instant::now());
+            if views.alarms_within(FRESH_FOR).is_none() {
+                let mut alarms = Alarms::default();
+                for found in views.each(&mut memory.tails, &client, &job, |view, saved| view.alarms(saved)) {
+                    match found {
+                        Ok(raised) => alarms.raised.extend(raised),
+                        Err(error) => alarms.errors.push(format!("{error:#}")),
+                    }
+                }
+                *views.alarms.lock().expect("nothing panics with it") = Some((Instant::now(), alarms));
             }
         })
         .await
@@ -126,7 +146,7 @@ impl Views {
         ask: impl Fn(&dyn View, &mut dyn Saved) -> Result<T>,
     ) -> Vec<Result<T>> {
         let ask = |(process, view): &(String, Box<dyn View>)| {
-            ask(&**view, &mut tails.reader(client, job, process))
+            guarded(|| ask(&**view, &mut tails.reader(client, job, process)))
                 .with_context(|| format!("the view of `{process}`"))
         };
         self.views.iter().map(ask).collect()

@@ -76,6 +76,10 @@ impl Saved for Reader<'_> {
         Ok(self.select(sink)?.sinks.iter().map(|id| self.job.sinks[id].position.bytes).sum())
     }
 
+    fn freed(&self, sink: &str) -> Result<u64> {
+        Ok(self.select(sink)?.sinks.iter().map(|&id| self.job.first_kept(id)).sum())
+    }
+
     fn read(&mut self, sink: &str, Range { start, end }: Range<u64>) -> Result<&[u8]> {
         let (selection, length) = (self.select(sink)?, self.length(sink)?);
         ensure!(start <= end && end <= length, "`{sink}` has saved {length} bytes, not {start} to {end}");

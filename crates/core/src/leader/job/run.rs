@@ -210,8 +210,19 @@ impl Run {
                     .get_or_insert(([worker, self.roster.layout.workers[peer as usize]], now + PATH_GRACE));
             }
             News::Hung(process) => {
-                let cause = format!("process `{}` on {} doesn't return", name(process), worker.address);
-                self.findings.note_hung(scope, process, name(process), cause);
+                self.findings.note_hung(scope, process, name(process), hung(&name(process), worker));
+            }
+            News::StillStalled(process, waited, wait) => {
+                let describe = Describer {
+                    graph: placement.graph(),
+                    roster: &self.roster,
+                    store_waits: &self.store_waits,
+                };
+                let cause = match wait {
+                    Some((chain, lacks_memory)) => describe.stall(process, &chain, lacks_memory),
+                    None => hung(&name(process), worker),
+                };
+                self.findings.take_over_stall(scope, process, waited, cause);
             }
             News::StoreWait(wait) => {
                 let (process, cause) = self.store_waits.note(now, link, worker, wait)?;
@@ -400,4 +411,8 @@ impl Run {
         placement.check(scope, Placement::candidates(scope, false), self.queued()).ok()?;
         Some(cause.to_owned())
     }
+}
+
+fn hung(process: &str, worker: Contact) -> String {
+    format!("process `{process}` on {} doesn't return", worker.address)
 }

@@ -19,6 +19,12 @@ pub(in crate::leader::job) struct Describer<'a> {
 }
 
 impl Describer<'_> {
+    /// The cause of a sink's stall.
+    pub fn stall(&self, sink: ProcessId, chain: &Chain, lacks_memory: bool) -> String {
+        let memory = if lacks_memory { ", and there is no memory to grow the full queues" } else { "" };
+        format!("sink `{}` waits: {}{memory}", self.name(sink), self.end(chain))
+    }
+
     pub fn name(&self, process: ProcessId) -> String {
         self.graph.processes[process as usize].name.clone()
     }

@@ -93,9 +93,7 @@ impl Findings {
             }
             Finding::Resumed(sink) => self.open_stalls.end(sink),
             Finding::Stall { sink, waited, chain, lacks_memory } => {
-                let memory =
-                    if lacks_memory { ", and there is no memory to grow the full queues" } else { "" };
-                let cause = format!("sink `{}` waits: {}{memory}", describe.name(sink), describe.end(&chain));
+                let cause = describe.stall(sink, &chain, lacks_memory);
                 let since = scope.io.unix - waited as f64 / 1e9;
                 self.open_stalls.begin(Stall { sink, since, cause: cause.clone() });
                 let age = scope.job.origin.map_or(0.0, |origin| scope.io.unix - origin);
@@ -129,6 +127,11 @@ impl Findings {
         let since = scope.io.unix - kahn_protocol::limits::HUNG as f64 / 1e9;
         self.open_stalls.begin(Stall { sink: process, since, cause: cause.clone() });
         scope.record_stall(vec![name], cause);
+    }
+
+    /// Its event was logged by an earlier leader.
+    pub fn take_over_stall(&mut self, scope: &Scope, sink: ProcessId, waited: Time, cause: String) {
+        self.open_stalls.take_over(Stall { sink, since: scope.io.unix - waited as f64 / 1e9, cause });
     }
 
     fn admit(&mut self, scope: &mut Scope, stall: EventKind) {

@@ -34,6 +34,10 @@ impl OpenStalls {
         self.by_sink.insert(stall.sink, stall);
     }
 
+    pub fn take_over(&mut self, stall: Stall) {
+        self.by_sink.entry(stall.sink).or_insert(stall);
+    }
+
     pub fn keep_out_of_events(&mut self, sink: ProcessId) {
         self.eventless.insert(sink);
     }

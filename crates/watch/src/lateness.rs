@@ -1,0 +1,59 @@
+//! How many seconds a job is behind its clock or its live input.
+
+use kahn_protocol::ledger::Job;
+use kahn_protocol::usage::{StageId, Usage};
+
+use crate::Sample;
+use crate::lag::checkpointed;
+
+/// A job that is no further behind than this keeps up.
+pub const BEHIND_SECONDS: f64 = 10.0;
+
+/// The rates that turn a job's waiting bytes into seconds. Two samples are compared at the same ones.
+pub struct Lateness<'a> {
+    job: &'a Job,
+    /// By live source, in the job's order.
+    intakes: Vec<f64>,
+    /// The links whose readers never waited for a token. A backlog before one that does is kept by design.
+    links: Vec<((StageId, StageId), f64)>,
+}
+
+impl<'a> Lateness<'a> {
+    pub fn of(job: &'a Job, now: &Sample, earlier: &Sample) -> Self {
+        let age = now.input_start.or(job.origin).map_or(0.0, |start| now.time - start).max(1.0);
+        let intake = |(_, name): &(_, String)| (durable(now, name) as f64 / age).max(1.0);
+        let is_timed = now.lag.lag_seconds.is_some() || now.sources().any(|source| !source.ended);
+        let mut links = vec![];
+        if let (true, Some(usage), Some(before)) = (is_timed, &now.usage, &earlier.usage) {
+            let seconds = (usage.mean_nanoseconds() as f64 / 1e9).max(1.0);
+            let is_fed = |usage: &Usage, stage| usage.stages.get(stage).is_some_and(|it| it.reading == 0);
+            for (&from, stage) in &usage.stages {
+                let moving = stage.outputs.iter().filter(|(_, queues)| queues.written_bytes > 0);
+                let waited_for = moving.filter(|(to, _)| is_fed(usage, *to) && is_fed(before, *to));
+                links.extend(waited_for.map(|(&to, it)| ((from, to), it.written_bytes as f64 / seconds)));
+            }
+        }
+        Self { job, intakes: job.submission.live_sources.iter().map(intake).collect(), links }
+    }
+
+    /// The latest source's lag, and the longest wait in a queue after it.
+    pub fn total(&self, sample: &Sample) -> f64 {
+        let offsets = checkpointed(self.job);
+        let sources =
+            self.job.submission.live_sources.iter().zip(&self.intakes).map(|((id, name), intake)| {
+                let read = match &sample.usage {
+                    Some(usage) => usage.next_ends.get(id).copied().unwrap_or(u64::MAX),
+                    None => offsets.get(id).copied().unwrap_or(0),
+                };
+                durable(sample, name).saturating_sub(read) as f64 / intake
+            });
+        let queues = self.links.iter().filter_map(|((from, to), rate)| {
+            Some(sample.usage.as_ref()?.stages.get(from)?.outputs.get(to)?.queued_bytes as f64 / rate)
+        });
+        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + queues.fold(0.0, f64::max)
+    }
+}
+
+fn durable(sample: &Sample, source: &str) -> u64 {
+    sample.journal.as_ref().and_then(|journal| journal.get(source)).map_or(0, |progress| progress.durable)
+}

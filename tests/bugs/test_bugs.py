@@ -1,0 +1,77 @@
+"""Runs the script of each bug that has been shown, side by side. KAHN names the binary.
+
+A script ends with `RIGHT` and exit 0, or `WRONG` and exit 1. Those in `open.txt` are expected to fail.
+"""
+
+import os
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+ROOT = HERE.parents[1]
+SERVICES = Path(os.environ.get("KAHN_SERVICES_DIR", ROOT / "target/services")).resolve()
+# Each has its own ports and mounts, and leaves no process behind.
+ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
+CORES_EACH = 2
+LONGEST_SECONDS = 1000
+
+
+def listed(file):
+    lines = (line.partition("#")[0].strip() for line in (HERE / file).read_text().splitlines())
+    return [line for line in lines if line]
+
+
+SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/[a-z]*.py"))
+OPEN, LONG = listed("open.txt"), listed("long.txt")
+
+
+def run(name):
+    with tempfile.TemporaryDirectory(prefix="bug", ignore_cleanup_errors=True) as folder:
+        # Some scripts act as another user.
+        os.chmod(folder, 0o1777)
+        environment = os.environ | {
+            "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
+            "KAHN_SOURCE": str(ROOT),
+            "PATH": f"{os.environ['PATH']}:{SERVICES}/programs/bin",
+            "TMPDIR": folder,
+        }
+        line = [*ISOLATE, *START, sys.executable, f"{name}.py"]
+        return subprocess.run(
+            line,
+            cwd=HERE,
+            env=environment,
+            timeout=LONGEST_SECONDS,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            errors="replace",
+        )
+
+
+@pytest.fixture(scope="module")
+def outcomes(request):
+    items = [item for item in request.session.items if item.originalname == "test_script"]
+    names = [item.callspec.params["name"] for item in items]
+    with ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // CORES_EACH, 1)) as pool:
+        yield {name: pool.submit(run, name) for name in sorted(names, key=lambda name: name not in LONG)}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(name, marks=[pytest.mark.xfail(reason="open")] * (name in OPEN)) for name in SCRIPTS],
+)
+def test_script(name, outcomes):
+    done = outcomes[name].result()
+    print(done.stdout, done.stderr)
+    assert done.returncode == 0
+    assert done.stdout.splitlines()[-1].startswith("RIGHT")
+
+
+def test_the_lists_name_only_scripts():
+    assert set(OPEN + LONG) <= set(SCRIPTS)
