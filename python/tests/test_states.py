@@ -270,3 +270,55 @@ def test_a_script_is_packed_the_same_whatever_the_hash_seed(tmp_path, monkeypatc
         texts.add(subprocess.check_output([sys.executable, tmp_path / "script.py"], text=True))
     (text,) = texts
     assert Instance(text).fire_apart([]) == [(0, b"\7")]
+
+
+def test_views_among_a_stages_attributes_stay_views():
+    class Gains(kahn.Stage):
+        out = kahn.Out("u1", most=16)
+
+        def __init__(self):
+            self.table = np.zeros((2, 2), ">u2")
+            self.column = self.table[:, 0]
+
+        def open(self):
+            self.table += 7
+
+        def fire(self, state):
+            self.out.write(self.column.tobytes())
+
+    assert kahn.Trial(Gains(), most_firings=1).check()["out"][0].tobytes() == b"\0\7\0\7"
+
+
+@pytest.mark.xfail(reason="a restored set may have another order")
+def test_a_set_keeps_its_order():
+    class Oldest(kahn.Stage):
+        out = kahn.Out("i8", 2)
+
+        def start(self, state):
+            state.open = set(range(100))
+            for number in set(range(100)) - {7, 64 + 8}:
+                state.open.remove(number)
+
+        def fire(self, state):
+            self.out.write(list(state.open))
+
+    kahn.Trial(Oldest(), most_firings=2).check()
+
+
+class Plugin:
+    pass
+
+
+class Doubler(Plugin):
+    pass
+
+
+@pytest.mark.xfail(reason="only the code that a stage names is sent")
+def test_code_that_is_found_by_reflection_is_sent():
+    class Plugins(kahn.Stage):
+        out = kahn.Out("i8", 2)
+
+        def fire(self, state):
+            self.out.write([len(Plugin.__subclasses__()), "Doubler" in globals()])
+
+    assert kahn.Trial(Plugins(), most_firings=1).run()["out"][0].tolist() == [1, 1]

@@ -13,7 +13,7 @@ use kahn_process::prelude::*;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::child::{Child, Fate};
-use crate::files::Identity;
+use crate::files::{Identity, Stamp};
 
 /// The end of a command's standard error is in the cause if it fails.
 const MESSAGE_BYTES: usize = 2000;
@@ -44,6 +44,9 @@ pub struct Command {
     pub identity: Option<Identity>,
     #[serde(skip)]
     scope: Scope,
+    /// The program's, from before it was last summed.
+    #[serde(skip)]
+    stamp: Option<Stamp>,
 }
 
 fn usual_size() -> ByteSize {
@@ -78,6 +81,21 @@ impl Command {
             };
             anyhow::anyhow!("`command`: there is no program {name:?}; {fix}")
         })
+    }
+
+    fn check_program(&mut self) -> Result<()> {
+        let program = self.find_program()?;
+        let stamp = std::fs::metadata(&program).ok().map(Stamp::from);
+        if stamp.is_none() || stamp != self.stamp {
+            let own = Identity::of_whole(&program)?;
+            ensure!(
+                *self.identity.get_or_insert(own) == own,
+                "{} is not the program that the job was submitted with; install the same on every worker",
+                program.display()
+            );
+        }
+        (self.program, self.stamp) = (Some(program), stamp);
+        Ok(())
     }
 
     fn run(&self, token: &[u8]) -> Result<Vec<u8>> {
@@ -138,15 +156,8 @@ impl Kind for Command {
     }
 
     fn open(&mut self) -> Result<()> {
-        let program = self.find_program()?;
-        let own = Identity::of_whole(&program)?;
-        ensure!(
-            self.identity.is_none_or(|pinned| pinned == own),
-            "{} is not the program that the job was submitted with; install the same on every worker",
-            program.display()
-        );
-        (self.program, self.scope) = (Some(program), Scope::current());
-        Ok(())
+        self.scope = Scope::current();
+        self.check_program()
     }
 
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
@@ -154,7 +165,10 @@ impl Kind for Command {
     }
 
     fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
-        writes.write(Self::OUT, Token::from_slice(&self.run(&token)?));
+        self.check_program()?;
+        let output = self.run(&token);
+        self.check_program()?;
+        writes.write(Self::OUT, Token::from_slice(&output?));
         Ok(())
     }
 }

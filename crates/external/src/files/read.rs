@@ -1,14 +1,14 @@
 //! Sources that read a file.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read as _, Take};
+use std::io::{self, BufRead, BufReader, Read as _, Seek, SeekFrom, Take};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use kahn_network::ByteSize;
 use kahn_process::prelude::*;
 
-use super::Identity;
+use super::{Identity, Stamp};
 
 const BUFFER_BYTES: usize = 64 << 10;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
@@ -22,17 +22,46 @@ fn declare_file(path: &Path, pinned: Option<Identity>, declare: &mut Declaration
     Ok(identity.length)
 }
 
+/// A file that gives bytes only while it is the one that it was.
+#[derive(Debug)]
+struct Unchanged {
+    file: File,
+    path: PathBuf,
+    identity: Identity,
+    /// From before it was last summed.
+    stamp: Option<Stamp>,
+}
+
+impl io::Read for Unchanged {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let (count, stamp) = (self.file.read(bytes)?, Some(self.file.metadata()?.into()));
+        if stamp != self.stamp {
+            Identity::of_open_data(&self.file, &self.path, Some(self.identity)).map_err(io::Error::other)?;
+            self.stamp = stamp;
+        }
+        Ok(count)
+    }
+}
+
+impl Seek for Unchanged {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.file.seek(to)
+    }
+}
+
 /// An open file, read up to the length that it had when the job was submitted.
 #[derive(Debug)]
 struct Reader {
-    buffered: BufReader<File>,
+    buffered: BufReader<Unchanged>,
     position: u64,
     length: u64,
 }
 
 impl Reader {
     fn open(path: &Path, pinned: Option<Identity>) -> Result<Self> {
-        let (file, Identity { length, .. }) = Identity::of_data(path, pinned)?;
+        let stamp = std::fs::metadata(path).ok().map(Stamp::from);
+        let (file, identity) = Identity::of_data(path, pinned)?;
+        let (file, length) = (Unchanged { file, path: path.into(), identity, stamp }, identity.length);
         Ok(Self { buffered: BufReader::with_capacity(BUFFER_BYTES, file), position: 0, length })
     }
 
@@ -41,7 +70,7 @@ impl Reader {
         &mut self,
         offset: u64,
         most: u64,
-        read: impl FnOnce(&mut Take<&mut BufReader<File>>) -> std::io::Result<usize>,
+        read: impl FnOnce(&mut Take<&mut BufReader<Unchanged>>) -> io::Result<usize>,
     ) -> Result<u64> {
         self.buffered.seek_relative(offset as i64 - self.position as i64)?;
         let count = read(&mut (&mut self.buffered).take(most.min(self.length - offset)))? as u64;
@@ -251,7 +280,7 @@ impl Kind for ReadRecords {
         let mut token = Token::zeroed(most.min(reader.length - offset) as usize);
         let bytes = token.make_mut();
         let read = reader.read_at(offset, most, |file| file.read_exact(bytes).map(|()| bytes.len()));
-        *written += read.with_context(|| shortened(&self.path))?;
+        *written += read.with_context(|| format!("{} cannot be read", self.path.display()))?;
         writes.write(Self::OUT, token);
         Ok(())
     }

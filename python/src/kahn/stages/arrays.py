@@ -18,6 +18,8 @@ class Arrays:
         # By the `id` of an array that owns memory: it, and what stands for that memory in the pickle. That is the
         # array if it is there whole, and None if an array in that memory had to be left to NumPy.
         self._owners: dict[int, tuple[Array, Array | _Blank | None]] = {}
+        self.is_needed = False
+        """Whether NumPy's way would have changed what any of them holds, or shares."""
 
     def reduce(self, value: Array | np.void) -> Any:
         view = np.asarray(value)
@@ -36,6 +38,7 @@ class Arrays:
                 kind = "Python objects" if view.dtype.hasobject else "a subclass of `np.ndarray`"
                 raise pickle.PicklingError(f"two of its arrays share memory, and one is of {kind}")
             return NotImplemented
+        self.is_needed |= not is_new or not (view.dtype.isnative or view.flags.forc)
         if known is value:
             return _whole, (_bytes_of(view), view.dtype, view.shape, view.flags.writeable)
         start = byte_bounds(owner if buffer is None else np.frombuffer(buffer, np.uint8))[0]

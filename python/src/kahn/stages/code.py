@@ -2,12 +2,13 @@
 
 import base64
 import collections
+import functools
 import hashlib
 import io
 import pickle
 import zlib
 from collections.abc import Callable
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from .stage import Stage
@@ -26,11 +27,16 @@ class Code:
         self.identity = hashlib.sha256(text.encode()).digest()[:8]
         unpacker = _Unpacker(io.BytesIO(zlib.decompress(base64.b64decode(text))))
         self.stage: Stage = unpacker.load()
+        self.imports = unpacker.imports
+        """The installed modules that it takes something from."""
         self.classes = unpacker.classes
         """By the id with which each was packed."""
         namesakes: dict[Name, dict[int, Any]] = collections.defaultdict(dict)
         namesakes["stage", "self"][0] = self.stage
         for made in unpacker.made:
+            if isinstance(made, ModuleType):
+                namesakes["module object", made.__name__][id(made)] = made
+                continue
             if not isinstance(made, FunctionType):
                 namesakes["class", made.__qualname__, made.__module__][id(made)] = made
                 continue
@@ -61,21 +67,48 @@ class _Unpacker(pickle.Unpickler):
         super().__init__(file)
         self.made: list[Any] = []
         self.classes: dict[object, type] = {}
+        self.imports: set[str] = set()
+        self._modules: dict[tuple[object, object], ModuleType] = {}
+        self._first_globals: dict[ModuleType, dict[str, Any]] = {}
 
     def persistent_load(self, built: object) -> object:
         return built
 
     def find_class(self, module: str, name: str) -> Any:
-        found: Callable[..., Any] = super().find_class(module, name)
-        if not (module.startswith("cloudpickle") and name in {*CLASS_MAKERS, "_make_function"}):
-            return found
+        found = super().find_class(module, name)
+        self.imports.add(module.partition(".")[0])
+        makers: dict[str, Callable[..., object]] = dict.fromkeys(CLASS_MAKERS, self._class)
+        makers |= {"_make_function": self._function, "dynamic_subimport": self._whole_module}
+        if module.startswith("cloudpickle") and name in makers:
+            return functools.partial(self._note, makers[name], found)
+        return found
 
-        def make(*arguments: object) -> object:
-            if name not in CLASS_MAKERS:
-                made = found(*arguments)
-            else:
-                made = self.classes[arguments[-2]] = found(*arguments[:-2], None, arguments[-1])
-            self.made.append(made)
-            return made
+    def _note(self, make: Callable[..., object], *arguments: object) -> object:
+        self.made.append(make(*arguments))
+        return self.made[-1]
 
-        return make
+    def _class(self, make: Callable[..., type], *arguments: object) -> type:
+        made = self.classes[arguments[-2]] = make(*arguments[:-2], None, arguments[-1])
+        return made
+
+    def _function(
+        self, make: Callable[..., object], code: CodeType, names: dict[str, Any], *rest: object
+    ) -> object:
+        """cloudpickle would give a module and its functions two copies of their globals."""
+        module = self._module(names)
+        if "__file__" in names and self._first_globals.setdefault(module, names) is names:
+            vars(module).update(names)
+            names = vars(module)
+        return make(code, names, *rest)
+
+    def _whole_module(self, make: Callable[..., ModuleType], name: str, names: dict[str, Any]) -> ModuleType:
+        copy = make(name, names)
+        if "__file__" not in names:
+            return copy
+        module = self._module(names)
+        vars(module).update(vars(copy))
+        return module
+
+    def _module(self, names: dict[str, Any]) -> ModuleType:
+        key = names.get("__name__"), names.get("__file__")
+        return self._modules.setdefault(key, ModuleType(str(key[0])))

@@ -28,7 +28,7 @@ class Instance:
 
     def __init__(self, code: str) -> None:
         self._code = Code(code)
-        stage = self._code.stage
+        stage, self.imports = self._code.stage, self._code.imports
         self.stage, self.name = stage, type(stage).__name__
         self.inputs: list[In] = []
         self.outputs: list[Out] = []

@@ -20,9 +20,11 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
 import cloudpickle
+import numpy as np
 
 from ..errors import StageError
 from . import environment
+from .arrays import Arrays
 from .instance import Instance
 from .ports import Port
 from .stage import Stage
@@ -40,7 +42,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
         raise StageError(f"{stage!r} is no instance of a stage; {fix}")
     code, modules = pack(stage)
     instance = Instance(code)
-    needs, settings = environment.needed(modules, stage.avx512)
+    needs, settings = environment.needed(modules | instance.imports, stage.avx512)
     usual_state_bytes = 2 * len(instance.save()) + SPARE_STATE_BYTES
     program = {
         "code": code,
@@ -101,8 +103,9 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
 
 def pack(stage: Stage) -> tuple[str, set[str]]:
     """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
-    first, _ = _Packer("").pack(stage)
-    pickled, modules = _Packer(hashlib.sha256(first).hexdigest()).pack(stage)
+    survey = _Packer("", keeps_views=False)
+    first, _ = survey.pack(stage)
+    pickled, modules = _Packer(hashlib.sha256(first).hexdigest(), survey.arrays.is_needed).pack(stage)
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
@@ -145,10 +148,11 @@ def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles the user's own code by value, and notes the packages that it refers to."""
 
-    def __init__(self, identity: str) -> None:
+    def __init__(self, identity: str, keeps_views: bool) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._identity, self._classes = identity, 0
+        self.arrays, self._keeps_views = Arrays(), keeps_views
         self._modules: set[str] = set()
         self._own: list[ModuleType] = []
         self._sets: dict[int, _SortedSet] = {}
@@ -174,6 +178,9 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         return self._sets.setdefault(id(value), _SortedSet(value))
 
     def reducer_override(self, value: Any) -> Any:
+        if type(value) in (np.ndarray, np.void) and not value.dtype.hasobject:
+            reduced = self.arrays.reduce(value)
+            return reduced if self._keeps_views else NotImplemented
         if isinstance(value, TypeVar):
             make, arguments = self.dispatch_table[TypeVar](value)
             return make, arguments if make is getattr else (*arguments[:-1], None)
