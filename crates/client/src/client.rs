@@ -24,7 +24,10 @@ pub struct Client {
     /// The one job whose archive it reads, or with `None` it reads all.
     pub(crate) focus: Option<String>,
     pub(crate) opened_at: Instant,
-    /// When the leader was last seen to write.
+    /// When the log was last read, and since when it has been seen to have no new beat.
+    read_at: Option<Instant>,
+    pub(crate) quiet_since: Instant,
+    /// When the leader last wrote, if that was since the first read.
     pub(crate) beat_seen_at: Option<Instant>,
     /// Why no leader can write to the log, if that is known.
     pub(crate) log_trouble: Option<String>,
@@ -60,6 +63,8 @@ impl Client {
             ledger: Ledger::default(),
             focus,
             opened_at: Instant::now(),
+            read_at: None,
+            quiet_since: Instant::now(),
             beat_seen_at: None,
             log_trouble: None,
         };
@@ -104,10 +109,13 @@ impl Client {
     }
 
     async fn take_in(&mut self, tail: Tail) -> Result<()> {
-        let (index, beat) = (self.ledger.index, self.ledger.beat);
+        let (beat, now) = (self.ledger.beat, Instant::now());
         self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
-        if index > 0 && self.ledger.beat != beat {
-            self.beat_seen_at = Some(Instant::now());
+        if let Some(last_read) = self.read_at.replace(now).filter(|_| self.ledger.beat != beat) {
+            // It came after the last read, which may be long ago. Only its date can tell more.
+            let age = Duration::try_from_secs_f64((unix_time() - self.ledger.beat).abs()).ok();
+            (self.beat_seen_at, self.quiet_since) =
+                (age.and_then(|age| now.checked_sub(age)).max(Some(last_read)), now);
         }
         self.read_archives().await;
         // A leader that cannot write to the log cannot say so there.
@@ -154,19 +162,36 @@ impl Client {
     }
 
     /// Appends the change that `decide` asks for, if any. Whenever somebody else appends first, it is asked
-    /// again, so the change is applied to exactly the state that it saw.
+    /// again, so the change is applied once, to exactly the state that it saw.
     pub async fn commit(&mut self, decide: impl Fn(&Self) -> Result<Option<Change>>) -> Result<()> {
+        self.try_commit(decide).await.map(drop)
+    }
+
+    /// As [`Client::commit`], and returns whether there was a change. Others may have undone it since.
+    pub(crate) async fn try_commit(
+        &mut self,
+        decide: impl Fn(&Self) -> Result<Option<Change>>,
+    ) -> Result<bool> {
         let log = self.store.log();
+        self.refresh().await?;
         loop {
-            self.refresh().await?;
-            let Some(change) = decide(self)? else { return Ok(()) };
+            let Some(change) = decide(self)? else { return Ok(false) };
             let record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
-            let bytes = ledger::encode(&record);
-            if self.patience.retry(|| log.append(self.ledger.index + 1, bytes.clone())).await? {
+            let (index, bytes) = (self.ledger.index + 1, ledger::encode(&record));
+            if self.patience.retry(|| log.append(index, bytes.clone())).await? {
                 self.ledger.apply(&record);
-                self.mark_appends().await;
-                return Ok(());
+            } else {
+                // It may be there all the same, if a reply was lost and the log has been trimmed since.
+                self.refresh().await?;
+                let is_there = self.ledger.requests.has(index, record.author);
+                if !is_there.context(
+                    "the log answered too late to tell whether the change was made; see `kahn status`",
+                )? {
+                    continue;
+                }
             }
+            self.mark_appends().await;
+            return Ok(true);
         }
     }
 

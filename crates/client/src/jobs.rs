@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use anyhow::ensure;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kahn_network::{ChannelSpec, Graph, Network, ProcessSpec};
 use kahn_process::Registry;
@@ -74,9 +73,11 @@ impl Client {
                 self.patience.retry(|| self.store.put(&object, vec![bytes.clone()])).await?;
             }
             let change = Change::Submit(name.clone(), submission.clone(), options);
-            self.commit(|client| Ok(client.record(name).is_err().then(|| change.clone()))).await?;
-            if self.job(name)?.submission.folder == submission.folder {
-                return self.job(name);
+            if self.try_commit(|client| Ok(client.record(name).is_err().then(|| change.clone()))).await? {
+                let job =
+                    self.ledger().jobs.get(name).filter(|job| job.submission.folder == submission.folder);
+                return job
+                    .with_context(|| format!("job `{name}` was submitted, and has been removed since"));
             }
             self.delete_folder(&submission.folder).await?;
         }
@@ -151,8 +152,17 @@ impl Client {
         name: &str,
         decide: impl Fn(&Job) -> Result<Option<Change>>,
     ) -> Result<()> {
+        self.try_to_change_job(name, decide).await.map(drop)
+    }
+
+    /// As [`Client::change_job`], and returns whether there was a change.
+    pub(crate) async fn try_to_change_job(
+        &mut self,
+        name: &str,
+        decide: impl Fn(&Job) -> Result<Option<Change>>,
+    ) -> Result<bool> {
         let folder = self.record(name)?.submission.folder.clone();
-        self.commit(|client| {
+        self.try_commit(|client| {
             client.record(name).ok().filter(|job| job.submission.folder == folder).map_or(Ok(None), &decide)
         })
         .await

@@ -65,7 +65,9 @@ impl Client {
         {
             return Ok(graph);
         }
-        self.network(job).await?.resolve(registry).map_err(bad_input)
+        job.submission
+            .resolve(&self.network(job).await?, registry)
+            .map_err(|why| bad_input(format!("{why:#}")))
     }
 
     async fn hand_over(
@@ -106,11 +108,8 @@ impl Client {
                 Some(Ok(checkpoint)) => {
                     let mend = |job: &Job| JobChange::Mend(difference.record(job, checkpoint.clone()).into());
                     let is_same = |now: &Job| footing(now) == footing(&job) && !now.state.is_final();
-                    self.change_job(name, |now| {
-                        Ok(is_same(now).then(|| Change::Job(name.clone(), mend(now))))
-                    })
-                    .await?;
-                    if self.job(name)?.submission.network == versions[1].submission.network {
+                    let decide = |now: &Job| Ok(is_same(now).then(|| Change::Job(name.clone(), mend(now))));
+                    if self.try_to_change_job(name, decide).await? {
                         return Ok(());
                     }
                 }

@@ -117,8 +117,7 @@ impl Client {
     pub async fn has_leader(&mut self) -> Result<bool> {
         let is_unsure = |client: &Self| {
             client.ledger().leader.is_some()
-                && client.beat_seen_at.is_none()
-                && client.opened_at.elapsed() < Duration::from_nanos(LEADER_ABSENCE)
+                && client.quiet_since.elapsed() < Duration::from_nanos(LEADER_ABSENCE)
         };
         while self.leader().is_none() && is_unsure(self) {
             tokio::time::sleep(TWO_BEATS / 20).await;

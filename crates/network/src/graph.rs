@@ -118,6 +118,20 @@ impl Graph {
         (0..self.processes.len() as ProcessId).filter(|&id| self.process(id).role == Role::Sink)
     }
 
+    /// These processes, and all whose input depends on them.
+    pub fn downstream_of(
+        &self,
+        first: impl IntoIterator<Item = ProcessId>,
+    ) -> std::collections::BTreeSet<ProcessId> {
+        let (mut found, mut pending) = (std::collections::BTreeSet::new(), Vec::from_iter(first));
+        while let Some(id) = pending.pop() {
+            if found.insert(id) {
+                pending.extend(self.process(id).outputs.iter().map(|&output| self.channel(output).reader));
+            }
+        }
+        found
+    }
+
     /// A channel's name, like `a.0->b.1`.
     pub fn channel_name(&self, id: ChannelId) -> String {
         let channel = self.channel(id);

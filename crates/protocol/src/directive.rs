@@ -129,8 +129,15 @@ pub struct Survey {
 pub enum SettingOrder {
     /// Say whether anything is still being replayed.
     AskAboutReplay,
-    /// Hold these processes a firing ahead, and say where.
-    Hold(Vec<ProcessId>),
+    /// Hold some processes a firing ahead, and say where.
+    Hold {
+        /// Tells this order from others.
+        round: u64,
+        /// Those, each with the number of the change that lets it go, and all that are downstream of them.
+        processes: Vec<(ProcessId, Option<u32>)>,
+        /// Those that are held already may go on by so many tokens from where they are.
+        further: u64,
+    },
     /// The change is in the log.
     Make {
         /// As a JSON object.
@@ -145,6 +152,29 @@ pub enum SettingOrder {
 pub enum SettingAnswer {
     /// Whether it is.
     Replaying(bool),
-    /// Where its own are held. One that is over has `u64::MAX`.
-    Held(Vec<(ProcessId, u64)>),
+    /// To the hold of this round.
+    Held(u64, Held),
+}
+
+/// How some processes stand, that are held for changes of settings or are downstream of such.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Held {
+    /// Where they are held. One that is over has `u64::MAX`.
+    pub holds: BTreeMap<ProcessId, u64>,
+    /// How much they have yet to repeat of what is saved or has been read, in bytes and tokens alike.
+    pub left: u64,
+    /// One has come to its hold.
+    pub is_waiting: bool,
+    /// One has work to do.
+    pub is_busy: bool,
+}
+
+impl Held {
+    /// Takes in another shard's.
+    pub fn add(&mut self, other: Self) {
+        self.holds.extend(other.holds);
+        self.left = self.left.saturating_add(other.left);
+        self.is_waiting |= other.is_waiting;
+        self.is_busy |= other.is_busy;
+    }
 }

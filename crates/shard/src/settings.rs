@@ -2,11 +2,11 @@
 //! the change takes effect.
 
 use kahn_network::ProcessId;
-use kahn_protocol::directive::{Notice, SettingAnswer, SettingOrder};
+use kahn_protocol::directive::{Held, Notice, SettingAnswer, SettingOrder};
 
-use crate::Shard;
 use crate::index::ProcessIndex;
 use crate::processes::Wait;
+use crate::{Phase, Shard};
 
 impl Shard {
     pub(crate) fn obey_setting(&mut self, number: u32, order: SettingOrder) {
@@ -15,19 +15,17 @@ impl Shard {
         }
         let answer = match order {
             SettingOrder::AskAboutReplay => SettingAnswer::Replaying(self.is_replaying()),
-            SettingOrder::Hold(processes) => {
-                let own = Vec::from_iter(
-                    processes.into_iter().filter_map(|id| Some((id, self.processes.find(id)?))),
-                );
-                let hold = |(id, index)| (id, self.processes.hold_for_setting(index, self.channels.queues()));
-                SettingAnswer::Held(own.into_iter().map(hold).collect())
+            // An audit only repeats, and must get as far as the last run.
+            SettingOrder::Hold { .. } if self.is_auditing => return,
+            SettingOrder::Hold { round, processes, further } => {
+                SettingAnswer::Held(round, self.hold(processes, further))
             }
             SettingOrder::Make { values, positions } => {
                 self.settled_changes = number + 1;
                 let values = serde_json::from_str(&values).expect("the leader sends a JSON object");
                 for (id, position) in positions {
                     let Some(index) = self.processes.find(id) else { continue };
-                    self.processes.schedule_setting(index, position, &values);
+                    self.processes.schedule_setting(index, number, position, &values);
                     if self.processes[index].wait == Wait::Timer {
                         self.wake_later(index);
                     }
@@ -38,11 +36,39 @@ impl Shard {
         self.outbox.notify(Notice::Setting(number, self.slot, answer));
     }
 
-    /// Whether anything that is saved, or that a reader has had, depends on firings that this run has yet to repeat.
+    fn hold(&mut self, processes: Vec<(ProcessId, Option<u32>)>, further: u64) -> Held {
+        let mut held = Held { is_busy: !matches!(self.phase, Phase::Running { .. }), ..Held::default() };
+        for (id, change) in processes {
+            let Some(index) = self.processes.find(id) else { continue };
+            if let Some(change) = change {
+                let hold = self.processes.hold_for_setting(index, change, further, self.channels.queues());
+                held.holds.insert(id, hold);
+                if self.processes[index].wait == Wait::Timer && further > 0 {
+                    self.wake_later(index);
+                }
+                held.is_waiting |= self.processes[index].is_at_hold(self.channels.queues());
+            }
+            held.left = held.left.saturating_add(self.left_to_replay(index));
+            held.is_busy |= matches!(self.processes[index].wait, Wait::Ready | Wait::Firing | Wait::Saving);
+        }
+        held
+    }
+
+    /// How much a process has yet to repeat in this run, of what is saved or what its readers have had. No change may come
+    /// before a firing that it depends on until this is 0, which it then stays.
+    fn left_to_replay(&self, index: ProcessIndex) -> u64 {
+        let left = |queue| {
+            let unsaved = self.channels[queue].sink().map_or(0, |sink| sink.unreplayed());
+            unsaved
+                .saturating_add(self.channels.input_to_replay(queue))
+                .saturating_add(self.channels.reader_ahead_by(queue))
+        };
+        self.processes[index].outputs().map(left).fold(0, u64::saturating_add)
+    }
+
+    /// Whether any process has some left.
     pub(crate) fn is_replaying(&self) -> bool {
-        self.replaying_sink().is_some()
-            || self.channels.is_input_replaying()
-            || self.channels.is_any_reader_ahead()
+        self.processes.indexes().any(|index| self.left_to_replay(index) > 0)
     }
 
     /// For each process that has settings, a position that it has not passed.

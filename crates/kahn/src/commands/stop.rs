@@ -11,7 +11,7 @@ use kahn_network::{ByteSize, stage_of};
 use super::JobArgument;
 use super::instrument_of;
 use crate::exit::{self, Exit};
-use crate::terminal::{counted, note, print, state_name};
+use crate::terminal::{confirm, counted, note, print, state_name};
 
 #[derive(Args)]
 pub struct Stop {
@@ -30,7 +30,7 @@ impl Stop {
         let (name, mut client) = (&self.job.name, self.job.open().await?);
         let state = client.job(name)?.state;
         if state.is_final() {
-            print(format!("job `{name}` is already {}", state_name(state)))?;
+            confirm(format!("job `{name}` is already {}", state_name(state)));
             return exit::of_job(&client, name, &Default::default()).await;
         }
         client.ask_to_stop(name).await?;
@@ -54,7 +54,7 @@ impl Stop {
             client.poll(name).await?;
         }
         let job = client.job(name)?;
-        print(format!("job `{name}` is {}{}", state_name(job.state), positions(job)))?;
+        confirm(format!("job `{name}` is {}{}", state_name(job.state), positions(job)));
         exit::of_job(&client, name, &Default::default()).await
     }
 

@@ -48,6 +48,35 @@ fn changes_outlive_a_kill_and_the_reference_agrees() {
 }
 
 #[test]
+fn a_recorded_change_is_made_as_soon_as_the_saved_output_allows() {
+    let scene = scene(&NETWORK.replace("kind = 'count', tokens = 5000, rate = 1000", "kind = 'live'"));
+    let feed = |tokens: u64, flags: &str| {
+        std::fs::write(scene.path("input"), bytemuck::cast_slice(&Vec::from_iter(0..tokens))).unwrap();
+        let input = std::fs::File::open(scene.path("input")).unwrap();
+        assert!(scene.command(&format!("feed job numbers {flags}")).stdin(input).status().unwrap().success());
+    };
+    scene.expect(0, "submit network.toml");
+    scene.expect(0, "set job scale add=7");
+    feed(1000, "--keep-open");
+    let _workers = [(); 2].map(|()| scene.start("worker --threads 1 --memory 128MiB"));
+    scene.await_saved("job", "out", 7999);
+    scene.expect(0, "cancel job");
+    scene.expect(0, "set job scale mul=3");
+    scene.expect(0, "set job scale add=1");
+    feed(20_000, "");
+    scene.expect(0, "submit network.toml");
+    scene.expect(0, "wait job");
+
+    let at = [0, 1, 2].map(|number| scene.status("job")["changes"][number]["at"].as_u64().unwrap());
+    // The last step of the replay may be too long by a part of it.
+    assert!(at[0] == 1 && (1000..2000).contains(&at[1]) && at[2] == at[1], "{at:?}");
+    let right = (0..20_000)
+        .map(|value| [value, value + 7, 3 * value + 1][at[..2].partition_point(|&at| at <= value)]);
+    let saved: Vec<u64> = bytemuck::pod_collect_to_vec(&scene.expect(0, "cat job out").out);
+    assert!(saved.into_iter().eq(right));
+}
+
+#[test]
 fn a_live_night_is_steered_with_no_gap() {
     const SKY: &str = "--antennas 6 --seed 3 --seconds 8 --integration 2 --beams 1 --sample-rate 500000";
     let scene = scene("");

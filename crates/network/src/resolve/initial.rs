@@ -17,7 +17,7 @@ impl Resolver<'_> {
         let element =
             flows.element(channel).unwrap_or(self.declarations[to.process].inputs[to.declared].element);
         let token = |value: &Number| {
-            bits(value, element).map_err(|expected| {
+            bits(value, if self.initial_is_bits { u64::TYPE } else { element }).map_err(|expected| {
                 let message = format!("`initial` has {value}, but this channel takes {expected}");
                 self.network.channel_error(channel, "initial", message)
             })

@@ -31,8 +31,17 @@ const SECONDS_PER_BYTE: f64 = 0.02e-9;
 impl Network {
     /// Checks the network against the kinds of this build, and works out its graph.
     pub fn resolve(&self, registry: &Registry) -> Result<Graph, NetworkError> {
+        self.resolve_with(registry, false)
+    }
+
+    /// As [`Network::resolve`], for a network that the first release stored: its `initial` values are their tokens' bits.
+    pub fn resolve_first_format(&self, registry: &Registry) -> Result<Graph, NetworkError> {
+        self.resolve_with(registry, true)
+    }
+
+    fn resolve_with(&self, registry: &Registry, initial_is_bits: bool) -> Result<Graph, NetworkError> {
         self.check_settings()?;
-        let mut resolver = Resolver::new(self)?;
+        let mut resolver = Resolver { initial_is_bits, ..Resolver::new(self)? };
         let ends = resolver.find_ends()?;
         resolver.declare(registry, &ends)?;
         resolver.check_files()?;
@@ -88,6 +97,7 @@ impl Network {
 /// mistake in the file is the one reported.
 struct Resolver<'a> {
     network: &'a Network,
+    initial_is_bits: bool,
     by_name: HashMap<&'a str, usize>,
     declarations: Vec<Declaration>,
     /// Each process's channels, by port number.
@@ -105,7 +115,15 @@ impl<'a> Resolver<'a> {
                 return Err(network.process_error(index, None, "another process has this name; rename one"));
             }
         }
-        Ok(Self { network, by_name, declarations: vec![], inputs: vec![], outputs: vec![], wires: vec![] })
+        Ok(Self {
+            network,
+            initial_is_bits: false,
+            by_name,
+            declarations: vec![],
+            inputs: vec![],
+            outputs: vec![],
+            wires: vec![],
+        })
     }
 
     fn find_ends(&self) -> Result<Vec<[End<'a>; 2]>, NetworkError> {

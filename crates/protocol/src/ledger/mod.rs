@@ -7,6 +7,7 @@ mod event;
 mod job;
 mod mend;
 mod record;
+mod requests;
 mod strays;
 mod tails;
 
@@ -22,6 +23,7 @@ pub use self::event::*;
 pub use self::job::{Chapter, Job, Sink};
 pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;
+pub use self::requests::Requests;
 pub use self::strays::{Strays, output_folder, output_object};
 pub use self::tails::{FOLLOWING_SECONDS, Keep, Tail};
 use crate::plan::Contact;
@@ -60,6 +62,9 @@ pub struct Ledger {
     /// The folders of removed jobs that may still hold objects, each with its job's name.
     #[serde(default)]
     pub removed: BTreeMap<String, String>,
+    /// The last records that no leader wrote.
+    #[serde(default)]
+    pub requests: Requests,
     /// The same for jobs that the log lost when it was restored. Their objects stay until they are removed by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forgotten: BTreeMap<String, String>,
@@ -146,6 +151,8 @@ impl Ledger {
         }
         if self.leader.is_some_and(|leader| leader.id == record.author) {
             self.beat = record.time;
+        } else {
+            self.requests.note(self.index, record.author);
         }
     }
 }

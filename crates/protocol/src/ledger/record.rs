@@ -231,6 +231,15 @@ impl Submission {
         (name, bytes)
     }
 
+    /// Works out the graph of its network again, by the rules under which it was submitted.
+    pub fn resolve(&self, network: &Network, registry: &Registry) -> Result<Graph> {
+        Ok(if self.graph.is_some() {
+            network.resolve(registry)
+        } else {
+            network.resolve_first_format(registry)
+        }?)
+    }
+
     /// What keeps a build from running it, given the build's version of each kind and its fingerprints.
     pub fn lack(
         &self,
@@ -258,7 +267,10 @@ impl Submission {
 
     /// One of its kinds that has other code in a build with these fingerprints.
     pub fn kind_with_other_code(&self, code: &BTreeMap<String, u64>) -> Option<&str> {
-        self.code.iter().find(|&(kind, own)| code.get(kind) != Some(own)).map(|(kind, _)| kind.as_str())
+        let changed = self.code.iter().find(|&(kind, own)| code.get(kind) != Some(own)).map(|(kind, _)| kind);
+        // A build's own kind may have the name of a built-in one. A job with no graph is older than fingerprints.
+        let is_replaced = |kind: &&String| code.contains_key(*kind) && !self.code.contains_key(*kind);
+        changed.or(self.kinds.keys().find(is_replaced).filter(|_| self.graph.is_some())).map(String::as_str)
     }
 }
 

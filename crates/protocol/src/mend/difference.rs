@@ -79,9 +79,10 @@ impl<'a> Difference<'a> {
             graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }))
         };
         for (graph, other) in [(old.graph, new.graph), (new.graph, old.graph)] {
-            for GraphProcess { name, params, kind, .. } in live(graph) {
+            for GraphProcess { name, params, kind, role, .. } in live(graph) {
                 let namesake = other.find(name).map(|id| other.process(id));
-                let is_kept = namesake.is_some_and(|it| (&it.params, &it.kind) == (params, kind));
+                let is_kept =
+                    namesake.is_some_and(|it| (&it.params, &it.kind, &it.role) == (params, kind, role));
                 ensure!(
                     is_kept,
                     "live source `{name}` must stay as it is; other input needs a job of its own"
@@ -101,14 +102,7 @@ impl<'a> Difference<'a> {
         }
         this.changed =
             (0..new.graph.processes.len() as ProcessId).filter(|&id| this.is_changed(id)).collect();
-        let mut reached = Vec::from_iter(this.changed.iter().copied());
-        while let Some(id) = reached.pop() {
-            if this.affected.insert(id) {
-                reached.extend(
-                    new.graph.process(id).outputs.iter().map(|&output| new.graph.channel(output).reader),
-                );
-            }
-        }
+        this.affected = new.graph.downstream_of(this.changed.iter().copied());
         Ok(this)
     }
 
@@ -250,6 +244,10 @@ impl<'a> Difference<'a> {
         }
         let renamed = |(&id, &value): (&ProcessId, &u64)| Some((self.after[id as usize]?, value));
         let settings_reached = job.settings_reached.iter().filter_map(renamed);
+        // One that ended after the checkpoint may now go on.
+        let still_holds = |&(id, bound): &(ProcessId, u64)| {
+            !self.is_renumbered(id) && (bound < u64::MAX || !self.affected.contains(&id))
+        };
         Mend {
             seam,
             submission: Submission { sinks: vec![], ..self.new.submission.clone() },
@@ -260,7 +258,7 @@ impl<'a> Difference<'a> {
             sinks,
             sink_numbers,
             reached: job.reached.iter().filter_map(renamed).collect(),
-            settings_reached: settings_reached.filter(|&(id, _)| !self.is_renumbered(id)).collect(),
+            settings_reached: settings_reached.filter(still_holds).collect(),
             settings: Some(self.settings(job)),
         }
     }

@@ -34,7 +34,16 @@ impl InputSum {
     }
 
     fn is_behind(&self, logged: &Consumed) -> bool {
-        self.inputs.iter().zip(&logged.positions).any(|(&(_, summed), &position)| summed < position)
+        self.lack(logged) > 0
+    }
+
+    fn lack(&self, logged: &Consumed) -> u64 {
+        let lacks = self
+            .inputs
+            .iter()
+            .zip(&logged.positions)
+            .map(|(&(_, summed), position)| position.saturating_sub(summed));
+        lacks.fold(0, u64::saturating_add)
     }
 
     /// Leaves out the tokens that are summed but not yet read.
@@ -55,9 +64,10 @@ impl Channels {
         &mut sink.input_sum
     }
 
-    /// Goes on from a snapshot, whose inputs are in place. One with no sum ends the checking.
+    /// Goes on from a snapshot, whose inputs are in place. With no sum, the checking begins anew if the log has none either.
     pub(super) fn restore_input_sum(&mut self, output: QueueIndex, sum: Option<u64>) {
-        let (Some(mut input), Some(sum)) = (self.input_sum(output).take(), sum) else { return };
+        let Some(mut input) = self.input_sum(output).take() else { return };
+        let Some(sum) = sum.or(input.logged.is_none().then_some(0)) else { return };
         input.inputs.iter_mut().for_each(|(queue, summed)| *summed = self.queues[*queue].head());
         input.logged = input.logged.take().filter(|logged| input.is_behind(logged));
         input.logged.iter_mut().for_each(|logged| logged.checksum = logged.checksum.wrapping_sub(sum));
@@ -128,11 +138,15 @@ impl Channels {
         self.checked_sinks.len()
     }
 
-    /// Whether a checked sink has yet to read again what it read in an earlier run.
+    /// If this is a checked sink's output: the tokens that it read in an earlier run, and has yet to read again.
+    pub fn input_to_replay(&self, output: QueueIndex) -> u64 {
+        let input = self.ends[output].sink().and_then(|sink| sink.input_sum.as_ref());
+        let input = input.filter(|_| self.queues[output].ending().is_none());
+        input.and_then(|input| Some(input.lack(input.logged.as_ref()?).max(1))).unwrap_or(0)
+    }
+
+    /// Whether any checked sink has some.
     pub fn is_input_replaying(&self) -> bool {
-        self.checked_sinks.iter().any(|&output| {
-            let input = self.ends[output].sink().and_then(|sink| sink.input_sum.as_ref());
-            input.is_some_and(|input| input.logged.is_some()) && self.queues[output].ending().is_none()
-        })
+        self.checked_sinks.iter().any(|&output| self.input_to_replay(output) > 0)
     }
 }

@@ -71,12 +71,14 @@ impl Channels {
         replay.until = Some(position);
     }
 
-    /// Whether a writer here has yet to write again what its reader has had, or to learn how much that is.
-    pub fn is_any_reader_ahead(&self) -> bool {
-        self.iter().filter(|(end, queue)| !end.closed && queue.ending().is_none()).any(|(end, queue)| {
-            queue.pushed() < queue.head()
-                || matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
-        })
+    /// The tokens that a queue's writer has yet to write again for its reader, or 1 until it has learnt how many.
+    pub fn reader_ahead_by(&self, index: QueueIndex) -> u64 {
+        let (end, queue) = (&self.ends[index], &self.queues[index]);
+        match &end.far {
+            _ if end.closed || queue.ending().is_some() => 0,
+            Far::Reader(outbound) if outbound.credit.is_none() => 1,
+            _ => queue.head().saturating_sub(queue.pushed()),
+        }
     }
 
     /// Whether the writer has been found to write other tokens than the reader had.

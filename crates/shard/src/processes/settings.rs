@@ -14,8 +14,8 @@ pub(super) struct Settable {
     kind: KindEntry,
     heap_bytes: u64,
     schedule: Schedule,
-    /// It waits here while the leader chooses where a change takes effect.
-    hold: Option<u64>,
+    /// It waits here while the leader chooses where changes take effect, up to the one with this number.
+    hold: Option<(u64, u32)>,
 }
 
 impl Settable {
@@ -45,29 +45,54 @@ impl Process {
         Some(if self.is_open() { position + unwritten + 1 } else { u64::MAX })
     }
 
+    pub fn is_at_hold(&self, queues: &[Queue]) -> bool {
+        let settable = self.settable.as_ref().filter(|_| self.is_open());
+        settable.is_some_and(|own| {
+            own.hold.is_some_and(|(hold, _)| own.schedule.position(&self.ports, queues).0 >= hold)
+        })
+    }
+
     fn note_next_setting(&mut self) {
         let settable = self.settable.as_ref();
-        self.setting_at = settable.and_then(|own| own.hold.into_iter().chain(own.schedule.next()).min());
+        self.setting_at = settable
+            .and_then(|own| own.hold.map(|(hold, _)| hold).into_iter().chain(own.schedule.next()).min());
     }
 }
 
 impl Processes {
-    /// Returns where it is held.
-    pub fn hold_for_setting(&mut self, index: ProcessIndex, queues: &[Queue]) -> u64 {
+    /// Holds it until the change with this number is made, and returns where. A hold that it has is moved `further` on.
+    pub fn hold_for_setting(
+        &mut self,
+        index: ProcessIndex,
+        number: u32,
+        further: u64,
+        queues: &[Queue],
+    ) -> u64 {
         let process = &mut self.all[index];
         let (Some(bound), Some(settable)) = (process.setting_bound(queues), &mut process.settable) else {
             return u64::MAX;
         };
-        let hold = *settable.hold.get_or_insert(bound);
+        let hold = match settable.hold {
+            None => bound,
+            Some((hold, _)) if further == 0 => hold,
+            Some((hold, _)) => hold.max(bound.saturating_add(further - 1)),
+        };
+        settable.hold = Some((hold, number));
         process.note_next_setting();
         hold
     }
 
-    /// Ends its hold. With no position, the change is not for it after all.
-    pub fn schedule_setting(&mut self, index: ProcessIndex, position: Option<u64>, values: &Params) {
+    /// Ends its hold, unless that is for a later change too. With no position, the change is not for it after all.
+    pub fn schedule_setting(
+        &mut self,
+        index: ProcessIndex,
+        number: u32,
+        position: Option<u64>,
+        values: &Params,
+    ) {
         let process = &mut self.all[index];
         if let Some(settable) = &mut process.settable {
-            settable.hold = None;
+            settable.hold.take_if(|(_, last)| *last <= number);
             position.into_iter().for_each(|position| settable.schedule.push(position, values.clone()));
         }
         process.note_next_setting();

@@ -254,6 +254,19 @@ impl Checker<'_> {
             }
         }
         assert_eq!(snapshots.len(), self.workload.graph.processes.len(), "a checkpoint lacks snapshots");
+        for (id, process) in (0..).zip(&self.workload.graph.processes) {
+            let settings = crate::kinds::REGISTRY.get(&process.kind).expect("it has been resolved").settings;
+            if let Some(input) =
+                snapshots[&id].inputs.get(settings.input).filter(|_| !settings.names.is_empty())
+            {
+                let bound = self.job().settings_reached.get(&id).copied().unwrap_or(0);
+                assert!(
+                    input.position <= bound,
+                    "{} could get a change that its checkpoint has passed",
+                    process.name
+                );
+            }
+        }
         spans.sort_by_key(|(_, span)| span.start);
         for (id, channel) in (0..).zip(&self.workload.graph.channels) {
             let written = snapshots[&channel.writer].outputs[channel.writer_port as usize].position;

@@ -2,7 +2,7 @@
 //!
 //! Nothing in the log may depend on a source's tokens beyond its end. Output is safe once this run has
 //! replayed it. An ended sink or a checkpoint is never replayed, so each is committed only after a survey,
-//! together with how far the sources had then come.
+//! together with how far the sources, and the processes that have settings, had then come.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -106,13 +106,11 @@ impl Changes {
             self.progress = Progress::Holding;
         }
         (self.covered, self.unanswered) = (std::mem::take(&mut self.uncovered), roster.shards);
-        // A run from a light checkpoint doesn't repeat all that is in the durable one.
-        let has_lights = job.is_paced || !job.submission.live_sources.is_empty();
-        let is_durable =
-            |(change, _): &(RunChange, _)| has_lights && matches!(change, RunChange::Checkpoint(_));
+        let is_checkpoint =
+            |(change, _): &(RunChange, _)| matches!(change, RunChange::Checkpoint(_) | RunChange::Light(_));
         let with_settings = !self.covered.is_empty()
             && (!std::mem::replace(&mut self.are_settings_covered, true)
-                || self.covered.iter().any(is_durable));
+                || self.covered.iter().any(is_checkpoint));
         roster.direct(scope.io, &Directive::Survey { holds: self.holds, with_settings });
     }
 

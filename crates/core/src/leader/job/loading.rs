@@ -104,7 +104,10 @@ impl Loader {
         let Some(bytes) = self.reads.take_answer(scope.io, ticket, result) else { return Ok(None) };
         let memory = self.memory.take().expect("memory is reserved before reading");
         let graph = if scope.job.submission.graph.is_none() || self.must_resolve {
-            Network::from_json(str::from_utf8(&bytes?.1)?)?.resolve(&scope.own.registry)?
+            scope
+                .job
+                .submission
+                .resolve(&Network::from_json(str::from_utf8(&bytes?.1)?)?, &scope.own.registry)?
         } else if let Some(graph) = bytes.ok().and_then(|(_, bytes)| graph::decode(&bytes)) {
             graph
         } else {

@@ -1,40 +1,94 @@
 //! Choosing where a change of settings takes effect, so that nothing that is saved depends on a firing beyond that.
 //!
-//! Once a run has repeated all that its checkpoint and the saved output depend on, any later firing will do. So the
-//! leader waits for that, holds the processes a firing ahead, logs the position, and only then lets them go on. What
-//! has ended is never repeated, and [`Changes`](super::changes::Changes) logs a bound for that.
+//! The processes are held as soon as a change is asked for, or their run starts. Once everything downstream of them has
+//! repeated what it had saved, the holds will do as positions. Until then they are moved on in steps, as far as that
+//! replay needs. Checkpoints and what has ended are never repeated, and [`Changes`](super::changes::Changes) logs a
+//! bound for those.
 //!
-//! A hold lasts until the change is in the log. So any answer stays true, and a new leader simply asks again.
+//! A hold lasts until the change is in the log, and only the leader moves it. So a new leader simply asks again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::placement::Slot;
 use kahn_network::{Graph, ProcessId};
-use kahn_protocol::directive::{Directive, SettingAnswer, SettingOrder};
+use kahn_protocol::directive::{Directive, Held, SettingAnswer, SettingOrder};
 use kahn_protocol::ledger::{EventKind, Job, RunChange};
-use kahn_protocol::time::{MILLISECOND, Time};
+use kahn_protocol::time::{MILLISECOND, NEVER, Time};
+use kahn_retry::Backoff;
 
 use super::roster::Roster;
 use crate::leader::scope::Scope;
 
+/// How often a pause asks about the replay, and how long a step waits for the work of the last.
 const REPLAY_POLL: Time = 200 * MILLISECOND;
 
-/// One run's part in its job's changes, which are made one at a time.
+/// One run's part in its job's changes. All that wait are made together.
 #[derive(Default)]
 pub(super) struct Settings {
     /// How many the shards have been told.
     told: usize,
+    holding: Holding,
     /// The shards that are past their replay.
     replayed: BTreeSet<Slot>,
     ask_at: Time,
-    /// For the next change, once holds are ordered: the shards that have answered, and their processes' holds.
-    held: Option<(BTreeSet<Slot>, BTreeMap<ProcessId, u64>)>,
+}
+
+/// The rounds of holds for the next changes.
+#[derive(Default)]
+struct Holding {
+    /// The last round was for the changes before this one, and was ordered at this time.
+    until: usize,
+    asked_at: Time,
+    /// Its answers so far.
+    shards: BTreeSet<Slot>,
+    found: Held,
+    /// When the next is due, and how far that moves the holds.
+    due_at: Time,
+    further: u64,
+    backoff: Backoff<Time>,
+    /// The last step, and when it was taken with how much left to replay.
+    step: u64,
+    stepped: (Time, u64),
+}
+
+impl Holding {
+    /// Plans the next round, after one that found a replay.
+    fn go_on(&mut self, now: Time) {
+        let (Held { left, is_waiting, is_busy, .. }, (stepped_at, was_left)) = (&self.found, self.stepped);
+        if !is_waiting || *is_busy && now < stepped_at + REPLAY_POLL {
+            (self.due_at, self.further) = (now + self.backoff.pause(), 0);
+            return;
+        }
+        self.step = next_step(self.step, was_left.saturating_sub(*left), *left);
+        (self.due_at, self.further, self.stepped, self.backoff) =
+            (now, self.step, (now, *left), Backoff::default());
+    }
+}
+
+/// Half of what is still needed, if the last step showed that. A change comes late by as much as a step is too long.
+fn next_step(last: u64, gained: u64, left: u64) -> u64 {
+    match (u128::from(last) * u128::from(left) / 2).checked_div(gained.into()) {
+        Some(half) => half.min(2 * u128::from(last)).max(1) as u64,
+        None => last + last / 4 + 1,
+    }
+    .min(1 << 48)
 }
 
 impl Settings {
-    /// Tells the shards of the changes whose positions are in the log.
+    /// Tells the shards of the changes whose positions are in the log, and holds the processes of the others.
     pub fn tell(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
+        self.advance(scope, roster, graph);
+    }
+
+    pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
+        self.make(scope, roster, graph);
+        if self.told < scope.job.settings.len() && scope.io.now >= self.holding.due_at {
+            self.hold(scope, roster, graph);
+        }
+    }
+
+    fn make(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         while let Some(change) = scope.job.settings.get(self.told).filter(|change| change.at.is_some()) {
             let mut by_worker = vec![vec![]; roster.layout.workers.len()];
             for (id, process) in change.targets(graph) {
@@ -48,18 +102,30 @@ impl Settings {
                     SettingOrder::Make { values: values.clone(), positions },
                 ))
             });
-            (self.told, self.held) = (self.told + 1, None);
+            self.told += 1;
+            if self.told >= self.holding.until {
+                self.holding = Holding::default();
+            }
         }
     }
 
-    pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
-        self.tell(scope, roster, graph);
-        let Some(change) = scope.job.settings.get(self.told).filter(|_| self.held.is_none()) else { return };
-        if self.is_replayed(scope, roster) {
-            self.held = Some(Default::default());
-            let hold = SettingOrder::Hold(change.targets(graph).map(|(id, _)| id).collect());
-            roster.direct(scope.io, &Directive::Setting(self.told as u32, hold));
+    fn hold(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
+        let (holding, changes) = (&mut self.holding, &scope.job.settings);
+        (holding.until, holding.asked_at, holding.due_at) = (changes.len(), scope.io.now, NEVER);
+        (holding.shards, holding.found) = Default::default();
+        let mut last_changes = BTreeMap::new();
+        for (number, change) in (0..).zip(changes).skip(self.told) {
+            last_changes.extend(change.targets(graph).map(|(id, _)| (id, number)));
         }
+        let mut by_worker = vec![vec![]; roster.layout.workers.len()];
+        for id in graph.downstream_of(last_changes.keys().copied()) {
+            by_worker[roster.index_of(id)].push((id, last_changes.get(&id).copied()));
+        }
+        roster.direct_each(scope.io, |index| {
+            let processes = std::mem::take(&mut by_worker[index]);
+            let hold = SettingOrder::Hold { round: holding.asked_at, processes, further: holding.further };
+            Some(Directive::Setting(self.told as u32, hold))
+        });
     }
 
     /// Whether every shard has said that it is past its replay. Until then, this asks now and again.
@@ -79,14 +145,23 @@ impl Settings {
         graph: &Graph,
         (number, slot, answer): (u32, Slot, SettingAnswer),
     ) {
-        match (answer, &mut self.held) {
-            (SettingAnswer::Replaying(false), _) => _ = self.replayed.insert(slot),
-            (SettingAnswer::Held(own), Some((shards, holds))) if number as usize == self.told => {
-                holds.extend(own);
-                if shards.insert(slot) && shards.len() == roster.shards {
-                    let at = choose(scope.job, graph, self.told, holds);
-                    let SettingChange { processes, values, .. } = scope.job.settings[self.told].clone();
-                    scope.commit(RunChange::SettingAt(self.told, at.clone()));
+        let holding = &mut self.holding;
+        match answer {
+            SettingAnswer::Replaying(false) => _ = self.replayed.insert(slot),
+            SettingAnswer::Held(round, part)
+                if (number as usize, round) == (self.told, holding.asked_at)
+                    && holding.shards.insert(slot) =>
+            {
+                holding.found.add(part);
+                if holding.shards.len() < roster.shards {
+                    return;
+                } else if holding.found.left > 0 {
+                    return holding.go_on(scope.io.now);
+                }
+                let (job, numbers) = (scope.job, self.told..holding.until);
+                for (number, at) in numbers.clone().zip(choose(job, graph, numbers, &holding.found.holds)) {
+                    let SettingChange { processes, values, .. } = job.settings[number].clone();
+                    scope.commit(RunChange::SettingAt(number, at.clone()));
                     scope.record(EventKind::Change { processes, values, at });
                 }
             }
@@ -95,19 +170,29 @@ impl Settings {
     }
 }
 
-/// In lockstep, all the processes change at the same position.
-fn choose(job: &Job, graph: &Graph, number: usize, holds: &BTreeMap<ProcessId, u64>) -> Positions {
-    let least = |(id, &hold): (&ProcessId, &u64)| {
-        let name = &graph.process(*id).name;
-        let earlier = job.settings[..number].iter().filter_map(|change| change.position(name));
-        (name.clone(), earlier.chain(job.settings_reached.get(id).copied()).fold(hold, u64::max))
+/// In lockstep, all the processes of all these changes get the same position.
+fn choose(
+    job: &Job,
+    graph: &Graph,
+    numbers: std::ops::Range<usize>,
+    holds: &BTreeMap<ProcessId, u64>,
+) -> Vec<Positions> {
+    let least = |(&id, &hold): (&ProcessId, &u64)| {
+        let earlier = job.settings.iter().filter_map(|change| change.position(&graph.process(id).name));
+        (id, earlier.chain(job.settings_reached.get(&id).copied()).fold(hold, u64::max))
     };
-    let mut each = BTreeMap::from_iter(holds.iter().map(least).filter(|&(_, position)| position < u64::MAX));
-    let common = each.values().copied().max().filter(|_| job.submission.lockstep || holds.len() == 1);
-    match common {
-        Some(position) if each.len() == holds.len() => return Positions::All(position),
-        Some(position) => each.values_mut().for_each(|own| *own = position),
-        None => {}
-    }
-    Positions::Each(each)
+    let open = BTreeMap::from_iter(holds.iter().map(least).filter(|&(_, position)| position < u64::MAX));
+    let common = open.values().copied().max().filter(|_| job.submission.lockstep);
+    let positions = |change: &SettingChange| {
+        let own = |(id, process): (_, &kahn_network::GraphProcess)| {
+            open.get(&id).map(|&own| (process.name.clone(), common.unwrap_or(own)))
+        };
+        let each = BTreeMap::from_iter(change.targets(graph).filter_map(own));
+        let is_for_all = each.len() == change.targets(graph).count() && (common.is_some() || each.len() == 1);
+        match each.values().next() {
+            Some(&position) if is_for_all => Positions::All(position),
+            _ => Positions::Each(each),
+        }
+    };
+    job.settings[numbers].iter().map(positions).collect()
 }
