@@ -79,9 +79,12 @@ impl Quality {
     /// The `beam_weight` of an antenna with ordinary noise.
     pub const FULL_BEAM_WEIGHT: u16 = 256;
 
+    /// The most `error` of a gain that calibrates.
+    pub const GOOD_ERROR: f32 = 0.1;
+
     /// Whether the gain is known, and well enough to be trusted.
     pub fn is_solved(self) -> bool {
-        self.error.is_finite() && self.weight == 1
+        self.error <= Self::GOOD_ERROR && self.weight == 1
     }
 }
 

@@ -49,6 +49,7 @@ pub fn register(registry: &mut Registry) {
         .add::<antenna::rfi_filter::RfiFilter>()
         .add::<antenna::rfi_reporter::RfiReporter>()
         .add::<antenna::weigher::Weigher>()
+        .add::<antenna::block_counter::BlockCounter>()
         .add::<antenna::weight_mask::WeightMask>()
         .add::<antenna::calibrator::Calibrator>()
         .add::<antenna::gate::DumpGate>()

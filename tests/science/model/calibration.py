@@ -13,7 +13,9 @@ SCALE = np.float32(9) / (np.float32(16) * np.float32(14.277))
 QUALITY = np.dtype([("error", "<f4"), ("weight", "<u2"), ("beam_weight", "<u2")])
 UNSOLVED = np.array((np.inf, 1, 256), QUALITY)
 SATURATED = 50 * 2 * SPECTRA * (16 * 14.277) ** 2
-GOOD, USABLE, JUMP, DRIFT = 0.1**2, 0.25**2, 16, 1e-5
+GOOD, RIPE, USABLE, LOOSEST = 0.1**2, 0.02, 0.25**2, 0.16
+JUMP, DRIFT, STEADY_DRIFT, MEMORY = 16, 1e-5, 1e-3, 0.8
+THERMAL = BLOCK_FLUX**2 / SPECTRA
 
 Complex = NDArray[np.complex128]
 Real = NDArray[np.float64]
@@ -46,16 +48,60 @@ class Fit:
         return (self.variance <= USABLE * square) & (self.power <= 40 * square)
 
 
-def fit(visibilities: Complex, blocks: NDArray[np.int_], model: Complex, applied: Complex) -> Fit:
-    """One channel's, in `f64`. All but the `applied` gains are `[antenna][antenna]`."""
-    power = visibilities.diagonal().real / (blocks.diagonal().clip(1) * BLOCK_FLUX)
-    present, square = np.count_nonzero(power), abs(applied) ** 2
-    if present < 3 or not model.any():
-        return Fit(applied, np.full(len(power), np.inf), power * square, power * 0)
-    inverse = _divide(1, power)
-    weights = np.outer(inverse, inverse) * (1 - np.eye(len(power)))
-    projected, expected = weights * visibilities * model.conj(), weights * blocks * abs(model) ** 2
-    residual = np.sqrt(power).astype(complex)
+@dataclass
+class Sums:
+    """Of one integration or several, as if no gain had been applied. The first two are `[antenna][antenna]`."""
+
+    projected: Complex
+    expected: Real
+    power: Real
+    blocks: Real
+    squares: Real
+    terms: Real
+
+    @classmethod
+    def of(cls, visibilities: Complex, blocks: NDArray[np.int_], model: Complex, applied: Complex) -> "Sums":
+        visibilities = visibilities * np.outer(applied, applied.conj())
+        power = visibilities.diagonal().real / BLOCK_FLUX
+        inverse, present = _divide(blocks.diagonal(), power), np.count_nonzero(power)
+        weights = np.outer(inverse, inverse) * (1 - np.eye(len(power))) * (present >= 3 and model.any())
+        return cls(
+            weights * visibilities * model.conj(),
+            weights * blocks * abs(model) ** 2,
+            power,
+            blocks.diagonal().astype(float),
+            (weights * abs(visibilities) ** 2 / blocks.clip(1)).sum(axis=1),
+            (present - 1.0) * (power > 0),
+        )
+
+    def __add__(self, other: "Sums") -> "Sums":
+        return Sums(
+            *(own + more for own, more in zip(vars(self).values(), vars(other).values(), strict=True))
+        )
+
+    @np.errstate(all="ignore")
+    def fit(self, applied: Complex, priors: Real) -> Fit:
+        """In `f64`. The rounds work on what is left after the `applied` gains."""
+        power, square = _divide(self.power, self.blocks), abs(applied) ** 2
+        if not self.expected.any():
+            return Fit(applied, np.full(len(power), np.inf), power, power * 0)
+        projected = self.projected * np.outer(applied.conj(), applied)
+        expected = self.expected * np.outer(square, square)
+        update, divisor, change = _settle(projected, expected, np.sqrt(power / square).astype(complex))
+        both = np.outer(update.conj(), update)
+        ratios, turns = _tie(projected * both / THERMAL, expected * abs(both) ** 2 / THERMAL, priors)
+        if (turns != 1).any():
+            update, divisor, change = _settle(projected, expected, update * turns)
+        freedom = self.terms - 2 + 1 / np.count_nonzero(power)
+        misfit = (self.squares - abs(update) ** 2 * divisor).clip(0) / (freedom * THERMAL) * (divisor > 0)
+        own = _divide(misfit.clip(1) * THERMAL, divisor)
+        shared = _divide((ratios - 1).clip(0) * own, abs(update) ** 2)
+        variance = (own + (shared + (20 * change) ** 2) * abs(update) ** 2) * square
+        gain = update * applied * (1 + (ratios > 2) * shared.clip(max=LOOSEST) / 2)
+        return Fit(gain, np.where((divisor > 0) & (shared <= LOOSEST), variance, np.inf), power, misfit)
+
+
+def _settle(projected: Complex, expected: Real, residual: Complex) -> tuple[Complex, Real, float]:
     for done in range(1, 1001):
         divisor = expected @ abs(residual) ** 2
         update = _divide(projected @ residual, divisor)
@@ -64,11 +110,28 @@ def fit(visibilities: Complex, blocks: NDArray[np.int_], model: Complex, applied
             break
         scaled = update * np.sqrt(np.linalg.norm(residual) / np.linalg.norm(update))
         residual = scaled if done < 8 else (residual + scaled) / 2
-    thermal = BLOCK_FLUX**2 / SPECTRA
-    left = (weights * abs(visibilities) ** 2 / blocks.clip(1)).sum(axis=1) - abs(update) ** 2 * divisor
-    misfit = left.clip(0) / ((present - 3 + 1 / present) * thermal)
-    variance = _divide(misfit.clip(1) * thermal, divisor) + abs(20 * change * update) ** 2
-    return Fit(update * applied, np.where(divisor > 0, variance * square, np.inf), power * square, misfit)
+    return update, divisor, float(change)
+
+
+def _tie(products: Complex, weights: Real, priors: Real) -> tuple[Real, Complex]:
+    """By what the others' errors multiply each variance, and the turns that settle the phases. Up to 64 antennas."""
+    all_ratios, all_turns = np.zeros(len(priors)), np.ones(len(priors), complex)
+    has = weights.any(axis=1)
+    products, weights = products[np.ix_(has, has)], weights[np.ix_(has, has)]
+    totals = weights.sum(axis=1)
+    diagonal = np.diag(2 * totals + 0.25 / len(totals))
+    phases, amplitudes = np.linalg.inv(diagonal - 2 * weights), np.linalg.inv(diagonal + 2 * weights)
+    anchor = np.argmin(1 / totals + priors[has].clip(max=1))
+    says = 1 / (phases.diagonal() - 2 * phases[anchor] + phases[anchor, anchor]).clip(2 / totals[anchor])
+    centre = np.eye(len(totals)) - says / says.sum()
+    of_phase, turns = (centre @ phases @ centre.T).diagonal(), np.ones(len(totals), complex)
+    for _ in range(24):
+        steps = centre @ phases @ (2 * turns.conj() * (products @ turns)).imag
+        if not (abs(steps[of_phase < 1]) > 1e-3).any():
+            break
+        turns *= np.sign(1 + 1j * steps)
+    all_ratios[has], all_turns[has] = (of_phase + amplitudes.diagonal()) * totals, turns
+    return all_ratios, all_turns
 
 
 @np.errstate(all="ignore")
@@ -91,53 +154,96 @@ class Estimates:
     """What is known of one channel's gains. It leaves out the rules that take a minute or more to matter."""
 
     def __init__(self, antennas: int) -> None:
-        self.gain, self.power = np.ones(antennas, complex), np.zeros(antennas)
-        self.variance, self.misfit, self.doubt = np.full(antennas, np.inf), np.inf, 0.0
+        self.gain, self.trend = np.zeros((2, antennas), complex)
+        self.power, self.age = np.zeros((2, antennas))
+        self.variance, self.misfit = np.full(antennas, np.inf), np.inf
+        self.pool: Sums | None = None
+        self.pooled = 0.0
+
+    @property
+    def is_known(self) -> NDArray[np.bool_]:
+        return Fit(self.gain, self.variance, self.power, self.power).is_usable
+
+    def variance_now(self, measured: float = 0) -> Real:
+        drift = DRIFT * self.age + (STEADY_DRIFT * (self.age - measured).clip(0)) ** 2
+        return np.asarray(self.variance + drift * abs(self.gain) ** 2)
 
     @np.errstate(all="ignore")
-    def update(self, new: Fit, seconds: float) -> None:
-        relative, is_usable = new.variance / abs(new.gain) ** 2, new.is_usable
+    def update(self, sums: Sums, applied: Complex, seconds: float) -> Fit:
+        """Takes in an integration, and gives its own fit."""
+        self.age += seconds
+        self.pooled = seconds + (self.pooled if self.pool else 0)
+        priors = self.variance_now() / abs(self.gain) ** 2
+        own = sums.fit(applied, priors)
+        if not sums.expected.any() or np.median(own.misfit[own.power > 0]) > 4:
+            if self._take_in(own, seconds):
+                self.pool = None
+            return own
+        new = (self.pool + sums).fit(applied, priors) if self.pool else own
+        self.pool = self.pool + sums if self.pool else sums
+        if np.count_nonzero(new.is_usable & (new.variance <= RIPE * abs(new.gain) ** 2)) >= 3:
+            self._take_in(new, self.pooled)
+            self.pool = None
+        return own
+
+    def _take_in(self, new: Fit, seconds: float) -> bool:
+        is_usable, old = new.is_usable, self.variance_now(seconds)
         if np.count_nonzero(is_usable) < 3:
-            return
-        misfit, both = float(np.median(new.misfit[is_usable])), is_usable & (self.variance <= USABLE)
+            return False
+        misfit, both = float(np.median(new.misfit[is_usable])), is_usable & self.is_known
+        relative = (old / abs(self.gain) ** 2 + new.variance / abs(new.gain) ** 2)[both]
+
+        def surprise(turn: complex) -> Complex:
+            return np.asarray((new.gain * turn - self.gain) / np.sqrt(old + new.variance))
+
         if both.any():
             louder = (new.power / self.power)[both]
             excess = abs(new.gain / self.gain)[both] / np.sqrt(louder) - 1.02
-            is_keener = np.median(excess / np.sqrt(self.variance + relative)[both]) > 2
+            is_keener = np.median(excess / np.sqrt(relative)) > 2
             if misfit > 4 * max(self.misfit, 1) or (np.median(louder) > 1 and is_keener):
-                self.doubt += seconds
-                return
+                return False
+            pulls = np.sign(self.gain * new.gain.conj())[both] / relative
+            turn = np.sign(pulls.sum())
+            for _ in range(3):
+                turn = np.sign((pulls / (JUMP + abs(surprise(turn)[both]) ** 2)).sum())
+        else:
+            old[:] = self.variance[:] = np.inf
+            turn = np.sign((self.gain * new.gain.conj())[is_usable].sum() or new.gain[is_usable].sum().conj())
+        self.misfit = misfit
 
-        def surprise(turn: complex) -> Real:
-            spread = self.variance * abs(self.gain) ** 2 + new.variance
-            return np.asarray(abs(new.gain * turn - self.gain) ** 2 / spread)
+        has, trend = np.isfinite(new.variance), self.trend * MEMORY + surprise(turn)
+        is_fresh = np.isinf(old) | (
+            np.maximum(abs(surprise(turn)) ** 2, abs(trend) ** 2 * (1 - MEMORY**2)) > JUMP
+        )
+        share = np.where(is_fresh, 1, old / (old + new.variance))
+        self.gain[has] += (share * (new.gain * turn - self.gain))[has]
+        self.variance[has], self.trend[has] = (share * new.variance)[has], np.where(is_fresh, 0, trend)[has]
+        self.power[has], self.age[has] = new.power[has], 0
+        return True
 
-        pulls = np.sign(self.gain * new.gain.conj())[both]
-        turn = np.sign(pulls.sum()) if both.any() else 1
-        for _ in range(3 * both.any()):
-            turn = np.sign((pulls / (JUMP + surprise(turn)[both])).sum())
-        self.variance += DRIFT * (seconds + self.doubt) if both.any() else np.inf
-        self.misfit, self.doubt = misfit, 0
-
-        self.variance[(new.power > 0) & (surprise(turn) > JUMP)] = np.inf
-        share = np.where(self.variance <= USABLE, self.variance / (self.variance + relative), 1)
-        self.gain[is_usable] += (share * (new.gain * turn - self.gain))[is_usable]
-        self.variance[is_usable], self.power[is_usable] = (share * relative)[is_usable], new.power[is_usable]
-        self.gain *= np.sign(self.gain[self.variance <= USABLE].sum()).conj()
-
+    @np.errstate(all="ignore")
     def solutions(self) -> tuple[Complex, NDArray[np.void]]:
-        is_known, is_good = self.variance <= USABLE, self.variance <= GOOD
-        is_applied = is_good | is_known & (abs(self.gain - 1) ** 2 > 4 * self.variance)
+        square, distance, is_known = abs(self.gain) ** 2, abs(self.gain - 1) ** 2, self.is_known
+        is_good = is_known & (self.variance <= GOOD * square)
+        is_applied = is_good | is_known & (distance > 4 * self.variance)
         qualities = np.full(len(self.gain), UNSOLVED)
-        qualities["error"][is_known] = np.sqrt(self.variance[is_known])
+        qualities["error"][is_known] = np.sqrt((self.variance_now() + distance * ~is_applied) / square)[
+            is_known
+        ]
         qualities["weight"][is_applied & ~is_good] = 0
         if is_applied.any():
-            noise = self.power / abs(self.gain) ** 2
+            noise = self.power / square
             shares = (1.25 * np.median(noise[is_known]) / noise[is_applied]).clip(max=1)
             qualities["beam_weight"][is_applied] = np.rint(256 * shares)
         if is_good.any():
             qualities[~is_known] = (np.inf, 0, 0)
         return np.where(is_applied, self.gain, 1), qualities
+
+
+def choose_phase(polarisations: list[Estimates]) -> None:
+    turn = np.sign(sum(own.gain[own.is_known].sum() for own in polarisations)).conj() or 1
+    for own in polarisations:
+        own.gain, own.trend = own.gain * turn, own.trend * turn
 
 
 def _divide(dividend: Any, divisor: Real) -> NDArray[Any]:

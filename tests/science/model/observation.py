@@ -115,21 +115,23 @@ def observe(
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
         models = cache(sky.block_visibilities)
-        for (channel, polarisation), estimate in estimates.items():
-            side = sides[polarisation]
+        for channel in range(band.channels):
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
-            if len(had) > 0:
-                model = models(had[0] * band.block_seconds, (had[-1] + 1) * band.block_seconds)[channel]
-                fit = calibration.fit(
-                    sums[channel, side, side],
-                    shared_blocks[channel, side, side],
-                    model,
-                    applied[side, channel],
+            start, end = (had[0], had[-1] + 1) if len(had) else (first, first)
+            model = models(start * band.block_seconds, end * band.block_seconds)[channel]
+            both = [estimates[channel, side.start] for side in sides]
+            for side, estimate in zip(sides, both, strict=True):
+                own = applied[side, channel]
+                new = calibration.Sums.of(
+                    sums[channel, side, side], shared_blocks[channel, side, side], model, own
                 )
-                is_wrong = calibration.were_wrong(applied[side, channel], quality[side, channel], fit)
-                quality["weight"][side, channel] &= ~is_wrong
-                estimate.update(fit, length * band.block_seconds)
-            gains[integration, side, channel], qualities[integration, side, channel] = estimate.solutions()
+                fit = estimate.update(new, own, length * band.block_seconds)
+                quality["weight"][side, channel] &= ~calibration.were_wrong(own, quality[side, channel], fit)
+            calibration.choose_phase(both)
+            for side, estimate in zip(sides, both, strict=True):
+                gains[integration, side, channel], qualities[integration, side, channel] = (
+                    estimate.solutions()
+                )
         weights[first : first + length] &= quality["weight"] == 1
         rows, columns = np.tril_indices(count)
         visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)

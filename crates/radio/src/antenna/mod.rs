@@ -1,6 +1,7 @@
 //! The stages that work on one antenna, or on one station of them.
 
 pub mod aligner;
+pub mod block_counter;
 pub mod calibrator;
 pub mod channelizer;
 pub mod gate;

@@ -6,7 +6,8 @@ use crate::check_integration;
 use crate::units::STATION_ANTENNAS;
 
 /// Takes the weight from a station's blocks wherever their integration's own fit shows that the applied gain was
-/// wrong. So the weights wait in their queue until that integration has been solved.
+/// wrong. So the weights wait in their queue until that integration has been solved. They end with the array's shortest
+/// input.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WeightMask {
@@ -23,12 +24,15 @@ pub struct WeightMask {
 pub const SOLUTIONS: In<Solution> = In::new(0, "solutions");
 /// For each block, a token for each antenna.
 pub const UNMASKED: In = In::new(1, "unmasked");
+/// For each integration, how many blocks it has.
+pub const BLOCKS: In<u64> = In::new(2, "blocks");
 pub const WEIGHTS: Out = Out::new(0, "weights");
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Masking {
-    /// Tokens of weights so far.
+    /// Tokens of weights so far, and by the end of this integration.
     rows: u64,
+    end: u64,
     /// `[antenna][channel]`: 0 where the gain was wrong in this integration.
     mask: Token,
 }
@@ -36,8 +40,9 @@ pub struct Masking {
 impl Kind for WeightMask {
     const NAME: &str = "weight_mask";
     const KEEPS_TIME: bool = true;
+    const VERSION: u32 = 2;
     type State = Masking;
-    type Input = (Vec<Token<Solution>>, Token);
+    type Input = (Option<(Token<u64>, Vec<Token<Solution>>)>, Token);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         check_integration(self.integration)?;
@@ -48,25 +53,26 @@ impl Kind for WeightMask {
         let bytes = self.antennas * self.band.channels;
         declare.input(SOLUTIONS).tokens(self.antennas as u32);
         declare.input(UNMASKED);
+        declare.input(BLOCKS);
         declare.output(WEIGHTS, Size::Exactly(self.band.channels)).traffic(self.band.per_second(bytes));
-        declare.state_bytes = bytes + 16;
+        declare.state_bytes = bytes + 32;
         declare.cost = self.band.cost(0.3 * self.antennas as f64);
         Ok(())
     }
 
     fn read(&self, state: &Masking, reads: &mut Reads) -> Read<Self::Input> {
-        let is_due = state.rows.is_multiple_of(self.integration * self.antennas as u64);
-        let solutions = (0..if is_due { self.antennas } else { 0 }).map(|_| reads.read(SOLUTIONS));
-        Ok((solutions.collect::<Read<_>>()?, reads.read(UNMASKED)?))
+        let mut next = None;
+        if state.rows == state.end {
+            let solutions = (0..self.antennas).map(|_| reads.read(SOLUTIONS)).collect::<Read<_>>()?;
+            next = Some((reads.read(BLOCKS)?, solutions));
+        }
+        Ok((next, reads.read(UNMASKED)?))
     }
 
-    fn fire(
-        &mut self,
-        state: &mut Masking,
-        (solutions, mut row): Self::Input,
-        writes: &mut Writes,
-    ) -> Result<()> {
-        if !solutions.is_empty() {
+    fn fire(&mut self, state: &mut Masking, (next, mut row): Self::Input, writes: &mut Writes) -> Result<()> {
+        if let Some((blocks, solutions)) = next {
+            let blocks = blocks.first().filter(|blocks| (1..=self.integration).contains(blocks));
+            state.end += blocks.context("that is no integration's number of blocks")? * self.antennas as u64;
             let all = solutions.iter().flat_map(|solutions| solutions.iter());
             state.mask =
                 Token::from_slice(&Vec::from_iter(all.map(|solution| u8::from(solution.was_wrong == 0))));

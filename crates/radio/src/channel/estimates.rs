@@ -11,13 +11,19 @@ use crate::median;
 use crate::units::MOST_POWER;
 
 /// A gain is good once its relative variance is this low: an error of 10%.
-pub const GOOD: f32 = 0.01;
+pub const GOOD: f32 = Quality::GOOD_ERROR * Quality::GOOD_ERROR;
 
-/// A fit with more than this (an error of 25%) may have found a pattern in the noise, and is not used.
+/// A fit with more than this (an error of 25%) may have found a pattern in the noise, and proves nothing by itself.
 const USABLE: f32 = 0.0625;
 
 /// The relative variance that a gain's drift is taken to add in a second: 1% in 10 s.
 const DRIFT: f32 = 1e-5;
+
+/// While nothing measures a gain, it is taken to go on drifting one way, by this share of itself in a second.
+const STEADY_DRIFT: f32 = 1e-3;
+
+/// How much of a gain's earlier surprises is remembered at each fit.
+const MEMORY: f32 = 0.8;
 
 /// Gains that differ by more than this many variances, or four standard errors, are not the same.
 const JUMP: f32 = 16.0;
@@ -31,17 +37,20 @@ const LONGEST_DOUBT: f32 = 300.0;
 /// An antenna with up to this times the usual noise has full weight in the beams.
 const ORDINARY_NOISE: f32 = 1.25;
 
-/// One antenna's gain.
+/// One antenna's gain: the mean of all its fits, since choosing among them would bias it.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Estimate {
     gain: Complex32,
-    /// Relative to `|gain|^2`.
+    /// When it was last fitted.
     variance: f32,
+    /// The latest fits' distances from it, in standard errors. They add up after a jump that none of them shows alone.
+    trend: Complex32,
     /// The antenna's power before calibration, when its gain was last fitted.
     power: f32,
-    /// Seconds since it last had a block.
+    /// Seconds since it last had a block, and a fit.
     absence: f32,
+    age: f32,
 }
 
 impl Element for Estimate {
@@ -49,10 +58,28 @@ impl Element for Estimate {
 }
 
 impl Estimate {
-    const UNKNOWN: Self = Self { gain: Complex32::ONE, variance: f32::INFINITY, power: 0.0, absence: 0.0 };
+    const UNKNOWN: Self = Self {
+        gain: Complex32::ZERO,
+        variance: f32::INFINITY,
+        trend: Complex32::ZERO,
+        power: 0.0,
+        absence: 0.0,
+        age: 0.0,
+    };
 
     fn is_known(&self) -> bool {
-        self.variance <= USABLE
+        is_usable(&Fit { gain: self.gain, variance: self.variance, power: self.power, misfit: 0.0 })
+    }
+
+    /// When it was last fitted.
+    fn was_good(&self) -> bool {
+        self.is_known() && self.variance <= GOOD * self.gain.norm_sqr()
+    }
+
+    /// Its variance now, if the last `measured` seconds are those of a fit.
+    fn variance_now(&self, measured: f32) -> f32 {
+        let steady = STEADY_DRIFT * (self.age - measured).max(0.0);
+        self.variance + (DRIFT * self.age + steady * steady) * self.gain.norm_sqr()
     }
 
     /// The antenna's power after calibration, in which the sky has the model's strength.
@@ -60,23 +87,23 @@ impl Estimate {
         self.power / self.gain.norm_sqr()
     }
 
-    /// The squared distance to a fit, in variances.
-    fn surprise(&self, fit: &Fit) -> f32 {
-        (fit.gain - self.gain).norm_sqr() / (self.variance * self.gain.norm_sqr() + fit.variance)
+    /// The distance to a fit, in standard errors.
+    fn surprise(&self, fit: &Fit, seconds: f32) -> Complex32 {
+        (fit.gain - self.gain) / (self.variance_now(seconds) + fit.variance).sqrt()
     }
 
-    fn take_in(&mut self, fit: &Fit) {
-        let variance = fit.variance / fit.gain.norm_sqr();
-        if !self.is_known() || self.surprise(fit) > JUMP {
-            *self = Self::UNKNOWN;
-            if is_usable(fit) {
-                *self = Self { gain: fit.gain, variance, power: fit.power, absence: 0.0 };
-            }
-        } else if is_usable(fit) {
-            let share = self.variance / (self.variance + variance);
+    fn take_in(&mut self, fit: &Fit, seconds: f32) {
+        let (variance, surprise) = (self.variance_now(seconds), self.surprise(fit, seconds));
+        self.trend = self.trend * MEMORY + surprise;
+        let has_jumped = surprise.norm_sqr().max(self.trend.norm_sqr() * (1.0 - MEMORY * MEMORY)) > JUMP;
+        if variance.is_infinite() || has_jumped {
+            (self.gain, self.variance, self.trend) = (fit.gain, fit.variance, Complex32::ZERO);
+        } else {
+            let share = variance / (variance + fit.variance);
             self.gain += (fit.gain - self.gain) * share;
-            (self.variance, self.power) = (variance * share, fit.power);
+            self.variance = fit.variance * share;
         }
+        (self.power, self.age) = (fit.power, 0.0);
     }
 }
 
@@ -90,46 +117,73 @@ pub fn is_usable(fit: &Fit) -> bool {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Estimates {
     antennas: Token<Estimate>,
-    /// That of the last integration that was taken in.
+    /// That of the last fit that was taken in.
     misfit: Option<f32>,
     /// Seconds of fits in a row that have been taken for interference.
     doubt: f32,
 }
 
 impl Estimates {
-    /// Takes in the fits of an integration of so many seconds. An antenna that had no block has `None`.
-    pub fn update(&mut self, mut fits: Vec<Option<Fit>>, seconds: f32) {
+    /// Lets the seconds of an integration go by, in which these antennas had a block.
+    pub fn pass(&mut self, present: impl ExactSizeIterator<Item = bool>, seconds: f32) {
         if self.antennas.is_empty() {
-            self.antennas = Token::repeat_with(fits.len(), || Estimate::UNKNOWN);
+            self.antennas = Token::repeat_with(present.len(), || Estimate::UNKNOWN);
         }
-        for (estimate, fit) in self.antennas.make_mut().iter_mut().zip(&fits) {
-            estimate.absence = if fit.is_some() { 0.0 } else { estimate.absence + seconds };
+        for (estimate, is_present) in self.antennas.make_mut().iter_mut().zip(present) {
+            estimate.age += seconds;
+            estimate.absence = if is_present { 0.0 } else { estimate.absence + seconds };
             if estimate.absence > LONGEST_ABSENCE {
-                *estimate = Estimate::UNKNOWN;
+                estimate.variance = f32::INFINITY;
             }
         }
+    }
+
+    /// Each gain's relative variance.
+    pub fn variances(&self) -> Vec<f32> {
+        self.antennas.iter().map(|estimate| estimate.variance_now(0.0) / estimate.gain.norm_sqr()).collect()
+    }
+
+    /// Takes in the fits of the last so many seconds, and tells whether they were of use. An antenna that had no block
+    /// has `None`.
+    pub fn take_in(&mut self, mut fits: Vec<Option<Fit>>, seconds: f32) -> bool {
         let mut misfits: Vec<_> =
             fits.iter().flatten().filter(|fit| is_usable(fit)).map(|fit| fit.misfit).collect();
-        let Some(misfit) = median(&mut misfits).filter(|_| misfits.len() >= FEWEST_ANTENNAS) else { return };
-        if self.doubt < LONGEST_DOUBT && self.is_disturbed(&fits, misfit) {
+        let Some(misfit) = median(&mut misfits).filter(|_| misfits.len() >= FEWEST_ANTENNAS) else {
+            return false;
+        };
+        if self.doubt < LONGEST_DOUBT && self.is_disturbed(&fits, misfit, seconds) {
             self.doubt += seconds;
-            return;
+            return false;
         }
-        let elapsed = seconds + std::mem::take(&mut self.doubt);
-        self.misfit = Some(misfit);
+        (self.misfit, self.doubt) = (Some(misfit), 0.0);
 
-        let turn = self.turn_to_match(&fits);
-        fits.iter_mut().flatten().for_each(|fit| fit.gain *= turn.unwrap_or(Complex32::ONE));
-        let estimates = self.antennas.make_mut();
-        for (estimate, fit) in estimates.iter_mut().zip(&fits) {
-            // With no antenna in common, nothing ties the old phases to the new.
-            estimate.variance += if turn.is_some() { DRIFT * elapsed } else { f32::INFINITY };
-            fit.iter().for_each(|fit| estimate.take_in(fit));
+        let turn = self.turn_to_match(&fits, seconds).unwrap_or_else(|| {
+            // With no known antenna in common, nothing ties the old phases to the new. They are only kept near.
+            self.antennas.make_mut().iter_mut().for_each(|estimate| estimate.variance = f32::INFINITY);
+            let usable = || {
+                self.antennas.iter().zip(&fits).filter_map(|(old, fit)| Some((old, fit.filter(is_usable)?)))
+            };
+            let turn = phase_of(usable().map(|(old, fit)| old.gain * fit.gain.conj()).sum());
+            turn.or(phase_of(usable().map(|(_, fit)| fit.gain.conj()).sum())).unwrap_or(Complex32::ONE)
+        });
+        for (estimate, fit) in self.antennas.make_mut().iter_mut().zip(&mut fits) {
+            if let Some(fit) = fit.as_mut().filter(|fit| fit.variance.is_finite()) {
+                fit.gain *= turn;
+                estimate.take_in(fit, seconds);
+            }
         }
-        // Visibilities cannot show a phase that all antennas share. It is chosen to make the gains' sum real.
-        let sum = estimates.iter().filter(|estimate| estimate.is_known()).map(|estimate| estimate.gain).sum();
-        let turn = phase_of(sum).unwrap_or(Complex32::ONE).conj();
-        estimates.iter_mut().for_each(|estimate| estimate.gain *= turn);
+        true
+    }
+
+    /// Visibilities cannot show a phase that all inputs share. It is chosen to make the sum of the known gains real. The
+    /// polarisations turn together, which keeps the phase between them.
+    pub fn choose_phase(polarisations: &mut [&mut Self]) {
+        let all = polarisations.iter().flat_map(|estimates| estimates.antennas.iter());
+        let sum = all.filter(|estimate| estimate.is_known()).map(|estimate| estimate.gain).sum();
+        let Some(turn) = phase_of(sum).map(|phase| phase.conj()) else { return };
+        for estimate in polarisations.iter_mut().flat_map(|estimates| estimates.antennas.make_mut()) {
+            (estimate.gain, estimate.trend) = (estimate.gain * turn, estimate.trend * turn);
+        }
     }
 
     /// The antennas that have both a gain and a usable fit.
@@ -141,39 +195,43 @@ impl Estimates {
 
     /// Whether the antennas share a signal that the model lacks. Either it spoils the fit, or it passes for more of
     /// the sources, and then the antennas seem to have become both louder and more sensitive.
-    fn is_disturbed(&self, fits: &[Option<Fit>], misfit: f32) -> bool {
-        let usual = |of: fn(&Estimate, &Fit) -> f32| {
+    fn is_disturbed(&self, fits: &[Option<Fit>], misfit: f32, seconds: f32) -> bool {
+        let usual = |of: &dyn Fn(&Estimate, &Fit) -> f32| {
             median(&mut self.pairs(fits).map(|(estimate, fit)| of(estimate, fit)).collect::<Vec<_>>())
         };
-        let Some(loudness) = usual(|estimate, fit| fit.power / estimate.power) else { return false };
+        let Some(loudness) = usual(&|estimate, fit| fit.power / estimate.power) else { return false };
         let amplitude = |estimate: &Estimate, fit: &Fit| {
             let excess = (estimate.noise() * fit.gain.norm_sqr() / fit.power).sqrt() - 1.02;
-            excess / (estimate.variance + fit.variance / fit.gain.norm_sqr()).sqrt()
+            excess
+                / (estimate.variance_now(seconds) / estimate.gain.norm_sqr() + fit.relative_variance()).sqrt()
         };
         self.misfit.is_some_and(|usual| misfit > 4.0 * usual.max(1.0))
-            || loudness > 1.0 && usual(amplitude).is_some_and(|errors| errors > 2.0)
+            || loudness > 1.0 && usual(&amplitude).is_some_and(|errors| errors > 2.0)
     }
 
     /// The phase that brings the fits nearest to the known gains. An antenna that has jumped has little say.
-    fn turn_to_match(&self, fits: &[Option<Fit>]) -> Option<Complex32> {
+    fn turn_to_match(&self, fits: &[Option<Fit>], seconds: f32) -> Option<Complex32> {
         let improve = |turn: Option<Complex32>| {
             let pull = |(estimate, fit): (&Estimate, &Fit)| {
-                let surprise =
-                    turn.map_or(0.0, |turn| estimate.surprise(&Fit { gain: fit.gain * turn, ..*fit }));
-                phase_of(estimate.gain * fit.gain.conj()).unwrap_or_default() / (JUMP + surprise)
+                let turned = turn.map(|turn| Fit { gain: fit.gain * turn, ..*fit });
+                let surprise = turned.map_or(0.0, |fit| estimate.surprise(&fit, seconds).norm_sqr());
+                let variance =
+                    estimate.variance_now(seconds) / estimate.gain.norm_sqr() + fit.relative_variance();
+                phase_of(estimate.gain * fit.gain.conj()).unwrap_or_default() / ((JUMP + surprise) * variance)
             };
             phase_of(self.pairs(fits).map(pull).sum())
         };
         (0..4).fold(None, |turn, _| improve(turn))
     }
 
-    /// What to apply. Until a channel has a good gain nothing is known against any antenna, and all keep their weight.
+    /// What to apply. Until a channel has had a good gain nothing is known against any antenna, and all keep their weight.
+    /// So does a gain that has only grown old, since it is still the best that there is, and its error tells.
     pub fn solutions(&self) -> Vec<Solution> {
-        let is_calibrated = self.antennas.iter().any(|estimate| estimate.variance <= GOOD);
+        let is_calibrated = self.antennas.iter().any(Estimate::was_good);
         let known = self.antennas.iter().filter(|estimate| estimate.is_known());
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
         let solution = |estimate: &Estimate| {
-            let (error, is_good) = (estimate.variance.sqrt(), estimate.variance <= GOOD);
+            let (variance, distance) = (estimate.variance_now(0.0), (estimate.gain - 1.0).norm_sqr());
             if !estimate.is_known() {
                 let (weight, beam_weight) =
                     if is_calibrated { (0, 0) } else { (1, Quality::FULL_BEAM_WEIGHT) };
@@ -181,15 +239,17 @@ impl Estimates {
                     quality: Quality { weight, beam_weight, ..Solution::NONE.quality },
                     ..Solution::NONE
                 }
-            } else if !is_good && (estimate.gain - 1.0).norm_sqr() <= 4.0 * estimate.variance {
+            } else if !estimate.was_good() && distance <= 4.0 * estimate.variance {
                 // A poor gain that may well be 1 would only add its noise.
+                let error = ((variance + distance) / estimate.gain.norm_sqr()).sqrt();
                 Solution { quality: Quality { error, ..Solution::NONE.quality }, ..Solution::NONE }
             } else {
                 let share = (ORDINARY_NOISE * usual_noise / estimate.noise()).min(1.0);
                 let beam_weight = (share * f32::from(Quality::FULL_BEAM_WEIGHT) + 0.5) as u16;
+                let error = (variance / estimate.gain.norm_sqr()).sqrt();
                 Solution {
                     gain: estimate.gain,
-                    quality: Quality { error, weight: is_good.into(), beam_weight },
+                    quality: Quality { error, weight: estimate.was_good().into(), beam_weight },
                     ..Solution::NONE
                 }
             }
@@ -225,7 +285,11 @@ mod tests {
     /// The solutions after a good integration and then these.
     fn after(later: impl IntoIterator<Item = Vec<Option<Fit>>>) -> Vec<Solution> {
         let mut estimates = Estimates::default();
-        [fits(|_, fit| Some(fit))].into_iter().chain(later).for_each(|fits| estimates.update(fits, 10.0));
+        for fits in [fits(|_, fit| Some(fit))].into_iter().chain(later) {
+            estimates.pass(fits.iter().map(Option::is_some), 10.0);
+            estimates.take_in(fits, 10.0);
+            Estimates::choose_phase(&mut [&mut estimates]);
+        }
         estimates.solutions()
     }
 
@@ -257,6 +321,25 @@ mod tests {
         let solutions = after([jumped]);
         let phase = |n: usize| (solutions[n].gain / GAINS[n] / (solutions[3].gain / GAINS[3])).arg();
         assert!((phase(0) - 1.0).abs() < 0.01 && phase(1).abs() < 0.01, "{solutions:?}");
+    }
+
+    #[test]
+    fn the_phase_between_the_polarisations_outlasts_an_antenna() {
+        let [mut x, mut y] = [(); 2].map(|()| Estimates::default());
+        let mut phases = Vec::new();
+        for integration in 0..10 {
+            for (estimates, twist) in [(&mut x, 0.0), (&mut y, 1.0)] {
+                let fits = fits(|n, fit| {
+                    (n != 2 || integration == 0)
+                        .then(|| Fit { gain: fit.gain * Complex32::cis(twist * n as f32), ..fit })
+                });
+                estimates.pass(fits.iter().map(Option::is_some), 10.0);
+                estimates.take_in(fits, 10.0);
+            }
+            Estimates::choose_phase(&mut [&mut x, &mut y]);
+            phases.push((x.solutions()[0].gain / y.solutions()[0].gain).arg());
+        }
+        assert!(phases.iter().all(|phase| (phase - phases[0]).abs() < 1e-3), "{phases:?}");
     }
 
     #[test]

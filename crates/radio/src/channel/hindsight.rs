@@ -16,7 +16,7 @@ const ERRORS: [f32; 2] = [5.0, 7.0];
 pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
     // The fit over the applied gain, and the square of how far that may be from the phase that all share.
     let residual = |(solution, fit): (&Solution, &Option<Fit>)| {
-        let fit = fit.filter(|_| solution.quality.is_solved())?;
+        let fit = fit.filter(|_| solution.quality.error.is_finite() && solution.quality.weight == 1)?;
         let stated = solution.quality.error * solution.quality.error;
         let errors = ERRORS[usize::from(stated > GOOD)];
         let variance = stated + fit.variance / solution.gain.norm_sqr();

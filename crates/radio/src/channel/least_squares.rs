@@ -9,10 +9,12 @@ use std::cell::RefCell;
 
 use kahn_dsp::SPECTRA;
 use kahn_dsp::correlate::{baseline_count, baseline_index};
-use num_complex::Complex32;
+use kahn_process::prelude::{Deserialize, Serialize};
+use num_complex::{Complex32, Complex64};
 
 use super::presence::Presence;
 use super::sky_model::ModelSource;
+use super::ties::{self, Tie, Ties};
 use crate::units::BLOCK_FLUX;
 
 /// Enough for a large array. In a small one the gains may swing, so later rounds go only half of the way.
@@ -24,6 +26,9 @@ const MOST_BASELINE_ROUNDS: usize = 2_000_000;
 
 /// Gains that have not settled are taken to be this many last steps from where they would.
 const STEPS_LEFT: f32 = 20.0;
+
+/// An antenna has no fit if the errors of others add more than this to its relative variance.
+const LOOSEST: f32 = 0.16;
 
 /// With fewer, the gains' amplitudes are not determined.
 pub const FEWEST_ANTENNAS: usize = 3;
@@ -48,6 +53,10 @@ pub struct Fit {
 }
 
 impl Fit {
+    pub fn relative_variance(&self) -> f32 {
+        self.variance / self.gain.norm_sqr()
+    }
+
     /// The same for the samples as they were before they were divided by `applied`.
     pub fn before(self, applied: Complex32) -> Self {
         let square = applied.norm_sqr();
@@ -62,62 +71,199 @@ impl Fit {
 
 /// A complex and a real number for each of [`LANES`] antennas. For a run of baselines they are `V conj(M)` and
 /// `n |M|^2`; for gains, `g` and `|g|^2`; for a round's sums, the numerator and the denominator.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Terms {
     re: Lanes,
     im: Lanes,
     power: Lanes,
 }
 
+/// What one antenna has added to the sums.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Share {
+    /// The sum of its powers in its blocks, and their number.
+    power: f32,
+    blocks: f32,
+    /// The weighted sum of its baselines' `|V|^2 / n`, and how many terms that has.
+    squares: f32,
+    terms: f32,
+}
+
+/// All that a fit needs of one integration, or of several.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Sums {
+    /// Those below the diagonal, row by row, each row padded with zeros to whole lanes. None if nothing can be fitted.
+    baselines: Vec<Terms>,
+    antennas: Vec<Share>,
+}
+
 thread_local! {
-    /// The baselines below the diagonal, row by row, each row padded with zeros to whole lanes.
-    static BASELINES: RefCell<Vec<Terms>> = const { RefCell::new(Vec::new()) };
+    static SUMS: RefCell<Sums> = RefCell::default();
 }
 
-/// The most that [`solve`] keeps allocated in each thread that calls it.
+fn run_count(antennas: usize) -> usize {
+    baseline_count(antennas) / LANES + antennas
+}
+
+/// The size of one [`Sums`].
+pub fn sums_bytes(antennas: usize) -> usize {
+    run_count(antennas) * size_of::<Terms>() + antennas * size_of::<Share>() + 16
+}
+
+/// The most that a fit allocates in each thread.
 pub fn scratch_bytes(antennas: usize) -> usize {
-    (baseline_count(antennas) / LANES + antennas) * size_of::<Terms>()
+    sums_bytes(antennas) + ties::scratch_bytes(antennas)
 }
 
-/// Each antenna's fit, or `None` if it had no block.
-pub fn solve(measured: &[Complex32], presence: &[Presence], model: &[ModelSource]) -> Vec<Option<Fit>> {
-    let unfitted = |(antenna, &own): (usize, &Presence)| {
-        let power =
-            measured[baseline_index(antenna, antenna)].re / (own.shared_with(own) as f32 * BLOCK_FLUX);
-        (power > 0.0).then_some(Fit { gain: Complex32::ONE, variance: f32::INFINITY, power, misfit: 0.0 })
-    };
-    let mut fits: Vec<_> = presence.iter().enumerate().map(unfitted).collect();
-    let present = fits.iter().flatten().count();
-    if present < FEWEST_ANTENNAS || model.is_empty() {
-        return fits;
+impl Sums {
+    /// Lends the sums of one integration to `work`.
+    pub fn of<T>(
+        measured: &[Complex32],
+        presence: &[Presence],
+        model: &[ModelSource],
+        work: impl FnOnce(&Self) -> T,
+    ) -> T {
+        let share = |(antenna, &own): (usize, &Presence)| {
+            let (power, blocks) =
+                (measured[baseline_index(antenna, antenna)].re, own.shared_with(own) as f32);
+            match power > 0.0 && blocks > 0.0 {
+                true => Share { power: power / BLOCK_FLUX, blocks, ..Share::default() },
+                false => Share::default(),
+            }
+        };
+        SUMS.with_borrow_mut(|sums| {
+            sums.antennas = presence.iter().enumerate().map(share).collect();
+            sums.baselines.clear();
+            let present = sums.antennas.iter().filter(|share| share.blocks > 0.0).count();
+            if present >= FEWEST_ANTENNAS && !model.is_empty() {
+                let weight =
+                    |share: &Share| if share.blocks > 0.0 { share.blocks / share.power } else { 0.0 };
+                let weights = Vec::from_iter(sums.antennas.iter().map(weight));
+                let squares = weigh(measured, presence, &weights, model, &mut sums.baselines);
+                for (share, squares) in
+                    sums.antennas.iter_mut().zip(squares).filter(|(it, _)| it.blocks > 0.0)
+                {
+                    (share.squares, share.terms) = (squares, present as f32 - 1.0);
+                }
+            }
+            work(sums)
+        })
     }
-    let weights: Vec<_> = fits.iter().map(|fit| fit.map_or(0.0, |fit| 1.0 / fit.power)).collect();
-    let start = fits.iter().map(|fit| Complex32::from(fit.map_or(0.0, |fit| fit.power.sqrt()))).collect();
-    let (squares, (sums, change)) = BASELINES.with_borrow_mut(|baselines| {
-        (weigh(measured, presence, &weights, model, baselines), settle(baselines, start))
-    });
 
-    // Of an antenna's `present - 1` baselines, the gains use up about two.
-    let freedom = present as f32 - 3.0 + 1.0 / present as f32;
-    for ((fit, (numerator, denominator)), square) in fits.iter_mut().zip(sums).zip(squares) {
-        if let Some(fit) = fit.as_mut().filter(|_| denominator > 0.0) {
-            fit.gain = numerator / denominator;
-            fit.misfit = (square - fit.gain.norm_sqr() * denominator).max(0.0) / (freedom * THERMAL);
-            let unsettled = STEPS_LEFT * STEPS_LEFT * change * fit.gain.norm_sqr();
-            fit.variance = fit.misfit.max(1.0) * THERMAL / denominator + unsettled;
+    pub fn is_empty(&self) -> bool {
+        self.baselines.is_empty()
+    }
+
+    /// Makes them those of samples that were divided by these factors too.
+    pub fn divide(&mut self, factors: &[Complex32]) {
+        let (columns, mut baselines) = (Vec::from_iter(in_lanes(factors)), self.baselines.iter_mut());
+        for (row, (own, share)) in factors.iter().zip(&mut self.antennas).enumerate() {
+            share.power /= own.norm_sqr();
+            for (other, run) in columns[..row.div_ceil(LANES)].iter().zip(&mut baselines) {
+                for k in 0..LANES {
+                    let factor = own.conj() * Complex32::new(other.re[k], other.im[k]);
+                    let product = Complex32::new(run.re[k], run.im[k]) * factor;
+                    (run.re[k], run.im[k]) = (product.re, product.im);
+                    run.power[k] *= factor.norm_sqr();
+                }
+            }
         }
     }
-    fits
+
+    pub fn add(&mut self, other: &Self) {
+        let sum = |one: Lanes, other: Lanes| from_fn(|k| one[k] + other[k]);
+        for (own, other) in self.baselines.iter_mut().zip(&other.baselines) {
+            *own = Terms {
+                re: sum(own.re, other.re),
+                im: sum(own.im, other.im),
+                power: sum(own.power, other.power),
+            };
+        }
+        for (own, other) in self.antennas.iter_mut().zip(&other.antennas) {
+            *own = Share {
+                power: own.power + other.power,
+                blocks: own.blocks + other.blocks,
+                squares: own.squares + other.squares,
+                terms: own.terms + other.terms,
+            };
+        }
+    }
+
+    /// Each antenna's fit, or `None` if it had no block. `priors` are the relative variances of what is known already.
+    pub fn fit(&self, priors: &[f32]) -> Vec<Option<Fit>> {
+        let unfitted = |share: &Share| {
+            let power = share.power / share.blocks;
+            (power > 0.0).then_some(Fit { gain: Complex32::ONE, variance: f32::INFINITY, power, misfit: 0.0 })
+        };
+        let mut fits: Vec<_> = self.antennas.iter().map(unfitted).collect();
+        if self.is_empty() {
+            return fits;
+        }
+        let start = fits.iter().map(|fit| Complex32::from(fit.map_or(0.0, |fit| fit.power.sqrt()))).collect();
+        let (mut sums, mut change) = settle(&self.baselines, start);
+        let Some(Ties { variances, turns }) = self.ties(&sums, priors) else { return fits };
+        let ratios = sums.iter().zip(variances).map(|(sum, variance)| variance as f32 * total_weight(sum));
+        let ratios = Vec::from_iter(ratios);
+        if let Some(turns) = turns {
+            let turned =
+                |(sum, turn): (_, Complex64)| quotient(sum) * Complex32::new(turn.re as f32, turn.im as f32);
+            (sums, change) = settle(&self.baselines, sums.iter().zip(turns).map(turned).collect());
+        }
+
+        let present = fits.iter().flatten().count() as f32;
+        for (((fit, sum), share), ratio) in fits.iter_mut().zip(&sums).zip(&self.antennas).zip(ratios) {
+            let Some(fit) = fit.as_mut().filter(|_| sum.1 > 0.0) else { continue };
+            let (gain, denominator) = (quotient(sum), sum.1);
+            // Of an antenna's baselines, the gains use up about two.
+            let freedom = share.terms - 2.0 + 1.0 / present;
+            fit.misfit = (share.squares - gain.norm_sqr() * denominator).max(0.0) / (freedom * THERMAL);
+            let own = fit.misfit.max(1.0) * THERMAL / denominator;
+            let shared = if ratio > 1.0 { (ratio - 1.0) * own / gain.norm_sqr() } else { 0.0 };
+            // Phases that scatter about the true one would average to too small a gain.
+            fit.gain = if ratio > 2.0 { gain * (1.0 + shared.min(LOOSEST) / 2.0) } else { gain };
+            if shared <= LOOSEST {
+                fit.variance = own + (shared + STEPS_LEFT * STEPS_LEFT * change) * gain.norm_sqr();
+            }
+        }
+        fits
+    }
+
+    /// The anchor is the antenna that is best known and best fitted, so that it stays in one cluster.
+    fn ties(&self, sums: &[(Complex32, f32)], priors: &[f32]) -> Option<Ties> {
+        let totals = Vec::from_iter(sums.iter().map(|sum| f64::from(total_weight(sum))));
+        let doubt = |antenna: usize| 1.0 / totals[antenna] + f64::from(priors[antenna].min(1.0));
+        let fitted = (0..totals.len()).filter(|&antenna| totals[antenna] > 0.0);
+        let anchor = fitted.min_by(|&a, &b| doubt(a).total_cmp(&doubt(b)))?;
+        let gains =
+            Vec::from_iter(sums.iter().map(quotient).map(|it| Complex64::new(it.re.into(), it.im.into())));
+        let starts = (0..gains.len())
+            .scan(0, |start, row| Some(std::mem::replace(start, *start + row.div_ceil(LANES))));
+        let (starts, unit) = (Vec::from_iter(starts), 1.0 / f64::from(THERMAL));
+        Some(Ties::new(&totals, anchor, |i, j| {
+            let (run, k) = (&self.baselines[starts[i] + j / LANES], j % LANES);
+            let both = gains[i].conj() * gains[j];
+            Tie {
+                product: Complex64::new(run.re[k].into(), run.im[k].into()) * both * unit,
+                weight: f64::from(run.power[k]) * both.norm_sqr() * unit,
+            }
+        }))
+    }
+}
+
+/// The gain that a numerator and a denominator give.
+fn quotient(&(numerator, denominator): &(Complex32, f32)) -> Complex32 {
+    if denominator > 0.0 { numerator / denominator } else { Complex32::ZERO }
+}
+
+/// One over that gain's relative variance, if the others were exact.
+fn total_weight(sum: &(Complex32, f32)) -> f32 {
+    quotient(sum).norm_sqr() * sum.1 / THERMAL
 }
 
 /// The last round's sums, and the square of the relative change that it made.
 fn settle(baselines: &[Terms], mut gains: Vec<Complex32>) -> (Vec<(Complex32, f32)>, f32) {
     let most_rounds = (MOST_BASELINE_ROUNDS / baseline_count(gains.len())).clamp(32, 1000);
     let power = |gains: &[Complex32]| gains.iter().map(Complex32::norm_sqr).sum::<f32>();
-    let quotient = |&(numerator, denominator): &(Complex32, f32)| match denominator > 0.0 {
-        true => numerator / denominator,
-        false => Complex32::ZERO,
-    };
     let mut round = 0;
     loop {
         round += 1;
@@ -157,8 +303,7 @@ fn weigh(
     // Neighbours mostly have the same blocks, so their counts are worked out again only when that changes.
     let mut shared = vec![[0.0; LANES]; runs];
     let mut counted = Vec::<(Presence, Vec<Lanes>)>::new();
-    baselines.clear();
-    baselines.reserve_exact(scratch_bytes(presence.len()) / size_of::<Terms>());
+    baselines.reserve_exact(run_count(presence.len()));
     for (row, &own) in presence.iter().enumerate() {
         let known = counted.iter().position(|(presence, _)| *presence == own).unwrap_or_else(|| {
             for (count, &other) in shared.as_flattened_mut().iter_mut().zip(presence) {
@@ -266,7 +411,8 @@ mod tests {
             gains[i] * gains[j].conj() * sky * presence[i].shared_with(presence[j]) as f32
         });
 
-        let solved = solve(&measured.collect::<Vec<_>>(), &presence, &model);
+        let solved =
+            Sums::of(&measured.collect::<Vec<_>>(), &presence, &model, |sums| sums.fit(&[1.0; ANTENNAS]));
         assert!(solved[0].is_none());
         let solved: Vec<_> = solved.iter().map(|fit| fit.map_or(Complex32::ZERO, |fit| fit.gain)).collect();
         let turn = Complex32::cis((gains[1] / solved[1]).arg());

@@ -1,6 +1,7 @@
 //! The stages that work on one frequency channel of every antenna, and the table of their gains.
 
 pub mod beamformer;
+mod calibration;
 pub mod correlator;
 mod estimates;
 pub mod gain_table;
@@ -10,6 +11,7 @@ mod presence;
 mod sky_model;
 pub mod solution;
 pub mod solver;
+mod ties;
 
 use kahn_dsp::{Ci8, SPECTRA};
 use kahn_process::prelude::*;

@@ -2,12 +2,13 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use bytemuck::cast_slice;
+use kahn_dsp::SPECTRA;
 use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
+use super::calibration::{Calibration, Integration, RIPE};
 use super::estimates::{Estimate, Estimates};
-use super::hindsight::wrong_gains;
 use super::least_squares;
 use super::presence::Presence;
 use super::sky_model::sky_model;
@@ -15,7 +16,7 @@ use super::solution::Solution;
 use crate::band::Band;
 use crate::check_integration;
 use crate::elements::Cf32;
-use crate::sky::{Field, Layout};
+use crate::sky::{Field, Layout, Source};
 use crate::units::SOLUTION_DELAY;
 
 /// Fits each integration of one channel to the sky model, adds that to what is known of the antennas' gains, and
@@ -50,15 +51,26 @@ pub const VISIBILITIES: Out<Cf32> = Out::new(2, "visibilities");
 pub struct Solving {
     count: u64,
     /// For each polarisation.
-    estimates: [Estimates; 2],
+    calibrations: [Calibration; 2],
     /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations.
     latest: VecDeque<Token<Solution>>,
+}
+
+impl Solver {
+    /// Whether it has room to sum integrations. A large array needs none, unless the model has a very faint source.
+    fn may_pool(&self) -> bool {
+        const SMALL_ARRAY: usize = 128;
+        let antennas = self.layout.antennas();
+        let terms = (SPECTRA * antennas) as f64 * self.integration as f64;
+        let is_faint = |source: &Source| source.flux * source.flux * terms * f64::from(RIPE) < 16.0;
+        antennas <= SMALL_ARRAY || self.field.catalogue().sources.iter().any(is_faint)
+    }
 }
 
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type State = Solving;
     type Input = (Token<Cf32>, Token<u64>);
 
@@ -78,6 +90,10 @@ impl Kind for Solver {
         declare.output(VISIBILITIES, Size::Exactly(visibility_bytes)).traffic(traffic(visibility_bytes));
         declare.state_bytes =
             inputs * (size_of::<Estimate>() + SOLUTION_DELAY as usize * size_of::<Solution>());
+        if self.may_pool() {
+            declare.state_bytes +=
+                self.band.polarisations * least_squares::sums_bytes(antennas) + inputs * size_of::<Cf32>();
+        }
         declare.scratch_bytes =
             least_squares::scratch_bytes(antennas) + visibility_bytes / 2 * (self.band.polarisations - 1);
         declare.cost = self
@@ -106,19 +122,24 @@ impl Kind for Solver {
             false => Token::repeat_with(presence.len(), || Solution::NONE.in_channel(self.channel)),
         };
         let (mut solutions, count) = (applied.to_vec(), self.band.polarisations);
-        for (polarisation, estimates) in state.estimates[..count].iter_mut().enumerate() {
+        let (seconds, may_pool) =
+            ((self.integration as f64 * self.band.block_seconds()) as f32, self.may_pool());
+        let (mut wrong, mut estimates) = (Vec::new(), Vec::new());
+        for (polarisation, calibration) in state.calibrations[..count].iter_mut().enumerate() {
             let own: Vec<_> = (polarisation..applied.len()).step_by(count).collect();
-            let (presence, applied): (Vec<_>, Vec<_>) =
-                own.iter().map(|&input| (presence[input], applied[input])).unzip();
-            let mut fits =
-                least_squares::solve(&baselines_among(cast_slice(&measured), &own), &presence, &model);
-            for (fit, solution) in fits.iter_mut().zip(&applied) {
-                *fit = fit.map(|fit| fit.before(solution.gain));
-            }
-            let wrong = wrong_gains(&applied, &fits);
-            estimates.update(fits, (self.integration as f64 * self.band.block_seconds()) as f32);
-            for ((input, solution), is_wrong) in own.into_iter().zip(estimates.solutions()).zip(wrong) {
-                solutions[input] =
+            let (presence, applied): &(Vec<_>, Vec<_>) =
+                &own.iter().map(|&input| (presence[input], applied[input])).unzip();
+            let measured = &baselines_among(cast_slice(&measured), &own);
+            wrong.push(
+                calibration
+                    .update(&Integration { measured, presence, model: &model, applied, seconds }, may_pool),
+            );
+            estimates.push(&mut calibration.estimates);
+        }
+        Estimates::choose_phase(&mut estimates);
+        for (polarisation, (estimates, wrong)) in estimates.iter().zip(wrong).enumerate() {
+            for (antenna, (solution, is_wrong)) in estimates.solutions().into_iter().zip(wrong).enumerate() {
+                solutions[antenna * count + polarisation] =
                     Solution { was_wrong: is_wrong.into(), ..solution.in_channel(self.channel) };
             }
         }

@@ -267,7 +267,7 @@ impl Observation {
         );
         recordings.set_sample_rate(tuning.sample_rate)?;
         let is_simulated = has_generator || self.input.is_some() && recordings.are_simulated();
-        let start = recordings.line_up(start, has_live, &mut doubts)?;
+        let start = recordings.line_up(start, band, has_live, &mut doubts)?;
         let integration = self.integration(file.as_ref(), band)?;
         let instrument = match &file {
             Some(file) => self.in_array_file(file.instrument(band, start, integration, !is_simulated))?,

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use jiff::{SignedDuration, Timestamp};
 use kahn_process::prelude::*;
-use kahn_recordings::{BLOCK_SAMPLES, Description, Recording};
+use kahn_recordings::{Description, Recording};
 
 use super::Tuning;
 use super::inputs::Input;
+use crate::band::Band;
 
 /// When simulated recordings start, in Unix seconds: the first minute of 2000, or of 2032, when VDIF's epochs
 /// start again. It stands for no date.
@@ -78,6 +79,7 @@ impl<'a> Recordings<'a> {
     pub fn line_up(
         mut self,
         start: Option<Timestamp>,
+        band: Band,
         has_live: bool,
         doubts: &mut Vec<String>,
     ) -> Result<Option<Timestamp>> {
@@ -87,8 +89,9 @@ impl<'a> Recordings<'a> {
             recording.start = origin.filter(|_| found.start.is_some() && !recording.ignore_start);
             longest = longest.max(found.span(recording.start.map(Timestamp::as_nanosecond)).end);
         }
+        let blocks = band.source_blocks(longest / band.block_samples() as u64);
         for (recording, _) in self.0 {
-            recording.least_blocks = recording.least_blocks.max(longest / BLOCK_SAMPLES as u64);
+            recording.least_blocks = recording.least_blocks.max(blocks);
         }
         Ok(start.or(origin.filter(|&origin| !is_undated(origin))))
     }

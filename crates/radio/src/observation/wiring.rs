@@ -6,6 +6,7 @@ use kahn_process::{Element, Result};
 
 use super::{Instrument, Plan, manifest};
 use crate::antenna::aligner::{self, Aligner};
+use crate::antenna::block_counter::{self, BlockCounter};
 use crate::antenna::calibrator::{self, Calibrator};
 use crate::antenna::channelizer::{self, Channelizer};
 use crate::antenna::gate::{self, DumpGate};
@@ -33,6 +34,7 @@ struct Wiring<'a> {
     network: Network,
     plan: &'a Plan,
     gain_table: ProcessHandle,
+    block_counter: ProcessHandle,
     rfi_merge: ProcessHandle,
     verdict_fork: ProcessHandle,
     sifter: ProcessHandle,
@@ -56,6 +58,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     let mut wiring = Wiring {
         plan,
         gain_table: network.add("gain_table", GainTable { band, antennas, integration }),
+        block_counter: network.add("block_counter", BlockCounter { band, integration }),
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
         sifter: network.add("sifter", Sifter { band, search: plan.instrument.search, grid: Grid::default() }),
@@ -111,6 +114,8 @@ impl Wiring<'_> {
         let mask = network.add(format!("weight_mask_{number}"), mask);
         network.connect(solutions(1), mask.input(weight_mask::SOLUTIONS));
         network.connect(station.weights.output(Gather::OUT), mask.input(weight_mask::UNMASKED));
+        let blocks = self.block_counter.output(block_counter::STATIONS.nth(number));
+        network.connect(blocks, mask.input(weight_mask::BLOCKS));
         self.save(format!("weights_{number}"), mask.output(weight_mask::WEIGHTS));
         station
     }
@@ -228,6 +233,9 @@ impl Wiring<'_> {
         network.connect(assembler.output(beam::SERIES), baseline.input(baseline::POWERS_IN));
         network.connect(deviations(0), dedisperser.input(dedisperser::DEVIATIONS));
         network.connect(deviations(1), verifier.input(verifier::DEVIATIONS));
+        if number == 0 {
+            network.connect(deviations(2), self.block_counter.input(block_counter::BLOCKS));
+        }
         for group in 0..groups {
             let filter = BoxcarFilter { band, search, trials: group, tables: Default::default() };
             let filter = network.add(format!("boxcars_{number}_{group}"), filter);

@@ -20,6 +20,9 @@ from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DE
 
 VISIBILITY = np.dtype("<c8")
 
+GOOD_ERROR = np.float32(0.1)
+"""A gain with a greater error does not calibrate."""
+
 GAIN_JUMP = 0.2
 """An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""
 
@@ -59,9 +62,8 @@ def _held(gains: NDArray[np.complex64], qualities: NDArray[np.void]) -> NDArray[
             1j * np.angle((both * change / (0.01 + abs(change - turn) ** 2)).sum(axis=1, keepdims=True))
         )
     error = np.hypot(qualities["error"][applied], qualities["error"][own])
-    return np.asarray(
-        both & (qualities["weight"][applied] == 1) & (abs(change - turn) <= np.maximum(GAIN_JUMP, 5 * error))
-    )
+    is_good = (qualities["weight"][applied] == 1) & (qualities["error"][applied] <= GOOD_ERROR)
+    return np.asarray(both & is_good & (abs(change - turn) <= np.maximum(GAIN_JUMP, 5 * error)))
 
 
 def _pointing(

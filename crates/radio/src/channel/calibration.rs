@@ -1,0 +1,103 @@
+//! One polarisation of one channel, from its visibilities to what is known of its gains.
+
+use kahn_process::prelude::*;
+use num_complex::Complex32;
+
+use super::estimates::{Estimates, is_usable};
+use super::hindsight::wrong_gains;
+use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
+use super::presence::Presence;
+use super::sky_model::ModelSource;
+use super::solution::Solution;
+use crate::elements::Cf32;
+use crate::median;
+
+/// A fit is ripe once enough antennas have this relative variance: an error of 14%. Among noisier fits, only those that
+/// chance has made too large would seem usable.
+pub const RIPE: f32 = 0.02;
+
+/// With a misfit over this, what spoils a fit is not noise, and would not average down.
+const SPOILT: f32 = 4.0;
+
+/// Gains drift too far in more seconds than this for a longer sum to help.
+const LONGEST_POOL: f32 = 300.0;
+
+/// The integrations since the last ripe fit, summed.
+#[derive(Serialize, Deserialize)]
+struct Pool {
+    sums: Sums,
+    /// The gains that the sums are divided by.
+    applied: Token<Cf32>,
+    seconds: f32,
+}
+
+/// One integration of one polarisation.
+pub struct Integration<'a> {
+    pub measured: &'a [Complex32],
+    pub presence: &'a [Presence<'a>],
+    pub model: &'a [ModelSource],
+    pub applied: &'a [Solution],
+    pub seconds: f32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Calibration {
+    pub estimates: Estimates,
+    pool: Option<Pool>,
+}
+
+impl Calibration {
+    /// Takes in an integration, and tells for each antenna whether the gain that was applied to it was wrong. If it
+    /// `may_pool`, one that is too noisy is summed with the next ones first.
+    pub fn update(&mut self, integration: &Integration, may_pool: bool) -> Vec<bool> {
+        let &Integration { measured, presence, model, applied, seconds } = integration;
+        let gains = Vec::from_iter(applied.iter().map(|solution| solution.gain));
+        self.estimates.pass(presence.iter().map(|&own| own.shared_with(own) > 0), seconds);
+        let priors = self.estimates.variances();
+        let fit = |sums: &Sums| {
+            let fits = sums.fit(&priors).into_iter().zip(&gains);
+            Vec::from_iter(fits.map(|(fit, &gain)| fit.map(|fit| fit.before(gain))))
+        };
+        if let Some(pool) = &mut self.pool {
+            pool.seconds += seconds;
+        }
+        Sums::of(measured, presence, model, |sums| {
+            let own = fit(sums);
+            let wrong = wrong_gains(applied, &own);
+            let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
+            let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
+            if !may_pool || is_spoilt || sums.is_empty() || self.pool.is_none() && is_ripe(&own) {
+                self.pool.take_if(|pool| pool.seconds >= LONGEST_POOL);
+                if self.estimates.take_in(own, seconds) {
+                    self.pool = None;
+                }
+                return wrong;
+            }
+            let applied = Token::from_slice(bytemuck::cast_slice(&gains));
+            let (pool, fits) = match self.pool.take() {
+                None => (Pool { sums: sums.clone(), applied, seconds }, own),
+                Some(mut pool) => {
+                    let change = gains.iter().zip(pool.applied.iter()).map(|(new, old)| new / old.0);
+                    pool.sums.divide(&Vec::from_iter(change));
+                    pool.sums.add(sums);
+                    let fits = fit(&pool.sums);
+                    (Pool { applied, ..pool }, fits)
+                }
+            };
+            if is_ripe(&fits) || pool.seconds >= LONGEST_POOL {
+                self.estimates.take_in(fits, pool.seconds);
+            } else {
+                self.pool = Some(pool);
+            }
+            wrong
+        })
+    }
+}
+
+fn is_ripe(fits: &[Option<Fit>]) -> bool {
+    let ripe = fits.iter().flatten().filter(|fit| is_usable(fit) && fit.relative_variance() <= RIPE);
+    ripe.count() >= FEWEST_ANTENNAS
+}
+
+#[cfg(test)]
+mod tests;
