@@ -223,6 +223,14 @@ impl Wiring<'_> {
             );
         }
         let baseline = self.network.add(format!("baseline_{number}"), Baseline { band, search, reach: 0 });
+        let (powers, reader) = (assembler.output(beam::SERIES), baseline.input(baseline::POWERS_IN));
+        if number == 0 {
+            let powers = self.fork("block_fork".into(), powers);
+            self.network.connect(powers(0), reader);
+            self.network.connect(powers(1), self.block_counter.input(block_counter::BLOCKS));
+        } else {
+            self.network.connect(powers, reader);
+        }
         let deviations = self.fork(format!("beam_fork_{number}"), baseline.output(baseline::DEVIATIONS));
 
         let network = &mut self.network;
@@ -230,12 +238,8 @@ impl Wiring<'_> {
         let dedisperser = network.add(format!("dedisperser_{number}"), dedisperser);
         let verifier =
             network.add(format!("verifier_{number}"), Verifier { band, search, grid: Grid::default() });
-        network.connect(assembler.output(beam::SERIES), baseline.input(baseline::POWERS_IN));
         network.connect(deviations(0), dedisperser.input(dedisperser::DEVIATIONS));
         network.connect(deviations(1), verifier.input(verifier::DEVIATIONS));
-        if number == 0 {
-            network.connect(deviations(2), self.block_counter.input(block_counter::BLOCKS));
-        }
         for group in 0..groups {
             let filter = BoxcarFilter { band, search, trials: group, tables: Default::default() };
             let filter = network.add(format!("boxcars_{number}_{group}"), filter);

@@ -161,6 +161,14 @@ fn gaps_in_a_live_feed_have_no_weight_and_its_end_ends_the_observation() {
 }
 
 #[test]
+fn weights_end_with_the_shortest_input() {
+    let directory = tempfile::tempdir().unwrap();
+    let feeds = BTreeMap::from([("antenna_0".to_owned(), vec![1; 5 * BLOCK_BYTES])]);
+    let observation = Observation { seconds: seconds(20), ..array(directory.path(), "{ kind = 'live' }") };
+    assert_eq!(Night::fed(&observation, &feeds).sinks["weights_0"].len(), 5 * 4 * CHANNELS);
+}
+
+#[test]
 fn a_network_file_cannot_give_a_stage_any_size() {
     let observation = Observation { antennas: Some(4), ..Observation::default() };
     for (process, count) in [
