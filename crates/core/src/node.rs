@@ -68,6 +68,7 @@ impl Node {
             contact,
             threads,
             memory: budget.limit(),
+            set_aside: budget.set_aside(),
             kinds,
             code: registry.code(),
             only_job,

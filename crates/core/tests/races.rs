@@ -20,6 +20,7 @@ fn profile() -> Profile {
     let contact = Contact { id: 7, address: ([127, 0, 0, 1], 1).into() };
     let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
     Profile {
+        set_aside: 0,
         contact,
         threads: 1,
         memory: 1 << 30,

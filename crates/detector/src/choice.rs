@@ -2,7 +2,7 @@
 //!
 //! Full queues in a row form a *branch*, and room anywhere in it lets its first writer go on. So a branch grows as
 //! a whole, in the queue where a byte buys most. Between branches the smallest goes first, which keeps memory
-//! bounded whenever it can be.
+//! bounded whenever it can be. If that has run out of memory, the leader has the largest go first.
 //!
 //! The choice is made as a probe goes along, and stays small however many queues it passes.
 
@@ -32,8 +32,8 @@ pub(crate) struct Candidate {
     price: f64,
     /// The same with the copies that the forks on the way would put into their other full outputs.
     cost: f64,
-    /// The weight in its branch, and the same in this queue's bytes. Both are 0 until the branch has ended.
-    branch_bytes: u64,
+    /// Its branch's turn, and the weight there in this queue's bytes. Both are 0 until the branch has ended.
+    turn: u64,
     pub backlog: u64,
 }
 
@@ -47,7 +47,7 @@ impl Candidate {
         let is_writers_end = self.side.slot == self.full.near.slot;
         (
             lacks_room,
-            self.branch_bytes,
+            self.turn,
             !is_spilling,
             cost,
             Reverse(self.side.room),
@@ -123,10 +123,11 @@ impl Branch {
         }
     }
 
-    fn end(self, ended: &mut Shortlist) {
+    fn end(self, ended: &mut Shortlist, grows_largest: bool) {
+        let turn = if grows_largest { u64::MAX - self.bytes } else { self.bytes };
         for candidate in self.shortlist.candidates {
             let backlog = (self.backlog * candidate.price) as u64;
-            ended.push(Candidate { branch_bytes: self.bytes, backlog, ..candidate });
+            ended.push(Candidate { turn, backlog, ..candidate });
         }
     }
 }
@@ -134,6 +135,7 @@ impl Branch {
 /// The choice among the waits seen so far.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Choice {
+    grows_largest: bool,
     seen: u32,
     /// The branch with which the waits began, once it has ended. On a cycle, the last branch leads into it.
     first: Option<Branch>,
@@ -145,6 +147,10 @@ pub(crate) struct Choice {
 }
 
 impl Choice {
+    pub fn new(grows_largest: bool) -> Self {
+        Self { grows_largest, ..Self::default() }
+    }
+
     /// Takes the next wait. A full queue that may not grow still counts towards its branch.
     pub fn add(&mut self, hop: &Hop, may_grow: bool) {
         let position = self.seen;
@@ -152,7 +158,7 @@ impl Choice {
         let Some(full) = hop.full.as_deref() else {
             match self.open.take() {
                 Some((branch, true)) => self.first = Some(branch),
-                Some((branch, false)) => branch.end(&mut self.ended),
+                Some((branch, false)) => branch.end(&mut self.ended, self.grows_largest),
                 None => {}
             }
             return;
@@ -165,7 +171,7 @@ impl Choice {
             position,
             price: 1.0,
             cost: 1.0,
-            branch_bytes: 0,
+            turn: 0,
             backlog: 0,
         };
         let sides = [Some(full.near), full.far].into_iter().flatten().filter(|_| may_grow);
@@ -189,7 +195,7 @@ impl Choice {
     /// The candidates of a chain, the best last.
     pub fn of_chain(mut self) -> Vec<Candidate> {
         for branch in [self.first, self.open.map(|(branch, _)| branch)].into_iter().flatten() {
-            branch.end(&mut self.ended);
+            branch.end(&mut self.ended, self.grows_largest);
         }
         self.ended.candidates.sort_by_key(|candidate| Reverse(candidate.rank()));
         self.ended.candidates

@@ -90,6 +90,11 @@ impl Detector {
         Self { marks, post: Post::new(slot), allowance: Allowance::new(), parts }
     }
 
+    /// Has the largest of a cycle's full branches grow, and not the smallest.
+    pub fn grow_largest(&mut self) {
+        self.parts.proofs.grows_largest = true;
+    }
+
     /// Notes that a process has begun a wait on a channel. A detector that is never told searches for nothing.
     #[inline]
     pub fn note_wait(&mut self, process: Local, blocked: &Blocked) {

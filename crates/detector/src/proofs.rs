@@ -129,11 +129,12 @@ enum Phase {
 pub(crate) struct Proofs {
     cases: BTreeMap<Local, Case>,
     pub alarms: Alarms,
+    pub grows_largest: bool,
 }
 
 impl Proofs {
     pub fn new(processes: usize) -> Self {
-        Self { cases: BTreeMap::new(), alarms: Alarms::new(processes) }
+        Self { cases: BTreeMap::new(), alarms: Alarms::new(processes), grows_largest: false }
     }
 
     /// If this process is the least of a parked cycle.
@@ -170,7 +171,7 @@ impl Proofs {
             lap: Lap::default(),
             part: Part { attempt, ..Part::default() },
             crossing: None,
-            choice: Choice::default(),
+            choice: Choice::new(self.grows_largest),
             youngest: (0, NEVER),
             claim: Claim::Unclaimed,
             is_retry: refused.is_some(),

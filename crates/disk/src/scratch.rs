@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::{Resource, getrlimit};
 
 use crate::SPARED_BYTES;
 use crate::direct::{self, Buffer, PAGE};
@@ -172,11 +173,16 @@ impl Scratch {
 
     fn allot(&self, length: u64) -> io::Result<(Arc<Counted>, u64)> {
         let open = &mut *self.open.lock().expect("no writer panics");
-        let (file, offset) = match open.take().filter(|(_, end)| end + length <= FILE_BYTES) {
+        // The kernel would answer a longer file with a signal that kills.
+        let longest = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        if length > longest {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        let (file, offset) = match open.take().filter(|(_, end)| end + length <= FILE_BYTES.min(longest)) {
             Some(open) => open,
             None => {
                 let file = direct::bypass_cache(tempfile::tempfile_in(&self.space.directory)?);
-                file.set_len(FILE_BYTES)?;
+                file.set_len(FILE_BYTES.min(longest))?;
                 (Counted { file, space: self.space.clone(), taken: 0.into() }.into(), 0)
             }
         };

@@ -167,6 +167,8 @@ pub struct Profile {
     pub threads: u32,
     /// Memory for processes and queues.
     pub memory: u64,
+    /// What it has set aside from that for antennas, since it has a disk.
+    pub set_aside: u64,
     /// Its build's kinds, with their versions.
     pub kinds: BTreeMap<String, u32>,
     /// The fingerprints of those that are not trusted.
@@ -193,6 +195,11 @@ pub struct Timings {
 }
 
 impl Profile {
+    /// The `--memory` that would give it this budget.
+    pub fn memory_for(&self, budget: u64) -> u64 {
+        crate::budget::memory_for(budget, self.threads, self.set_aside > 0)
+    }
+
     /// Whether it is there for the job, and its build has the job's kinds with the same code.
     pub fn can_run(&self, job: &Job) -> bool {
         self.why_unfit(job).is_none()

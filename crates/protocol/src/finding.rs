@@ -191,6 +191,8 @@ pub struct Grew {
 pub enum Finding {
     /// Queues have grown.
     Grew(Vec<Grew>),
+    /// A queue has gone on to disk, to leave its memory to another.
+    Shed(ChannelId),
     /// A cycle of empty reads. Repeated while it stands.
     Deadlock(Cycle),
     /// A sink needs a cycle to move, and none of its full queues has room to grow. Repeated while that lasts.

@@ -39,6 +39,8 @@ const REST_PER_WORK: u32 = 30;
 /// A shorter rest would save nothing, since timers count milliseconds.
 const LEAST_REST: Duration = Duration::from_millis(2);
 const LONGEST_REST: Duration = Duration::from_millis(10);
+/// Handshakes may take this part of a worker's memory, at the worst. It is the allocator's slack.
+const HANDSHAKES_PART: u64 = 16;
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]
@@ -61,7 +63,7 @@ pub struct WorkerConfig {
 /// should then exit.
 pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     let set_aside = config.disk.as_ref().map_or(0, |_| Service::memory(config.memory));
-    let budget = Arc::new(Budget::for_worker(config.memory - set_aside, config.threads));
+    let budget = Arc::new(Budget::setting_aside(set_aside, config.memory, config.threads));
     memory::configure(config.memory, budget.clone());
     crate::crash::install();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -95,7 +97,9 @@ async fn serve(
         _ = terminations.recv() => return Ok(()),
     };
     let credentials = store.credentials();
-    let listener = bulk.spawn(Listener::bind(config.listen, credentials.clone())).await?;
+    let listener = bulk
+        .spawn(Listener::bind_within(config.listen, credentials.clone(), config.memory / HANDSHAKES_PART))
+        .await?;
     let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
     let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };

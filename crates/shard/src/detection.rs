@@ -37,7 +37,10 @@ pub(crate) struct Detection {
 impl Detection {
     pub fn new(plan: &ShardPlan, processes: &Processes, channels: &Channels) -> Self {
         let member = |process: &Process| Member { id: process.id, is_sink: process.is_sink };
-        let detector = Detector::new(plan.slot, &Vec::from_iter(processes.iter().map(member)));
+        let mut detector = Detector::new(plan.slot, &Vec::from_iter(processes.iter().map(member)));
+        if plan.grows_largest {
+            detector.grow_largest();
+        }
         let ends = channels.indexes().filter(|&index| channels[index].is_channel());
         let mut ends: Vec<_> = ends.map(|index| (channels[index].channel, index)).collect();
         ends.sort_unstable();

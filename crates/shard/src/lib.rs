@@ -162,7 +162,7 @@ impl Shard {
                 plan.slot,
                 channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
             )),
-            spills: Spills::default(),
+            spills: Spills::new(&budget),
             channels,
             processes,
             alarms: Alarms::default(),

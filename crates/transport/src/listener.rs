@@ -9,7 +9,7 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::stream::configure;
 use crate::wire::Wire;
@@ -18,6 +18,10 @@ use crate::{Credentials, Stream, challenge, tls};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Room for every worker of the largest cluster to dial at once.
 const MOST_HANDSHAKES: usize = 1280;
+/// The most memory that one can be made to hold.
+const HANDSHAKE_BYTES: u64 = 64 << 10;
+/// When there is no room for another, the oldest has this long before it gives way.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(50);
 const BACKLOG: u32 = 4096;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(10);
 
@@ -34,11 +38,17 @@ pub struct Listener {
 impl Listener {
     /// Listens on `address`. Port 0 picks a free port.
     pub async fn bind(address: SocketAddr, credentials: Credentials) -> io::Result<Self> {
+        Self::bind_within(address, credentials, u64::MAX).await
+    }
+
+    /// The same, with no more handshakes at once than fit in so many bytes.
+    pub async fn bind_within(address: SocketAddr, credentials: Credentials, memory: u64) -> io::Result<Self> {
+        let most = (memory / HANDSHAKE_BYTES).clamp(1, MOST_HANDSHAKES as u64) as usize;
         let socket = listen(address)
             .map_err(|error| io::Error::new(error.kind(), format!("listening on {address}: {error}")))?;
         let address = socket.local_addr()?;
         let (sender, members) = mpsc::channel(MOST_HANDSHAKES);
-        let doorman = tokio::spawn(admit(socket, credentials, sender)).abort_handle();
+        let doorman = tokio::spawn(admit(socket, credentials, sender, most)).abort_handle();
         Ok(Self { address, members: Mutex::new(members), doorman })
     }
 
@@ -71,22 +81,30 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Runs handshakes side by side. When room runs out the oldest gives way: a member needs only
 /// milliseconds, so silent peers can't keep it out by holding every place.
-async fn admit(listener: TcpListener, credentials: Credentials, members: mpsc::Sender<Stream>) {
+async fn admit(listener: TcpListener, credentials: Credentials, members: mpsc::Sender<Stream>, most: usize) {
     let mut handshakes = JoinSet::new();
-    let mut oldest_first = VecDeque::<AbortHandle>::new();
+    let mut oldest_first = VecDeque::<(AbortHandle, Instant)>::new();
     loop {
+        oldest_first.retain(|(handshake, _)| !handshake.is_finished());
+        let room_at = (oldest_first.len() >= most).then(|| oldest_first[0].1 + HANDSHAKE_GRACE);
+        let accept = async {
+            if let Some(room_at) = room_at {
+                sleep_until(room_at).await;
+            }
+            listener.accept().await
+        };
         tokio::select! {
-            accepted = listener.accept() => {
-                oldest_first.retain(|handshake| !handshake.is_finished());
-                if (accepted.is_err() || oldest_first.len() >= MOST_HANDSHAKES)
-                    && let Some(oldest) = oldest_first.pop_front()
+            accepted = accept => {
+                if (accepted.is_err() || oldest_first.len() >= most)
+                    && let Some((oldest, _)) = oldest_first.pop_front()
                 {
                     oldest.abort();
                 }
                 match accepted {
                     Ok((socket, peer)) => {
                         let handshake = timeout(HANDSHAKE_TIMEOUT, authenticate(socket, credentials.clone()));
-                        oldest_first.push_back(handshakes.spawn(async move { (peer, handshake.await) }));
+                        let handshake = handshakes.spawn(async move { (peer, handshake.await) });
+                        oldest_first.push_back((handshake, Instant::now()));
                     }
                     // Most likely out of file descriptors, which passes.
                     Err(error) => {

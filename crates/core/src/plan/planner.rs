@@ -47,10 +47,13 @@ pub(crate) struct Planner<'a> {
     pub pieces: &'a [PieceEntry],
     pub workers: &'a [Contact],
     pub hosts: &'a [Host],
+    /// Whether any has a disk, and so needs a larger `--memory` for the same budget.
+    pub has_disks: bool,
     pub audit: bool,
     /// Whether no more memory is to be had by waiting. If its reservations don't fit, the job then starts in the
     /// hope that its queues won't all fill at once, and its workers stop it if they do.
     pub may_overdraw: bool,
+    pub grows_largest: bool,
 }
 
 impl Planner<'_> {
@@ -84,6 +87,22 @@ impl Planner<'_> {
         }
     }
 
+    /// Restores a checkpoint that was taken on workers without disks, by overdrawing what each has set aside for
+    /// antennas and doesn't use.
+    pub fn plan_with_loans(&self, wish: Option<&[Slot]>, idle: &[u64]) -> Option<(Layout, Vec<WorkerPlan>)> {
+        if self.restored_weights().is_empty() || idle.iter().all(|&bytes| bytes == 0) {
+            return None;
+        }
+        let larger = |(host, idle): (&Host, &u64)| Host { memory: host.memory + idle, ..host.clone() };
+        let hosts = Vec::from_iter(self.hosts.iter().zip(idle).map(larger));
+        let (layout, mut plans) = Planner { hosts: &hosts, ..*self }.plan(wish).ok()?;
+        for (plan, host) in plans.iter_mut().zip(self.hosts) {
+            let reserved = plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>();
+            plan.overdraft = reserved.saturating_sub(host.memory);
+        }
+        Some((layout, plans))
+    }
+
     fn slots(&self, mut memory: Vec<u64>, restored: &Weights) -> Result<Vec<Slot>, Unfit> {
         for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
@@ -114,7 +133,8 @@ impl Planner<'_> {
         let budgets = || self.hosts.iter().map(|host| host.memory);
         let held = budgets().max().unwrap_or(0) - budgets().min().unwrap_or(0);
         let threads = self.hosts.iter().map(|host| host.threads).max().unwrap_or(1);
-        let memory = memory_for(budget.saturating_add(held).saturating_add(budget / 8), threads);
+        let memory =
+            memory_for(budget.saturating_add(held).saturating_add(budget / 8), threads, self.has_disks);
         format!("; try --memory {}MiB", memory >> 20)
     }
 
@@ -192,6 +212,7 @@ impl Planner<'_> {
             windows: 0,
             detect,
             audit,
+            grows_largest: self.grows_largest,
         };
         let mut shards: BTreeMap<Slot, ShardPlan> =
             BTreeSet::from_iter(slots).into_iter().map(|&slot| (slot, empty(slot))).collect();

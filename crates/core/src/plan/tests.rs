@@ -57,8 +57,10 @@ fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
         pieces: &[],
         workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
         hosts: &[Host::new(2, MEMORY, 1.0)],
+        has_disks: false,
         audit: false,
         may_overdraw: false,
+        grows_largest: false,
     };
     planner
         .plan(Some(&slots.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))

@@ -17,6 +17,7 @@ pub struct DiskRoom {
     /// It has been offered, and the last offer was withdrawn for a failure.
     exists: AtomicBool,
     is_failing: AtomicBool,
+    calls_to_shed: AtomicU64,
 }
 
 impl DiskRoom {
@@ -42,6 +43,17 @@ impl DiskRoom {
             true if self.room_for(Claim::Needed) == 0 => DiskUse::Full,
             true => DiskUse::Possible,
         }
+    }
+
+    /// Asks the worker's large queues to move some of their tokens here, since another lacks the memory to spill.
+    pub fn call_to_shed(&self) {
+        self.calls_to_shed.fetch_add(1, SeqCst);
+    }
+
+    /// How often they have been asked.
+    #[inline]
+    pub fn calls_to_shed(&self) -> u64 {
+        self.calls_to_shed.load(SeqCst)
     }
 
     /// How much may be lent in all.

@@ -46,9 +46,10 @@ pub fn discretionary(limit: u64) -> u64 {
     (limit / 10 * 3).saturating_sub(8 * MIB).max(limit / 10)
 }
 
-/// The `--memory` that gives a worker this budget, rounded up to 64 MiB.
-pub fn memory_for(limit: u64, threads: u32) -> u64 {
+/// The `--memory` that gives a worker this budget, rounded up to 64 MiB. One with a disk sets an eighth aside.
+pub fn memory_for(limit: u64, threads: u32, has_disk: bool) -> u64 {
     let memory = (limit.saturating_add(program_bytes(threads)) / 73).saturating_mul(80);
+    let memory = memory.saturating_add(if has_disk { memory / 7 } else { 0 });
     memory.saturating_add(MIB).checked_next_multiple_of(64 * MIB).unwrap_or(u64::MAX)
 }
 
@@ -75,6 +76,7 @@ pub struct Budget {
     headrooms: Mutex<Vec<u64>>,
     /// What the program takes, outside the budget.
     program: u64,
+    set_aside: u64,
     resident: AtomicU64,
     gauge: OnceLock<fn()>,
     staging: Staging,
@@ -89,6 +91,16 @@ impl Budget {
         let staging = memory / 40;
         let program = program_bytes(threads);
         Self { program, ..Self::new(memory.saturating_sub(program + allocator_slack + staging), staging) }
+    }
+
+    /// The same if so much of `memory` is set aside for antennas.
+    pub fn setting_aside(set_aside: u64, memory: u64, threads: u32) -> Self {
+        Self { set_aside, ..Self::for_worker(memory - set_aside, threads) }
+    }
+
+    /// What the worker has set aside for antennas.
+    pub fn set_aside(&self) -> u64 {
+        self.set_aside
     }
 
     /// A budget with exactly these limits.

@@ -53,8 +53,10 @@ fn only_a_needed_backlog_overdraws_and_only_by_what_was_measured() {
 #[test]
 fn the_memory_that_is_advised_gives_the_budget() {
     for limit in (1..4000).map(|step| step * 1_234_567) {
-        let advised = memory_for(limit, 32);
+        let advised = memory_for(limit, 32, false);
         assert!((limit..limit + 64 * MIB).contains(&Budget::for_worker(advised, 32).limit()), "{limit}");
+        let advised = memory_for(limit, 32, true);
+        assert!(Budget::setting_aside(advised / 8, advised, 32).limit() >= limit, "{limit} with a disk");
     }
 }
 

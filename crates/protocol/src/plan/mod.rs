@@ -77,6 +77,8 @@ pub struct ShardPlan {
     pub detect: bool,
     /// Whether it tries every firing twice, to find a process that is not deterministic.
     pub audit: bool,
+    /// Whether the largest of a cycle's full branches grows, and not the smallest.
+    pub grows_largest: bool,
 }
 
 /// One process.

@@ -75,6 +75,8 @@ pub(crate) struct Capacity {
     account: Account,
     /// What placement reserved for restored tokens, until they have it.
     for_restored: u64,
+    /// Whether queues start with what they had grown to. Those that grew in another order would only fill up again.
+    keeps_growth: bool,
     reclaimed_at: Time,
     /// The time of the last review, and for how long the shard had been idle by then.
     reviewed: Option<(Time, Time)>,
@@ -89,6 +91,7 @@ impl Capacity {
             grants: grants.collect(),
             account,
             for_restored: plan.restored,
+            keeps_growth: !plan.grows_largest,
             reclaimed_at: 0,
             reviewed: None,
         }
@@ -135,7 +138,7 @@ impl Capacity {
         }
         self.account.release(unspent);
         for index in channels.indexes() {
-            self.grant_first_share(channels, index, grown_share(index));
+            self.grant_first_share(channels, index, if self.keeps_growth { grown_share(index) } else { 0 });
         }
     }
 
@@ -256,7 +259,7 @@ impl Capacity {
         claim: Option<Claim>,
     ) -> bool {
         let (grant, footprint) = (&mut self.grants[index], channels[index].footprint);
-        let granted = (share + grant.pinned).max(grant.granted.min(channels.occupancy(index)));
+        let granted = (share + grant.pinned).max(grant.granted.min(channels.occupancy(index) + grant.pinned));
         let (before, after) = (footprint.grant(grant.granted), footprint.grant(granted));
         let is_paid = match claim {
             _ if after <= before => {

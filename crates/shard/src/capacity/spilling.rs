@@ -7,6 +7,7 @@ use kahn_protocol::budget::Budget;
 use super::Capacity;
 use crate::channels::Channels;
 use crate::index::QueueIndex;
+use crate::spill::Sizes;
 
 /// Growth leaves this part of the budget for queues that must spill, until the disk is full.
 pub(super) const SPILLING_PART: u64 = 16;
@@ -22,7 +23,7 @@ impl Capacity {
     pub fn reach_for_spilling(&self, channels: &Channels, index: QueueIndex) -> u64 {
         let (end, granted) = (&channels[index], self.grants[index].granted);
         let fair = self.budget().room() / (u64::from(end.alike.clamp(1, 16)) + 1);
-        let least = 2 * end.footprint.read_weight() + 5 * end.footprint.sizes.heaviest();
+        let least = Sizes::least(end.footprint.sizes.heaviest(), end.footprint);
         let reach = |more: u64, wish| end.footprint.affordable(wish, end.footprint.grant(granted) + more);
         reach(fair, granted + MOST_GAINED).max(reach(self.budget().room(), least))
     }
@@ -34,6 +35,15 @@ impl Capacity {
         let grant = &mut self.grants[index];
         (grant.pinned, grant.slack) = if is_paid { (pinned, 0) } else { (before, grant.slack) };
         is_paid
+    }
+
+    /// Gives back the memory of what a queue has sent to the disk since its share was lowered.
+    pub fn follow_down(&mut self, channels: &mut Channels, index: QueueIndex) {
+        self.set_share(channels, index, channels[index].share, None);
+    }
+
+    pub fn is_stated(&self, index: QueueIndex) -> bool {
+        self.grants[index].stated > 0
     }
 
     pub fn pinned(&self, index: QueueIndex) -> u64 {

@@ -4,6 +4,8 @@
 //! worker's disk. Whenever the share is nearly full, tokens leave for the queue's [hole](Queue::hole), and they come
 //! back shortly before the reader wants them. So only what doesn't fit in memory passes through the disk.
 //!
+//! A queue needs some memory in order to spill. If one lacks that, the worker's large queues *shed* half of theirs.
+//!
 //! The disk is a cache: nothing there is synced or checkpointed, and a failure to read it ends the run.
 //!
 //! `queue` is one queue's part, `sizes` the memory that it works with, and `route` what the shard does about it.
@@ -15,11 +17,11 @@ mod sizes;
 use std::collections::BTreeMap;
 
 use kahn_process::engine::{Batch, Queue};
-use kahn_protocol::budget::Loan;
+use kahn_protocol::budget::{Budget, Claim, Loan};
 use kahn_protocol::time::{SECOND, Time};
 
 use self::queue::Spill;
-use self::sizes::Sizes;
+pub(crate) use self::sizes::Sizes;
 use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
 use crate::index::QueueIndex;
@@ -55,15 +57,24 @@ pub enum DiskReply {
     Lost(String),
 }
 
+/// A queue with less than this part of the budget has too little to shed.
+const SHEDDING_PART: u64 = 64;
+
 #[derive(Default)]
 pub(crate) struct Spills {
     queues: BTreeMap<QueueIndex, Spill>,
+    /// How many of the worker's calls to shed it has answered.
+    calls_to_shed: u64,
     /// What the worker's queues had on its disk at the last review, and how many seconds it will last.
     used_before: u64,
     pub seconds_left: Option<u64>,
 }
 
 impl Spills {
+    pub fn new(budget: &Budget) -> Self {
+        Self { calls_to_shed: budget.disk.calls_to_shed(), ..Self::default() }
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
@@ -106,6 +117,12 @@ impl Spills {
             return spill.raise(now, least.saturating_sub(end.share), step, claim);
         }
         let Some(sizes) = Sizes::within(capacity.reach_for_spilling(channels, index), end.footprint) else {
+            // No shedding helps a queue whose tokens are too large for the worker.
+            let (least, budget) =
+                (Sizes::least(end.footprint.sizes.heaviest(), end.footprint), capacity.budget());
+            if claim == Claim::Needed && least < budget.limit() {
+                budget.disk.call_to_shed();
+            }
             return false;
         };
         let mut spill = Spill::new(Loan::new(capacity.shared_budget()), sizes);
@@ -113,6 +130,41 @@ impl Spills {
             && capacity.pin(channels, index, sizes.share, sizes.returning());
         self.queues.extend(has_room.then_some((index, spill)));
         has_room
+    }
+
+    /// Moves half of a large queue's capacity from memory to the disk. Returns whether it has only now begun to spill.
+    fn shed(
+        &mut self,
+        now: Time,
+        channels: &mut Channels,
+        capacity: &mut Capacity,
+        index: QueueIndex,
+    ) -> bool {
+        let (end, fill) = (&channels[index], channels.queue(index).weight());
+        // One that is draining to a lower share holds more, but a stated capacity is never passed in silence.
+        let is_draining = !self.queues.contains_key(&index) && !capacity.is_stated(index);
+        let held = if is_draining { fill.min(capacity.granted(index)) } else { 0 };
+        let (share, footprint) = (end.share.max(held), end.footprint);
+        if !end.is_channel()
+            || end.reader.is_none()
+            || share.min(fill) < capacity.budget().limit() / SHEDDING_PART
+        {
+            return false;
+        }
+        let known = self.queues.get(&index).map(|spill| spill.halved(footprint));
+        let sizes = known.unwrap_or_else(|| Sizes::within(share / 2, footprint));
+        let Some(sizes) = sizes.filter(|sizes| sizes.share < share) else { return false };
+        let mut spill = self
+            .queues
+            .remove(&index)
+            .unwrap_or_else(|| Spill::new(Loan::new(capacity.shared_budget()), sizes));
+        let has_shed = spill.shed(now, share, sizes);
+        assert!(
+            !has_shed || capacity.pin(channels, index, sizes.share, sizes.returning()),
+            "less costs nothing"
+        );
+        self.queues.extend((has_shed || known.is_some()).then_some((index, spill)));
+        has_shed && known.is_none()
     }
 
     /// Once a second: takes back the loans that are no longer needed.

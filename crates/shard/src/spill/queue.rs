@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::budget::{Claim, Loan};
+use kahn_protocol::plan::Footprint;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::sizes::Sizes;
@@ -42,6 +43,8 @@ pub(super) struct Spill {
     hole_at: u64,
     /// The loan has risen since tokens were last moved.
     is_due: bool,
+    /// Its share has been lowered, and too much may lie before the hole.
+    has_shed: bool,
     reviewed_at: Time,
     has_decayed: bool,
     regrowths: u32,
@@ -62,6 +65,7 @@ impl Spill {
             asked,
             hole_at,
             is_due,
+            has_shed: false,
             reviewed_at,
             has_decayed,
             regrowths,
@@ -82,6 +86,20 @@ impl Spill {
         if has_room {
             self.regrowths += u32::from(std::mem::take(&mut self.has_decayed));
             (self.reviewed_at, self.is_due) = (now, true);
+        }
+        has_room
+    }
+
+    /// The sizes that it would have in half of its memory, unless tokens are on their way into that.
+    pub fn halved(&self, footprint: Footprint) -> Option<Sizes> {
+        (self.asked == 0).then(|| self.sizes.halved(footprint))
+    }
+
+    /// Goes on with these sizes, and with a loan of what they lack of its `share`. Returns whether there was room.
+    pub fn shed(&mut self, now: Time, share: u64, sizes: Sizes) -> bool {
+        let has_room = self.loan.raise(self.loan.bytes() + share - sizes.share, 0, Claim::Needed);
+        if has_room {
+            (self.sizes, self.reviewed_at, self.is_due, self.has_shed) = (sizes, now, true, true);
         }
         has_room
     }
@@ -109,12 +127,38 @@ impl Spill {
     /// Sends tokens to the disk while memory is nearly full, and the loan is not.
     pub fn send(&mut self, index: u32, queue: &mut Queue, share: u64, requests: &mut Vec<DiskRequest>) {
         while self.would_send(queue, share) {
-            let (id, batch, weight) = self.retry().unwrap_or_else(|| self.take_out(index, queue, share));
-            self.writing += weight;
-            self.loan.set_used(self.loan.used() + weight);
-            requests.push(DiskRequest::Write(id, batch));
+            let mut writes = self.widen_hole(index, queue, share);
+            if writes.is_empty() {
+                writes.push(self.retry().unwrap_or_else(|| self.take_out(index, queue, share)));
+            }
+            for (id, batch, weight) in writes {
+                self.writing += weight;
+                self.loan.set_used(self.loan.used() + weight);
+                requests.push(DiskRequest::Write(id, batch));
+            }
         }
         self.is_due = false;
+    }
+
+    /// Takes out what lies before the hole, beyond a share that has been lowered.
+    fn widen_hole(&mut self, index: u32, queue: &mut Queue, share: u64) -> Vec<(ChunkId, Batch, u64)> {
+        if !std::mem::take(&mut self.has_shed) || self.chunks.is_empty() || self.asked > 0 {
+            return vec![];
+        }
+        let mut first = queue.index_after(share - self.sizes.headroom);
+        let parts =
+            if first < queue.hole().start { queue.widen_hole(first, self.sizes.chunk) } else { vec![] };
+        let name = |(batch, weight): (Batch, u64)| {
+            let id = ChunkId { queue: index, first };
+            first += batch.len();
+            (id, batch, weight)
+        };
+        let writes = Vec::from_iter(parts.into_iter().map(name));
+        for &(id, _, weight) in writes.iter().rev() {
+            self.chunks.push_front(Chunk { id, weight, state: State::Writing });
+            self.hole_at -= weight;
+        }
+        writes
     }
 
     fn retry(&mut self) -> Option<(ChunkId, Batch, u64)> {

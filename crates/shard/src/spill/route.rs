@@ -1,6 +1,7 @@
 //! What the shard does when tokens go to the disk or come back.
 
 use kahn_protocol::directive::Notice;
+use kahn_protocol::finding::Finding;
 
 use super::{DiskReply, DiskRequest};
 use crate::alarms::Alarm;
@@ -13,9 +14,27 @@ impl Shard {
     /// Moves every spilling queue's tokens on. It is done between turns, so that firings pay nothing for it.
     #[inline]
     pub(crate) fn attend_spills(&mut self) {
+        if self.spills.calls_to_shed != self.capacity.budget().disk.calls_to_shed() {
+            self.shed();
+        }
         if !self.spills.is_empty() && matches!(self.phase, Phase::Running { .. }) {
             let indexes = Vec::from_iter(self.spills.queues.keys().copied());
             indexes.into_iter().for_each(|index| self.attend_spill(index));
+        }
+    }
+
+    #[cold]
+    fn shed(&mut self) {
+        self.spills.calls_to_shed = self.capacity.budget().disk.calls_to_shed();
+        for index in self
+            .channels
+            .indexes()
+            .filter(|_| matches!(self.phase, Phase::Running { .. }))
+            .collect::<Vec<_>>()
+        {
+            if self.spills.shed(self.now, &mut self.channels, &mut self.capacity, index) {
+                self.outbox.notify(Notice::Finding(Finding::Shed(self.channels[index].channel)));
+            }
         }
     }
 
@@ -60,6 +79,7 @@ impl Shard {
         }
         if matches!(self.phase, Phase::Running { .. }) {
             self.attend_spill(index);
+            self.capacity.follow_down(&mut self.channels, index);
             self.note_room(index);
             // A probe may have stopped at this wait because the disk was busy.
             if let Some(writer) = self.channels[index].writer

@@ -8,7 +8,7 @@ const DEPTH: u64 = 4;
 
 /// All in weight.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Sizes {
+pub(crate) struct Sizes {
     /// The most in one request. No token is heavier.
     pub chunk: u64,
     /// Tokens come back while the reader has less than this before it.
@@ -23,6 +23,21 @@ impl Sizes {
     /// `None` if the queue cannot work with so little.
     pub fn within(total: u64, footprint: Footprint) -> Option<Self> {
         let chunk = (total / (6 * DEPTH + 4)).min(CHUNK_WEIGHT).max(footprint.sizes.heaviest());
+        Self::with_chunk(total, chunk, footprint)
+    }
+
+    /// The sizes in half as much, or as near to that as can be. Chunks on the disk must still fit when they return.
+    pub fn halved(self, footprint: Footprint) -> Self {
+        let total = ((self.share + self.returning()) / 2).max(Self::least(self.chunk, footprint));
+        Self::with_chunk(total, self.chunk, footprint).expect("the least is enough")
+    }
+
+    /// The least with which a queue can spill in chunks of this weight.
+    pub fn least(chunk: u64, footprint: Footprint) -> u64 {
+        2 * footprint.read_weight() + 5 * chunk
+    }
+
+    fn with_chunk(total: u64, chunk: u64, footprint: Footprint) -> Option<Self> {
         let chunks = total.checked_sub(2 * footprint.read_weight())? / chunk;
         let depth = Some((chunks.checked_sub(2)? / 3).min(DEPTH)).filter(|&depth| depth > 0)?;
         let ahead = footprint.read_weight() + (depth - 1) * chunk;

@@ -3,7 +3,7 @@
 use kahn_protocol::time::MICROSECOND;
 use serde_json::json;
 
-use super::run;
+use super::{run, run_with_disks};
 use crate::backlogs::Draft;
 
 const MEMORY: u64 = 4 << 20;
@@ -48,4 +48,43 @@ fn a_backlog_lies_before_a_stage_that_expands_it_by_half() {
     let expanded =
         |draft: &mut Draft, fork: &str| vec![draft.add("map", json!({ "size": 768 }), &ports(fork, 1..2))];
     assert!(!is_out_of_memory(512, MEMORY * 7 / 10 / 512, expanded));
+}
+
+/// Each sends a block, and then the token that lets the next read its own. Any one queue could hold a block.
+#[test]
+fn a_ring_whose_branches_do_not_all_fit_grows_only_one() {
+    let (mut draft, block) = (Draft::new(vec![]), MEMORY / 3 / 512);
+    let sender = |_| {
+        let source = draft.add("count", json!({ "tokens": block + 1, "size": 512 }), &[]);
+        draft.add("deal", json!({ "counts": [block, 1] }), &[source])
+    };
+    let senders: Vec<_> = (0..8).map(sender).collect();
+    let receiver = |at: usize| {
+        let inputs = [format!("{}.1", senders[(at + 1) % 8]), format!("{}.0", senders[at])];
+        let received = draft.add("gather", json!({ "counts": [1, block] }), &inputs);
+        draft.add("zip", json!({ "counts": [block + 1] }), &[received])
+    };
+    let sums: Vec<_> = (0..8).map(receiver).collect();
+    let tally = run(1, 1, MEMORY, vec![draft.finish(&sums, 1, MICROSECOND, 1)], &[]);
+    assert_eq!(
+        (tally.count("submitted again with more memory"), tally.count("recoveries")),
+        (0, 1),
+        "{tally}"
+    );
+}
+
+/// The first backlog has spilled, or has only just found room in memory, by the time that the others come.
+#[test]
+fn a_large_backlog_leaves_others_the_memory_with_which_to_spill() {
+    for first in [300, 160] {
+        let (mut draft, counts) = (Draft::new(vec![]), [&[first][..], &[15; 14]].concat());
+        let tokens = counts.iter().sum::<u64>() + 1;
+        let source = draft.add("count", json!({ "tokens": tokens, "size": 16384 }), &[]);
+        let deal = draft.add("deal", json!({ "counts": ([&counts[..], &[1]].concat()) }), &[source]);
+        let inputs = [ports(&deal, 15..16), ports(&deal, 0..15)].concat();
+        let all = draft.add("gather", json!({ "counts": ([&[1], &counts[..]].concat()) }), &inputs);
+        let tally =
+            run_with_disks(1, 1, (MEMORY, 1 << 30), vec![draft.finish(&[all], 1, MICROSECOND, 1)], &[]);
+        assert_eq!(tally.count("submitted again with more memory"), 0, "{first}: {tally}");
+    }
 }

@@ -76,10 +76,20 @@ fn drill(seed: u64, machines: u32, memory: u64, jobs: &[Pipelines], traps: &[Tra
 }
 
 fn run(seed: u64, machines: u32, memory: u64, workloads: Vec<Workload>, traps: &[Trap]) -> Tally {
+    run_with_disks(seed, machines, (memory, 0), workloads, traps)
+}
+
+fn run_with_disks(
+    seed: u64,
+    machines: u32,
+    (memory, disk): (u64, u64),
+    workloads: Vec<Workload>,
+    traps: &[Trap],
+) -> Tally {
     let scenario = Scenario {
         workloads,
         machines: vec![
-            Hardware { threads: 1, memory, staging: 2 << 20, disk: 0, is_as_timed: true };
+            Hardware { threads: 1, memory, staging: 2 << 20, disk, is_as_timed: true };
             machines as usize
         ],
         message_time: MILLISECOND,

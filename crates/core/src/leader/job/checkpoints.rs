@@ -25,6 +25,17 @@ const LONGEST_REST_FOR_STORE: Time = 8 * SECOND;
 /// A backlog of this size says nothing of where the large ones will be.
 const SLIGHT_BACKLOG: u64 = 4 << 20;
 
+/// After a checkpoint that could not be restored, the next waits this long at first, unless the backlog falls.
+const REST_AFTER_REFUSAL: Time = 30 * SECOND;
+
+/// The last checkpoint held more tokens than the workers could restore.
+struct Refusal {
+    at: Time,
+    rest: Time,
+    /// The job's backlog just after that.
+    backlog: Option<u64>,
+}
+
 enum State {
     /// The next is ordered at this time.
     Resting(Time),
@@ -55,6 +66,7 @@ pub(super) struct Checkpoints {
     /// Since when a move has waited for a checkpoint.
     pub urged_at: Option<Time>,
     has_output: bool,
+    refusal: Option<Refusal>,
 }
 
 /// The least time between the starts of two routine checkpoints of a job, when so many share the store and the log.
@@ -83,6 +95,7 @@ impl Checkpoints {
             began: 0,
             urged_at: None,
             has_output: false,
+            refusal: None,
         }
     }
 
@@ -116,7 +129,22 @@ impl Checkpoints {
         self.has_output = true;
     }
 
-    pub fn due(&mut self, now: Time, jobs: usize, backlogs: impl Iterator<Item = u64>) -> Option<Directive> {
+    pub fn due(
+        &mut self,
+        now: Time,
+        jobs: usize,
+        backlogs: impl Iterator<Item = u64> + Clone,
+    ) -> Option<Directive> {
+        if let (State::Resting(_), Some(refusal)) = (&self.state, &mut self.refusal) {
+            let backlog: u64 = backlogs.clone().sum();
+            let has_fallen = backlog < *refusal.backlog.get_or_insert(backlog) / 8 * 7;
+            if !has_fallen
+                && now < refusal.at + refusal.rest
+                && self.urged_at.is_none_or(|at| at <= refusal.at)
+            {
+                return None;
+            }
+        }
         match self.state {
             State::Gathering(_) if self.urged_at.is_some() && self.urged < self.number => {
                 self.urged = self.number;
@@ -167,7 +195,17 @@ impl Checkpoints {
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
         self.rest =
             self.least_rest.max(idle_rest).max(for_bytes).max((2 * store_time).min(LONGEST_REST_FOR_STORE));
-        (self.committed, self.state) = (self.number, State::Resting(now + self.rest));
+        (self.committed, self.state, self.refusal) = (self.number, State::Resting(now + self.rest), None);
+    }
+
+    /// Gives up the one that is complete. Its objects stay until another is committed, so tries become ever rarer.
+    pub fn refuse(&mut self, now: Time) {
+        let rest = self
+            .refusal
+            .as_ref()
+            .map_or(REST_AFTER_REFUSAL, |last| last.rest.saturating_mul(2).min(NEVER / 2));
+        self.refusal = Some(Refusal { at: now, rest, backlog: None });
+        self.state = State::Resting(now + self.least_rest);
     }
 
     /// Returns whether that checkpoint was the one under way.

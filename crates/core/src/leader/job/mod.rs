@@ -16,6 +16,7 @@ mod light;
 mod loading;
 mod manifests;
 mod moves;
+mod order;
 mod pausing;
 mod placement;
 mod reads;
@@ -34,7 +35,6 @@ use std::collections::BTreeSet;
 
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
-use kahn_protocol::budget::memory_for;
 use kahn_protocol::control::{Control, News, RunReport};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{self, EventKind, JobChange, JobState, RunChange, RunId};
@@ -489,11 +489,11 @@ impl Job {
     /// Waits for its graph or its manifests, unless no worker could ever lead it.
     fn wait(&mut self, scope: &mut Scope, wait: Wait, since: Time) {
         let largest =
-            scope.members.iter().map(|(_, member)| (member.profile.memory, member.profile.threads)).max();
+            scope.members.iter().map(|(_, member)| &member.profile).max_by_key(|profile| profile.memory);
         match (&wait, largest) {
-            (&Wait::LeaderTooSmall(needed), Some((memory, threads))) if memory < needed => {
+            (&Wait::LeaderTooSmall(needed), Some(largest)) if largest.memory < needed => {
                 if Placement::has_its_workers(scope, since) {
-                    let cause = format!("{wait}; try --memory {}MiB", memory_for(2 * needed, threads) >> 20);
+                    let cause = format!("{wait}; try --memory {}MiB", largest.memory_for(2 * needed) >> 20);
                     self.stop(scope, JobState::OutOfMemory, Some(cause));
                 }
             }
@@ -525,6 +525,7 @@ impl Job {
             let pause_cause = run.store_waits.pause_cause(scope);
             self.lifecycle.review(scope, pause_cause, run.is_started().then_some(&run.roster.layout.workers));
         }
+        run.findings.exhaustion.may_retry = placement.order.may_change(scope.job);
         let outcome = run.advance(scope, placement, is_audit);
         self.take_outcome(scope, outcome);
     }
@@ -544,6 +545,18 @@ impl Job {
                 if self.audit.is_none() && self.rescue.is_none() {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
+            }
+            // Tokens that queues share are restored once for each, so a job can hold more than it could restore.
+            Outcome::Checkpoint(complete)
+                if !placement.could_restore(scope, &run.roster, &complete.pieces) =>
+            {
+                tracing::warn!(
+                    "{} keeps its last checkpoint, since its workers could not restore its backlog",
+                    scope.name
+                );
+                run.checkpoints.refuse(now);
+                run.cannot_stand |= run.frozen_after.is_some();
+                run.roster.direct(scope.io, &Directive::Abandon(complete.checkpoint.number));
             }
             Outcome::Checkpoint(Complete { mut checkpoint, objects, pieces }) => {
                 light::keep_input(scope.job, &mut checkpoint);
@@ -575,6 +588,11 @@ impl Job {
                     scope,
                     Interruption::Failure("other jobs hold the memory that its queues need".into()),
                 );
+            }
+            Outcome::OutOfMemory(_) if run.findings.exhaustion.wants_retry => {
+                placement.order.change(scope.job);
+                let cause = "its queues do not fit with every branch grown alike, so it tries another order";
+                self.restart(scope, Interruption::Failure(cause.into()));
             }
             // It ran on more workers before a failure, so it waits for them instead of giving up.
             Outcome::OutOfMemory(_) if run.roster.layout.workers.len() < scope.job.most_workers as usize => {

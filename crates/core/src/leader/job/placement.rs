@@ -19,6 +19,8 @@ use super::gauge::Window;
 use super::lifecycle::Wait;
 use super::light::Whole;
 use super::loading::Loaded;
+use super::moves;
+use super::order::Order;
 use super::roster::{Layout, Roster};
 use super::speeds;
 use crate::io::Link;
@@ -78,6 +80,7 @@ pub(super) struct Placement {
     pub last: Option<Layout>,
     pub wish: Option<Layout>,
     pub shortage: Shortage,
+    pub order: Order,
     tried_at: Option<Time>,
 }
 
@@ -85,7 +88,8 @@ impl Placement {
     pub fn new(loaded: Loaded) -> Self {
         let costs = Costs::new(&loaded.graph);
         let has_antennas = loaded.graph.processes.iter().any(|process| station_of(process).is_some());
-        Self { loaded, has_antennas, costs, last: None, wish: None, shortage: Shortage::None, tried_at: None }
+        let (last, wish, shortage, order, tried_at) = Default::default();
+        Self { loaded, has_antennas, costs, last, wish, shortage, order, tried_at }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -418,7 +422,7 @@ impl Placement {
             _ => {}
         }
         let (job, hosts) = (scope.job, self.hosts(scope, &chosen));
-        let is_shared = chosen.iter().any(|(_, member)| member.other_runs(scope.run).next().is_some());
+        let is_shared = is_shared(scope, &chosen);
         let is_short_handed = chosen.len() < job.most_workers.max(job.options.workers.unwrap_or(0)) as usize;
         let workers = contacts(&chosen);
         let planner = Planner {
@@ -428,7 +432,18 @@ impl Placement {
         };
         let slots =
             self.last.as_ref().and_then(|last| slots_after(last, self.graph(), pieces, &workers, &hosts));
-        match planner.plan(slots.as_deref()) {
+        let planned = planner.plan(slots.as_deref()).or_else(|unfit| {
+            let idle = |(_, member): &(Link, &Member)| {
+                if member.profile.listening.stations.is_empty() { member.profile.set_aside } else { 0 }
+            };
+            let idle = Vec::from_iter(chosen.iter().map(idle));
+            planner
+                .may_overdraw
+                .then(|| planner.plan_with_loans(slots.as_deref(), &idle))
+                .flatten()
+                .ok_or(unfit)
+        });
+        match planned {
             Ok(planned) => {
                 let speeds = || hosts.iter().map(|host| host.speed).collect::<Vec<_>>();
                 tracing::debug!("{} is placed on workers of speeds {:.2?}", scope.name, speeds());
@@ -456,8 +471,10 @@ impl Placement {
             pieces,
             workers,
             hosts,
+            has_disks: scope.members.iter().any(|(_, member)| member.profile.set_aside > 0),
             audit: false,
             may_overdraw: false,
+            grows_largest: self.order.grows_largest,
         }
     }
 
@@ -477,6 +494,40 @@ impl Placement {
     pub fn fits(&self, scope: &Scope, layout: &Layout, pieces: &[PieceEntry]) -> bool {
         let chosen = among(&Self::candidates(scope, true), &layout.workers);
         chosen.is_some_and(|chosen| self.plan_exactly(scope, &chosen, &layout.slots, pieces).is_some())
+    }
+
+    /// Whether a run's workers could restore these pieces, or those that a drain leaves could.
+    pub fn could_restore(&self, scope: &Scope, roster: &Roster, pieces: &[PieceEntry]) -> bool {
+        let layout = &roster.layout;
+        let mut restored = vec![0; layout.workers.len()];
+        for (piece, tokens) in pieces.iter().filter_map(|piece| Some((piece, piece.tokens.as_ref()?))) {
+            restored[layout.slots[piece.process as usize].worker as usize] += tokens.weight;
+        }
+        // Planning is dear, and no token takes twice its weight.
+        let is_roomy = |(&link, &index): (&Link, &usize)| {
+            scope.members.get(link).is_none_or(|member| {
+                let reserved: u64 = member.runs.values().map(|share| share.reserved).sum();
+                let taken = reserved + scope.members.leading_bytes();
+                2 * restored[index] <= member.profile.memory.saturating_sub(taken)
+            })
+        };
+        if roster.links.iter().all(is_roomy) {
+            return true;
+        }
+        // A worker that has gone had none of its processes.
+        let members: Chosen =
+            layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
+        let (workers, hosts) = (contacts(&members), self.hosts(scope, &members));
+        let planner = Planner {
+            may_overdraw: !is_shared(scope, &members),
+            ..self.planner(scope, &workers, &hosts, pieces)
+        };
+        let places = kept(layout, &workers).into_iter().zip(&layout.slots);
+        let slots: Option<Vec<_>> =
+            places.map(|(worker, slot)| Some(Slot { worker: worker? as u32, ..*slot })).collect();
+        planner.plan(slots.as_deref()).is_ok()
+            || moves::leaver(scope, roster).is_some()
+                && self.plan(scope, Self::candidates(scope, true), pieces, false).is_ok()
     }
 
     /// Where the processes would go now, if that gives work to a worker that the last run didn't have.
@@ -527,6 +578,10 @@ fn starved(window: &Window, machines: &[Machine]) -> Option<(usize, f64)> {
     let busy = window.machine(worker)?;
     let usual = speeds::median((0..machines.len()).filter_map(|other| window.machine(other)).collect());
     (usual < SLOW * busy).then_some((worker, usual / busy))
+}
+
+fn is_shared(scope: &Scope, chosen: &Chosen) -> bool {
+    chosen.iter().any(|(_, member)| member.other_runs(scope.run).next().is_some())
 }
 
 fn contacts(chosen: &Chosen) -> Vec<Contact> {

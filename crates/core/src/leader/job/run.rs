@@ -263,7 +263,12 @@ impl Run {
             Notice::OutOfMemory => {
                 let crowded = scope.members.get(link).filter(|member| member.is_crowded(scope.run));
                 let crowded = crowded.map(|member| member.contact()).into_iter().collect();
-                return Some(self.out_of_memory(scope, placement, crowded));
+                let outcome = self.out_of_memory(scope, placement, crowded);
+                if matches!(&outcome, Outcome::OutOfMemory(crowded) if crowded.is_empty()) {
+                    let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
+                    self.findings.record_overdraft(scope, &describe, self.roster.worker(link)?);
+                }
+                return Some(outcome);
             }
             Notice::DiskLost(why) => {
                 let worker = self.roster.worker(link)?.address;

@@ -49,6 +49,10 @@ impl Queue {
             (self.hole, self.hole_segment) = (first..first, at + self.freed_segments);
         }
         assert_eq!(first, self.hole.end, "a queue has one hole");
+        self.take_next(most)
+    }
+
+    fn take_next(&mut self, most: u64) -> (Batch, u64) {
         let start = self.hole_segment - self.freed_segments + 1;
         let (mut batch, mut weight, mut cursor) = (Batch::default(), 0, Cursor::at_segment(start));
         while let Some(run) = self.run_at(&mut cursor) {
@@ -65,6 +69,26 @@ impl Queue {
         self.segments.drain(start..end);
         self.hole.end += batch.len();
         (batch, weight)
+    }
+
+    /// Has the hole begin at `first`. The tokens between are taken out in order, as by [`Queue::take_out`].
+    ///
+    /// # Panics
+    /// Unless that token lies between the head and the hole.
+    pub fn widen_hole(&mut self, first: u64, most: u64) -> Vec<(Batch, u64)> {
+        assert!(
+            self.head < first && first < self.hole.start && !self.hole.is_empty(),
+            "only a hole is widened"
+        );
+        let (old, at) = (self.hole(), self.split(self.front, first - self.head));
+        // The old mark stays meanwhile, and keeps the tokens beyond it from being taken.
+        self.segments.insert(at, Segment::Hole);
+        (self.hole, self.hole_segment) = (first..first, at + self.freed_segments);
+        let parts =
+            std::iter::from_fn(|| (self.hole.end < old.start).then(|| self.take_next(most))).collect();
+        self.segments.remove(at + 1);
+        self.hole.end = old.end;
+        parts
     }
 
     /// Stops counting the weight of tokens that were taken out.
@@ -107,7 +131,10 @@ impl Queue {
     fn split(&mut self, mut cursor: Cursor, mut tokens: u64) -> usize {
         self.bookmark.take();
         let (len, count) = loop {
-            let Some(run) = self.run_at(&mut cursor) else { return self.segments.len() };
+            let Some(run) = self.run_at(&mut cursor) else {
+                let is_at_hole = matches!(self.segments.get(cursor.segment), Some(Segment::Hole));
+                return if is_at_hole { cursor.segment } else { self.segments.len() };
+            };
             let (len, count) = run.shape();
             cursor.passed += tokens.min(count as u64) as usize;
             if tokens < count as u64 {

@@ -124,7 +124,7 @@ fn tokens_come_back_from_a_hole_in_order() {
         let mut queue = Queue::new(TokenSizes { largest: 2000, uniform: false });
         let (mut tokens, mut away) = (VecDeque::new(), VecDeque::new());
         for _ in 0..300 {
-            match random.u32(..4) {
+            match random.u32(..5) {
                 0 => {
                     for _ in 0..random.u32(..60) {
                         let token = vec![queue.pushed() as u8; lengths[random.usize(..lengths.len())]];
@@ -145,6 +145,13 @@ fn tokens_come_back_from_a_hole_in_order() {
                         let (batch, weight) = queue.take_out(first, random.u64(..6000));
                         queue.discount(weight);
                         away.push_back(batch);
+                    }
+                }
+                3 if !away.is_empty() && queue.readable() > 1 => {
+                    let first = queue.head() + random.u64(1..queue.readable());
+                    for (batch, weight) in queue.widen_hole(first, random.u64(..6000)).into_iter().rev() {
+                        queue.discount(weight);
+                        away.push_front(batch);
                     }
                 }
                 _ => away.pop_front().iter().for_each(|batch| queue.put_back(batch)),

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
-use kahn_protocol::budget::memory_for;
-use kahn_protocol::finding::Cycle;
+use kahn_protocol::finding::{Cycle, DiskUse};
 use kahn_protocol::ledger::EventKind;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::describe::Describer;
+use crate::leader::job::order::has_rival_branches;
 use crate::leader::scope::Scope;
 
 /// Every sink must stay held this long after the last change, for the job to be out of memory.
@@ -48,6 +48,9 @@ pub(in crate::leader::job) struct Exhaustion {
     reported: BTreeSet<ProcessId>,
     /// When cycles were last offered for spreading.
     offered_at: Time,
+    /// Whether the job could be tried in another order of growth, and whether it is out of memory only in this one.
+    pub may_retry: bool,
+    pub wants_retry: bool,
 }
 
 impl Exhaustion {
@@ -103,6 +106,11 @@ impl Exhaustion {
         let confirmed_at = settled_at + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
         let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
         let is_out = scope.job.running_sinks().all(is_confirmed);
+        self.wants_retry =
+            is_out && self.may_retry && self.held.values().any(|held| has_rival_branches(&held.cycle));
+        if self.wants_retry {
+            return Some(crowded);
+        }
         let is_lasting = |held: &&Held| is_out || held.seen_at >= held.since + PARKED_REPORT;
         for held in self.held.values().filter(is_lasting).filter(|_| crowded.is_empty()) {
             if self.reported.insert(held.cycle.processes[0]) {
@@ -111,9 +119,16 @@ impl Exhaustion {
                     scope,
                     held.cycle.hops.iter().map(|hop| describe.roster.host_of(hop.process)),
                 );
-                let advice = format!(
-                    "The full queues hold {backlog}. Give their workers more memory, such as {memory}, and run or \
-                     submit the job again: it resumes from its checkpoint."
+                let sides = held
+                    .cycle
+                    .hops
+                    .iter()
+                    .flat_map(|hop| &hop.full)
+                    .map(|full| full.far.unwrap_or(full.near));
+                let advice = advice(
+                    &format!("The full queues hold {backlog}"),
+                    &memory,
+                    sides.map(|side| side.disk).collect(),
                 );
                 let (cycle, waits) =
                     (describe.names(&held.cycle.processes), describe.waits(&held.cycle.hops));
@@ -124,10 +139,29 @@ impl Exhaustion {
     }
 }
 
+/// `disks` are those of the full queues' readers.
+pub(super) fn advice(backlog: &str, memory: &str, disks: Vec<DiskUse>) -> String {
+    let has = |disk| disks.contains(&disk);
+    let (why, remedy) = match () {
+        _ if has(DiskUse::Failing) => {
+            (", and a worker's disk keeps failing, as its log says", "a sound disk or ")
+        }
+        _ if has(DiskUse::Full) || has(DiskUse::Spilling) => {
+            (", and no disk takes more", "more room on disk or ")
+        }
+        _ if has(DiskUse::Possible) => (", and lack the memory for the seven tokens that spilling takes", ""),
+        _ => ("", ""),
+    };
+    format!(
+        "{backlog}{why}. Give their workers {remedy}more memory, such as {memory}, and run or \
+         submit the job again: it resumes from its checkpoint."
+    )
+}
+
 /// The option that doubles the budget of the largest of these workers.
 pub(in crate::leader::job) fn memory_to_try(scope: &Scope, workers: impl Iterator<Item = Contact>) -> String {
     let profiles =
         workers.filter_map(|worker| scope.members.find(worker.id)).map(|(_, member)| &member.profile);
-    let memory = profiles.map(|profile| memory_for(profile.memory.saturating_mul(2), profile.threads)).max();
+    let memory = profiles.map(|profile| profile.memory_for(profile.memory.saturating_mul(2))).max();
     format!("--memory {}MiB", memory.unwrap_or(0) >> 20)
 }

@@ -1,5 +1,6 @@
 //! What the leader does with the detectors' findings, and how it asks for one.
 
+mod backlogs;
 mod describe;
 mod exhaustion;
 mod growths;
@@ -17,6 +18,7 @@ use kahn_protocol::ledger::{EventKind, GrowthReason, Stall};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
 
+use self::backlogs::Backlogs;
 pub(super) use self::describe::Describer;
 use self::exhaustion::Exhaustion;
 pub(super) use self::exhaustion::memory_to_try;
@@ -38,6 +40,7 @@ pub(super) struct Findings {
     stalls: Stalls,
     open_stalls: OpenStalls,
     pub exhaustion: Exhaustion,
+    backlogs: Backlogs,
     pruning: Pruning,
 }
 
@@ -51,6 +54,7 @@ impl Findings {
             stalls: Stalls::default(),
             open_stalls: OpenStalls::new(logged),
             exhaustion: Exhaustion::default(),
+            backlogs: Backlogs::default(),
             pruning: Pruning::new(processes),
         }
     }
@@ -66,6 +70,7 @@ impl Findings {
         match finding {
             Finding::Grew(growths) => {
                 for grew in &growths {
+                    self.backlogs.note(describe, grew);
                     let class = classes[grew.channel as usize];
                     if grew.reason == GrowthReason::Deadlock
                         && let Some(prediction) = self.predictor.predict(now, class, grew)
@@ -76,6 +81,7 @@ impl Findings {
                 let events = growths::events(scope.io.unix, describe, growths);
                 scope.commits.push_events(scope.name, scope.run, events);
             }
+            Finding::Shed(channel) => scope.record(self.backlogs.spill_event(describe, channel)),
             Finding::Deadlock(cycle) if self.stuck.insert(cycle.processes[0]) => {
                 if !self.known_deadlocks.contains(&cycle.processes.iter().copied().collect()) {
                     scope.record(EventKind::Deadlock {
@@ -115,6 +121,19 @@ impl Findings {
                     scope.io.send(link, Control::Answer(Ok(Answer::Why(why))));
                 }
             }
+        }
+    }
+
+    /// Reports the largest backlog on a worker whose overdraft is wanted back.
+    pub fn record_overdraft(&self, scope: &mut Scope, describe: &Describer, worker: Contact) {
+        if let Some((channel, capacity, cycle)) = self.backlogs.largest(worker.id) {
+            let why = format!(
+                "`{}` grew to {}, into memory that the job then needed",
+                describe.graph.channel_name(*channel),
+                bytesize::ByteSize(*capacity)
+            );
+            let advice = exhaustion::advice(&why, &memory_to_try(scope, [worker].into_iter()), vec![]);
+            scope.record(EventKind::OutOfMemory { cycle: describe.names(cycle), waits: vec![], advice });
         }
     }
 
