@@ -129,9 +129,7 @@ impl Archive {
         let is_other = |file: &&SinkFile| file.position.is_some_and(|position| position != file.saved);
         if let Some(file) = self.files.values().find(is_other) {
             // Only what has just been added goes, which the store has.
-            self.files
-                .values()
-                .try_for_each(|file| anyhow::Ok(file.open()?.set_len(file.end - file.first)?))?;
+            file.open()?.set_len(file.end - file.first)?;
             return Err(file.differs());
         }
         Durability::Synced.ensure(&Vec::from_iter(self.files.values().map(|file| file.path.clone())))?;

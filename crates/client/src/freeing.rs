@@ -51,7 +51,9 @@ impl Client {
             Ok(is_news(now).then(|| Change::Job(name.into(), JobChange::Free(offsets.clone()))))
         })
         .await?;
-        Ok(Freed { exported, lingering: self.delete_freed(self.job(name)?).await? })
+        let lingering = self.delete_freed(self.job(name)?).await?;
+        self.store.log().refill_reserve().await;
+        Ok(Freed { exported, lingering })
     }
 
     /// Deletes every object that holds only freed output. Returns the freed bytes in the others.

@@ -120,7 +120,7 @@ pub enum Reply {
     Stored(Stored),
     /// The bytes asked for.
     Bytes(Bytes),
-    /// There is no such object.
+    /// There is no such object, or the store has lost the input that was asked for.
     Missing,
     /// The objects under the prefix.
     Names(Vec<String>),

@@ -109,7 +109,7 @@ impl Journal {
     /// Waits until a source has `least` durable bytes from `offset` on, or has ended. Returns up to `most`
     /// of them, and whether they reach the stream's end. An offset less than `least` past that end counts as the end.
     ///
-    /// An offset gives the same bytes to every reader, or an error, which is never final: a server
+    /// An offset gives the same bytes to every reader, or an error. Unless that is [`Lost`](crate::Lost), a server
     /// may come back with them. The call may be cancelled and repeated.
     pub async fn read(
         &self,
@@ -162,6 +162,15 @@ impl Journal {
             progress.extend(names.into_iter().map(|(source, name)| (name, lane.progress(source))));
         }
         Ok(progress)
+    }
+
+    /// The objects that hold a job's input, each with its least length.
+    pub async fn objects(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+        let mut objects = Vec::new();
+        for (lane, _) in self.all_lanes(folder).await? {
+            objects.extend(lane.objects().await?);
+        }
+        Ok(objects)
     }
 
     /// Ends these sources' streams. One that is shorter than the length given for it ends with a gap.

@@ -52,6 +52,11 @@ pub use troubles::Trouble;
 #[error("{0}")]
 pub struct Refused(String);
 
+/// The store no longer has input that the journal's log names.
+#[derive(Debug, thiserror::Error)]
+#[error("the store has lost them")]
+pub struct Lost;
+
 /// A number that no other process draws.
 fn unique() -> u64 {
     getrandom::u64().expect("the system has a source of randomness")

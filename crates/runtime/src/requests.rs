@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_core::io::{QUIET_AFTER, Reply, Request};
-use kahn_ingest::Journal;
+use kahn_ingest::{Journal, Lost};
 use kahn_protocol::ledger::LogTail;
 use kahn_store::{Store, Tail};
 
@@ -46,9 +46,12 @@ impl Storage {
             }
             Request::ReadJournal { folder, source, offset, least, most } => {
                 let patience = Duration::from_nanos(QUIET_AFTER);
-                let read =
-                    self.journal.read_within(&folder, &source, offset, (least, most), patience).await?;
-                read.map_or(Reply::Quiet, |(pieces, is_last)| Reply::tokens(&pieces, least, is_last))
+                match self.journal.read_within(&folder, &source, offset, (least, most), patience).await {
+                    Err(error) if error.is::<Lost>() => Reply::Missing,
+                    read => {
+                        read?.map_or(Reply::Quiet, |(pieces, is_last)| Reply::tokens(&pieces, least, is_last))
+                    }
+                }
             }
             Request::TrimJournal { folder, needed } => {
                 // The next checkpoint tries again, and a job's end need not wait for it.

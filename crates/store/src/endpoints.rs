@@ -1,7 +1,6 @@
 //! Spreading calls over equivalent servers, and failing over between them.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -9,9 +8,9 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use kahn_retry::{Backoff, Latency, Suspicion};
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::repeats::{Repeat, Repeats};
 use crate::{Error, Result};
 
 /// A server that failed, or was overtaken, is asked last for this long at most.
@@ -31,18 +30,16 @@ const GREETING_TIMEOUT: Duration = Duration::from_millis(300);
 /// Bounds the load that second opinions add to gateways that are all merely slow.
 const MOST_GATEWAYS_AT_ONCE: usize = 6;
 
-/// The same for all calls together. A store that is overloaded makes every call late at once, and goes on working
-/// at those that are abandoned. A second opinion keeps its place this long at most, since its server may be dead too.
-const MOST_SECOND_OPINIONS: usize = 6;
-const LONGEST_PLACE: Duration = Duration::from_secs(5);
+/// How many times its usual limit a put may take on a store that is far behind.
+const MOST_STRETCH: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     /// Calls stay with the server that answered last. During an election every member drops requests
     /// without a word, so a waiting call keeps asking them in turn.
     ConsensusMember,
-    /// Calls take turns among the servers. A late call is made again, at gaps that double every other time. If all fail,
-    /// the first is asked once more, since its pooled connection may have closed.
+    /// Calls take turns among the servers. A late call is made again, at gaps that double every other time, as far as
+    /// [`Repeats`] allows. If all fail, the first is asked once more, since its pooled connection may have closed.
     Gateway,
 }
 
@@ -56,11 +53,13 @@ pub struct Timeouts {
     pub give_up: Duration,
     /// Once a call of this kind has been timed, its latency takes the place of `ask_another`.
     pub kind: Option<CallKind>,
+    /// Whether its latency may lengthen `give_up` too, for a call whose work is lost if it is given up.
+    pub may_stretch: bool,
 }
 
 impl Timeouts {
     pub const fn fixed(ask_another: Duration, give_up: Duration) -> Self {
-        Self { ask_another, give_up, kind: None }
+        Self { ask_another, give_up, kind: None, may_stretch: false }
     }
 
     /// For a call that must not be made twice at once, or that would gain nothing by it.
@@ -77,7 +76,6 @@ pub struct Endpoints<Server> {
     role: Role,
     greeting: Option<Greeting>,
     standing: Mutex<Standing>,
-    second_opinions: Semaphore,
 }
 
 struct Standing {
@@ -87,6 +85,8 @@ struct Standing {
     has_answered: Vec<bool>,
     backoff: Backoff,
     latencies: HashMap<CallKind, Latency>,
+    /// By what the calls do, so that reads earn no repeats of puts.
+    repeats: HashMap<Option<&'static str>, Arc<Repeats>>,
 }
 
 impl Standing {
@@ -96,14 +96,9 @@ impl Standing {
     }
 }
 
-async fn holding<T>(permit: Option<SemaphorePermit<'_>>, answer: impl Future<Output = T>) -> T {
-    let mut answer = pin!(answer);
-    if let Some(_permit) = permit
-        && let Ok(answer) = timeout(LONGEST_PLACE, &mut answer).await
-    {
-        return answer;
-    }
-    answer.await
+/// Whether an attempt that ends now took less time than the first had had already, which was stuck then.
+fn has_overtaken(start: Instant, asked_at: Instant) -> bool {
+    asked_at.elapsed() < asked_at - start
 }
 
 impl<Server> Endpoints<Server> {
@@ -114,9 +109,9 @@ impl<Server> Endpoints<Server> {
             has_answered: vec![false; servers.len()],
             backoff: Backoff::new(SHORTEST_BACKOFF, LONGEST_BACKOFF),
             latencies: HashMap::new(),
+            repeats: HashMap::new(),
         };
-        let second_opinions = Semaphore::new(MOST_SECOND_OPINIONS);
-        Self { servers, role, greeting: None, standing: Mutex::new(standing), second_opinions }
+        Self { servers, role, greeting: None, standing: Mutex::new(standing) }
     }
 
     /// A server that may be dead then costs a call a moment, and never the seconds that its own answer may take.
@@ -131,34 +126,53 @@ impl<Server> Endpoints<Server> {
         timeouts: Timeouts,
         attempt: impl Fn(&'a Server) -> Attempt,
     ) -> Result<T> {
-        let deadline = Instant::now() + timeouts.give_up;
+        let (start, give_up, trial_time) = (Instant::now(), self.give_up(timeouts), timeouts.give_up / 3);
+        let repeats = self.repeats(timeouts);
         let (order, mut delay) = (self.greeted_order().await, self.delay(timeouts));
         let server = |position: usize| order[position % order.len()];
         let is_gateway = self.role == Role::Gateway;
         let attempts = order.len() + usize::from(is_gateway);
-        let (mut asked, mut overdue, mut may_ask, mut permit) = (0, false, true, None);
+        let (mut asked, mut overdue, mut may_ask, mut repeat) = (0, false, true, None);
+        let (mut last_asked_at, mut paid, mut has_repeated) = (start, 0, false);
         let mut running = FuturesUnordered::new();
         loop {
             if std::mem::take(&mut may_ask) {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
-                let (asked_at, permit) = (Instant::now(), permit.take());
-                running.push(async move { (position, asked_at, holding(permit, answer).await) });
-                (asked, overdue) = (asked + 1, false);
+                let (asked_at, repeat) = (Instant::now(), repeat.take());
+                running.push(async move {
+                    let answer = match repeat {
+                        Some(Repeat::Trial { .. }) => timeout(trial_time, answer).await.ok(),
+                        _ => Some(answer.await),
+                    };
+                    (position, asked_at, matches!(repeat, Some(Repeat::Paid)), answer)
+                });
+                (asked, overdue, last_asked_at) = (asked + 1, false, asked_at);
             }
             let wants_second_opinion = overdue && running.len() < MOST_GATEWAYS_AT_ONCE;
-            let (position, asked_at, answer) = tokio::select! { biased;
+            let (position, asked_at, was_paid, answer) = tokio::select! { biased;
                 Some(answered) = running.next() => answered,
-                () = sleep_until(deadline) => break,
-                Ok(granted) = self.second_opinions.acquire(), if wants_second_opinion => {
-                    (may_ask, permit) = (true, Some(granted));
+                () = sleep_until(start + give_up) => break,
+                granted = repeats.take(last_asked_at + trial_time), if wants_second_opinion => {
+                    paid += usize::from(matches!(granted, Repeat::Paid));
+                    (may_ask, repeat, has_repeated) = (true, Some(granted), true);
                     continue;
                 }
-                () = sleep(delay), if !wants_second_opinion => {
-                    may_ask = !is_gateway;
-                    (overdue, delay) = (true, if is_gateway && asked % 2 == 0 { 2 * delay } else { delay });
+                () = sleep_until(last_asked_at + delay), if !overdue => {
+                    (overdue, may_ask) = (true, !is_gateway);
+                    if is_gateway && asked % 2 == 0 {
+                        delay = (2 * delay).min(trial_time).max(delay);
+                    }
                     continue;
                 }
             };
+            let Some(answer) = answer else {
+                may_ask = running.is_empty();
+                continue;
+            };
+            if was_paid && answer.as_ref().is_err_and(Error::is_transient) {
+                paid -= 1;
+                repeats.give_back(1);
+            }
             match answer {
                 Err(error) if error.is_unavailable() && (asked < attempts || !running.is_empty()) => {
                     tracing::debug!(%error, "trying another server");
@@ -170,6 +184,10 @@ impl<Server> Endpoints<Server> {
                     return Err(error);
                 }
                 answer => {
+                    match has_repeated && has_overtaken(start, asked_at) {
+                        true => repeats.give_back(paid + 1),
+                        false => repeats.note_success(),
+                    }
                     self.record(&order[..position % order.len()], server(position));
                     self.note_answer(server(position));
                     self.note_latency(timeouts, asked_at.elapsed());
@@ -180,9 +198,33 @@ impl<Server> Endpoints<Server> {
         self.record(&order[..asked.min(order.len())], server(asked));
         // Otherwise a store that is far behind would get every call several times, and never catch up.
         if is_gateway {
-            self.note_latency(timeouts, timeouts.give_up);
+            self.note_latency(timeouts, give_up);
         }
-        Err(Error::unavailable(place, format!("no answer in {:.0?}", timeouts.give_up)))
+        Err(Error::unavailable(place, format!("no answer in {give_up:.0?}")))
+    }
+
+    /// Makes a call that repeats one which was begun elsewhere at `start`, once a repeat is allowed.
+    pub async fn repeat<T, E>(
+        &self,
+        timeouts: Timeouts,
+        start: Instant,
+        call: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let repeats = self.repeats(timeouts);
+        let _repeat = repeats.take(start + timeouts.give_up / 3).await;
+        let (asked_at, answer) = (Instant::now(), call.await);
+        if has_overtaken(start, asked_at) {
+            repeats.give_back(1 + usize::from(answer.is_ok()));
+        }
+        answer
+    }
+
+    fn repeats(&self, timeouts: Timeouts) -> Arc<Repeats> {
+        self.standing().repeats.entry(timeouts.kind.map(|(call, _)| call)).or_default().clone()
+    }
+
+    pub fn all(&self) -> &[Server] {
+        &self.servers
     }
 
     /// The server that a call would ask first.
@@ -208,12 +250,33 @@ impl<Server> Endpoints<Server> {
         order
     }
 
+    fn latency(&self, timeouts: Timeouts) -> Option<Latency> {
+        timeouts.kind.and_then(|kind| self.standing().latencies.get(&kind).copied())
+    }
+
+    /// A backlog brings sizes that have not been timed, and they take no less than smaller ones.
+    fn first_delay(&self, timeouts: Timeouts) -> Duration {
+        let standing = self.standing();
+        let is_smaller =
+            |(call, size): CallKind| timeouts.kind.is_some_and(|own| own.0 == call && size < own.1);
+        let smaller = standing.latencies.iter().filter(|&(&kind, _)| is_smaller(kind));
+        let longest = smaller.map(|(_, latency)| 2 * latency.second_try_after()).max().unwrap_or_default();
+        longest.min(timeouts.give_up / 3).max(timeouts.ask_another)
+    }
+
+    /// Puts that share too slow a link would otherwise all be given up, begun again, and never end.
+    fn give_up(&self, timeouts: Timeouts) -> Duration {
+        let measured = self.latency(timeouts).filter(|_| timeouts.may_stretch);
+        let measured = measured.map_or(Duration::ZERO, |latency| 2 * latency.timeout());
+        measured.clamp(timeouts.give_up, MOST_STRETCH * timeouts.give_up)
+    }
+
     /// It leaves time for a dead server to be passed over well before the call gives up.
     fn delay(&self, timeouts: Timeouts) -> Duration {
-        let measured = timeouts.kind.and_then(|kind| self.standing().latencies.get(&kind).copied());
-        measured.map_or(timeouts.ask_another, |latency| {
-            latency.second_try_after().max(SHORTEST_DELAY).min(timeouts.give_up / 3)
-        })
+        self.latency(timeouts).map_or_else(
+            || self.first_delay(timeouts),
+            |latency| latency.second_try_after().max(SHORTEST_DELAY).min(timeouts.give_up / 3),
+        )
     }
 
     /// Only the attempt that won counts. So a few slow keys leave the delay short, and a slow store lengthens it.

@@ -3,8 +3,8 @@
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::NamedTempFile;
@@ -69,9 +69,24 @@ pub struct Staged(NamedTempFile);
 impl Staged {
     /// Writes the parts, back to back, under a temporary name in `directory`.
     pub fn write(directory: &Path, parts: &[&[u8]]) -> Result<Self> {
-        let mut file = NamedTempFile::new_in(directory).at(directory)?;
-        parts.iter().try_for_each(|part| file.write_all(part)).at(directory)?;
-        file.as_file().sync_all().at(directory)?;
+        Self::fill(NamedTempFile::new_in(directory).at(directory)?, parts).at(directory)
+    }
+
+    /// Like [`Staged::write`], but over a spare file, so that it needs no room on the disk.
+    pub(crate) fn write_over(spare: &Path, directory: &Path, parts: &[&[u8]]) -> Result<Self> {
+        let take =
+            |path: &Path| fs::rename(spare, path).and_then(|()| File::options().write(true).open(path));
+        let file = tempfile::Builder::new().make_in(directory, take).at(spare)?;
+        if file.as_file().metadata().at(spare)?.nlink() > 1 {
+            return Err(Error::refused(spare.display(), "a copy of the store shares it"));
+        }
+        Self::fill(file, parts).at(directory)
+    }
+
+    fn fill(mut file: NamedTempFile, parts: &[&[u8]]) -> std::io::Result<Self> {
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        file.as_file().set_len(parts.iter().map(|part| part.len() as u64).sum())?;
+        file.as_file().sync_all()?;
         Ok(Self(file))
     }
 
@@ -94,13 +109,20 @@ impl Staged {
 }
 
 /// Removes the staging files, and the empty directories, that nobody has touched for a long time.
-/// Whatever fails is left for the next sweep.
-pub(crate) fn sweep(root: &Path, is_staging: impl Fn(&str) -> bool) {
+/// Whatever fails is left for the next sweep. Returns the staging files that stay.
+pub(crate) fn sweep(root: &Path, is_staging: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    let mut staging = Vec::new();
     for entry in WalkDir::new(root).min_depth(1).contents_first(true).into_iter().flatten() {
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         let directory = entry.file_type().is_dir();
-        if (directory || is_staging(&entry.file_name().to_string_lossy())) && age() > Some(ABANDONED_AFTER) {
+        if !directory && !is_staging(&entry.file_name().to_string_lossy()) {
+            continue;
+        }
+        if age() > Some(ABANDONED_AFTER) {
             let _ = if directory { fs::remove_dir(entry.path()) } else { fs::remove_file(entry.path()) };
+        } else if !directory {
+            staging.push(entry.into_path());
         }
     }
+    staging
 }

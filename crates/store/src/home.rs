@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use crate::descriptor::Descriptor;
-use crate::etcd::{Client, Compare, Operation, Outcome, Relation, Transaction};
+use crate::etcd::{Client, Compare, NO_LOG, Operation, Outcome, Relation, Transaction};
 use crate::files::off_thread;
 use crate::place::Place;
 use crate::{Error, Result};
@@ -48,15 +48,15 @@ impl Home {
             Self { etcd, prefix, fingerprint: descriptor.credentials.fingerprint(), is_recorded: false };
         let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
         let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
-        let mut found = home.etcd.transact(Transaction { success: look(), ..Transaction::default() }).await?;
-        found.value(&last).ok_or_else(|| home.lost())?;
+        let mut found =
+            home.transact_unchecked(Transaction { success: look(), ..Transaction::default() }).await?;
         if claim == Claim::Replace || (claim == Claim::IfUnclaimed && found.value(&key).is_none()) {
             let json = serde_json::to_vec(place).expect("a place is plain JSON");
             let record =
                 vec![Operation::put(&key, home.fingerprint.clone()), Operation::put(&place_key, json)];
             let compare = Vec::from_iter((claim != Claim::Replace).then(|| Compare::absent(&key)));
             let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
-            found = home.etcd.transact(transaction).await?;
+            found = home.transact_unchecked(transaction).await?;
         }
         let (Some(recorded), Some(fingerprint)) = (found.value(&place_key), found.value(&key)) else {
             return Ok(home);
@@ -94,12 +94,16 @@ impl Home {
         for branch in [&mut transaction.success, &mut transaction.failure] {
             branch.extend([Operation::get(&last), Operation::get(&key)]);
         }
-        let outcome = self.etcd.transact(transaction).await?;
-        outcome.value(&last).ok_or_else(|| self.lost())?;
+        let outcome = self.transact_unchecked(transaction).await?;
         if outcome.value(&key).map_or(self.is_recorded, |key| key != self.fingerprint) {
             return Err(crate::guard::key_replaced(self.etcd.place()));
         }
         Ok(outcome)
+    }
+
+    /// It must read the key `last`.
+    async fn transact_unchecked(&self, transaction: Transaction) -> Result<Outcome> {
+        self.etcd.transact_finding(&self.key("last"), transaction).await?.ok_or_else(|| self.lost())
     }
 
     /// Fails if etcd would refuse a write, and writes nothing. A full etcd refuses a put even in a branch that
@@ -112,7 +116,6 @@ impl Home {
     }
 
     pub fn lost(&self) -> Error {
-        let cause = "it doesn't hold this store's log: it is the wrong etcd, or has lost its data";
-        Error::corrupt(self.etcd.place(), cause)
+        Error::corrupt(self.etcd.place(), NO_LOG)
     }
 }

@@ -10,6 +10,7 @@ use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
 use crate::log::EtcdLog;
+use crate::marks::Marks;
 use crate::site::{Found, MARKS, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
 
@@ -31,42 +32,57 @@ pub enum Adoption {
     NewKey,
     /// This is a whole copy, and the log is to be its own from now on.
     Moved,
-    /// The log, the objects or both are from a backup. This record is appended before anybody else can.
+    /// The log, the objects or both are from a backup. This record is appended once the key has changed.
     Restored(Bytes),
 }
 
 impl Site {
     pub async fn init(&self, options: InitOptions) -> Result<Store> {
-        let InitOptions { etcd, is_network_trusted, adoption } = options;
-        let etcd = http::parse_endpoints("etcd", &etcd)?;
-        if !is_network_trusted {
-            self.refuse_plain_http(&etcd)?;
-        }
+        let etcd = self.etcd_addresses(&options)?;
         let root = self.root().await?;
         let mut found = match self.load(&root).await? {
             Some(found) => found,
-            None if adoption.is_some() => return Err(self.refusal("there is no kahn store here")),
+            None if options.adoption.is_some() => return Err(self.refusal("there is no kahn store here")),
             None => self.create(&root, &etcd).await?,
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
+        if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
+            found = self.rewrite(&root, found, options.adoption).await?;
+        }
+        let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
+        store.log().read(u64::MAX).await?;
+        Ok(store)
+    }
+
+    pub fn etcd_addresses(&self, options: &InitOptions) -> Result<Vec<String>> {
+        let etcd = http::parse_endpoints("etcd", &options.etcd)?;
+        if !options.is_network_trusted {
+            self.refuse_plain_http(&etcd)?;
+        }
+        Ok(etcd)
+    }
+
+    /// Gives the descriptor these addresses, if there are any, and returns whether they are new. It saves nothing.
+    pub async fn readdress(
+        &self,
+        found: &mut Found,
+        etcd: Vec<String>,
+        options: &InitOptions,
+    ) -> Result<bool> {
         if found.descriptor.etcd.is_empty() && !etcd.is_empty() {
             let cause =
                 "this store keeps its log in its directory, and can't move it to etcd: use a new store";
             return Err(self.refusal(cause));
         }
-        let has_new_addresses = !etcd.is_empty() && etcd != found.descriptor.etcd;
-        if has_new_addresses {
+        let is_new = !etcd.is_empty() && etcd != found.descriptor.etcd;
+        if is_new {
             found.descriptor.etcd = etcd;
+            self.etcd(&found.descriptor).await?.check_members(&found.descriptor.cluster).await?;
         }
-        if !is_network_trusted {
+        if !options.is_network_trusted {
             self.refuse_plain_http(&found.descriptor.etcd)?;
         }
-        if has_new_addresses || adoption.is_some() {
-            found = self.rewrite(&root, found, adoption).await?;
-        }
-        let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
-        store.log().read(u64::MAX).await?;
-        Ok(store)
+        Ok(is_new)
     }
 
     fn refusal(&self, cause: &str) -> Error {
@@ -92,7 +108,9 @@ impl Site {
         let fresh = Descriptor::generate(etcd.to_vec());
         // The log comes first, so that no descriptor names a log that was never made.
         if !etcd.is_empty() {
-            EtcdLog::create(&self.etcd(&fresh).await?, &fresh.cluster).await?;
+            let etcd = self.etcd(&fresh).await?;
+            etcd.check_members(&fresh.cluster).await?;
+            etcd.transact(EtcdLog::creation(&fresh.cluster)).await?;
         } else if let Root::S3(_) = root {
             return Err(self.refusal("an S3 store needs etcd for its log: pass --etcd URL,URL,URL"));
         }
@@ -102,12 +120,20 @@ impl Site {
     /// Replaces the descriptor, and then what etcd records of it. If it is cut short between the two, the store
     /// passes for a copy until it is adopted.
     async fn rewrite(&self, root: &Root, mut found: Found, adoption: Option<Adoption>) -> Result<Found> {
-        let objects = self.objects_of(root).await?;
+        let objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
         let claim = if is_elsewhere { Claim::Disregard } else { Claim::None };
+        let unguarded = |found: &Found, marks: &Option<Marks>| {
+            let home = marks.as_ref().map(|marks| marks.home.clone());
+            Result::<_>::Ok(
+                self.assemble(objects.clone(), found.clone(), home, Guard::new(None, None))?.log(),
+            )
+        };
         match (self.marks(&objects, &found, claim).await?, &adoption) {
-            (None, _) | (_, Some(Adoption::Restored(_))) => {}
-            (Some(marks), Some(Adoption::Moved)) => marks.check_both().await?,
+            (None, _) => {}
+            // A log that cannot be read costs no key.
+            (marks, Some(Adoption::Restored(_))) => drop(unguarded(&found, &marks)?.read(1).await?),
+            (Some(marks), Some(Adoption::Moved)) => marks.check_copy().await?,
             (Some(marks), _) => marks.check().await?,
         }
         if adoption.is_some() {
@@ -121,8 +147,7 @@ impl Site {
             let path = path.join(MARKS);
             off_thread(&self.location, move || optional(std::fs::remove_dir_all(&path).at(&path))).await?;
         }
-        let home = marks.as_ref().map(|marks| marks.home.clone());
-        append(&self.assemble(objects, found.clone(), home, Guard::new(None, None))?.log(), record).await?;
+        append(&unguarded(&found, &marks)?, record).await?;
         if let Some(marks) = marks {
             marks.accept().await?;
         }
@@ -131,10 +156,11 @@ impl Site {
 }
 
 async fn append(log: &Log, record: Bytes) -> Result<()> {
+    let mut next = 1;
     loop {
-        let tail = log.read(1).await?;
-        let last = tail.snapshot.map_or(0, |(index, _)| index) + tail.records.len() as u64;
-        if log.append(last + 1, record.clone()).await? {
+        let tail = log.read(next).await?;
+        next = tail.snapshot.map_or(next, |(index, _)| index + 1) + tail.records.len() as u64;
+        if log.append(next, record.clone()).await? {
             return Ok(());
         }
     }

@@ -21,6 +21,7 @@
 //! # }
 //! ```
 
+mod anchor;
 mod descriptor;
 mod endpoints;
 mod error;
@@ -33,9 +34,12 @@ mod init;
 mod location;
 mod log;
 mod marks;
+mod mounts;
+mod namesakes;
 mod objects;
 mod patience;
 mod place;
+mod repeats;
 mod s3;
 mod settings;
 mod shared_disk;

@@ -1,43 +1,74 @@
-//! Noticing that etcd has gone back in time, by a count that the store keeps too.
+//! Noticing that etcd or the objects have gone back in time, by a count that both keep.
 //!
 //! A few seconds at most after any append, the count in etcd's key `mark` goes up, and then the store gets an empty
-//! object `marks/COUNT`. So a store whose count is the higher has seen a later etcd than this one.
+//! object `marks/COUNT`. So a store whose count is the higher has seen a later etcd than this one. Then etcd's key
+//! `marked` gets the count too, so a store whose count is lower than that has lost objects.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+
+use tokio::time::Instant;
 
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
 use crate::log::padded;
-use crate::objects::Objects;
+use crate::objects::{DISBELIEF, Objects};
 use crate::{Error, Result};
 
 /// More than the count can have gone up during a restore.
 const LEAP: u64 = 1000;
 
+/// A listing can miss both the mark that comes and the one that goes.
+const LOOKS: usize = 3;
+
+const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
+                     copy them again with every worker stopped, or accept the loss with `kahn init --restored`";
+
 pub struct Marks {
     pub home: Arc<Home>,
-    pub objects: Objects,
+    objects: Objects,
+    /// Since when the store has seemed older than etcd. A bucket that restarts, or a client's cache, can do that.
+    behind_since: Mutex<Option<Instant>>,
 }
 
 struct Counts {
     names: Vec<String>,
     in_store: u64,
     in_etcd: u64,
+    is_store_behind: bool,
 }
 
 impl Marks {
-    pub async fn in_etcd(&self) -> Result<u64> {
-        let key = self.home.key("mark");
-        let look = Transaction { success: vec![Operation::get(&key)], ..Transaction::default() };
-        let value = self.home.transact(look).await?.value(&key);
-        Ok(value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).unwrap_or(0))
+    pub fn new(home: Arc<Home>, objects: Objects) -> Self {
+        Self { home, objects, behind_since: Mutex::default() }
     }
 
-    /// The store is read first, since its count follows.
+    pub async fn in_etcd(&self) -> Result<u64> {
+        Ok(self.look().await?.0)
+    }
+
+    /// etcd's count, and the one that the store is known to have reached.
+    async fn look(&self) -> Result<(u64, u64)> {
+        let keys = ["mark", "marked"].map(|name| self.home.key(name));
+        let success = keys.iter().map(|key| Operation::get(key)).collect();
+        let outcome = self.home.transact(Transaction { success, ..Transaction::default() }).await?;
+        let count = |text: bytes::Bytes| str::from_utf8(&text).ok()?.parse().ok();
+        let [mark, marked]: [u64; 2] = keys.map(|key| outcome.value(&key).and_then(count).unwrap_or(0));
+        Ok((mark, marked.max(mark.saturating_sub(1))))
+    }
+
+    /// The store's count follows etcd's. So it is ahead only of a later look at etcd, and behind only an earlier one.
     async fn counts(&self) -> Result<Counts> {
-        let names = self.objects.list("").await?;
-        let in_store = names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
-        Ok(Counts { names, in_store, in_etcd: self.in_etcd().await? })
+        let (mut least, mut looks) = (None, 0);
+        loop {
+            let names = self.objects.list("").await?;
+            let in_store = names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
+            let (in_etcd, reached) = self.look().await?;
+            let is_store_behind = in_store < *least.get_or_insert(reached);
+            looks += 1;
+            if !is_store_behind || looks > LOOKS {
+                return Ok(Counts { names, in_store, in_etcd, is_store_behind });
+            }
+        }
     }
 
     async fn checked_counts(&self) -> Result<Counts> {
@@ -45,20 +76,28 @@ impl Marks {
         if counts.in_store > counts.in_etcd {
             return Err(crate::guard::went_back(self.home.etcd.place()));
         }
-        Ok(counts)
+        let mut behind_since = self.behind_since.lock().expect("no holder panics");
+        *behind_since = counts.is_store_behind.then(|| behind_since.unwrap_or_else(Instant::now));
+        match *behind_since {
+            None => Ok(counts),
+            Some(since) if since.elapsed() < DISBELIEF => {
+                Err(Error::unavailable(self.objects.place(""), OLDER))
+            }
+            Some(_) => Err(Error::superseded(self.objects.place(""), OLDER)),
+        }
     }
 
-    /// Fails if etcd is older than the store.
+    /// Fails if either is older than the other.
     pub async fn check(&self) -> Result<()> {
         self.checked_counts().await.map(drop)
     }
 
-    /// Fails if either is older than the other.
-    pub async fn check_both(&self) -> Result<()> {
-        let Counts { in_store, in_etcd, .. } = self.checked_counts().await?;
-        let cause = "this copy is older than the log, and lacks what was saved since. Copy it again with every \
-                     worker stopped, or accept the loss with `kahn init --restored`";
-        if in_etcd > in_store + 1 { Err(Error::refused(self.objects.place(""), cause)) } else { Ok(()) }
+    /// As [`Marks::check`], for a copy that nobody writes to, and so that will not catch up.
+    pub async fn check_copy(&self) -> Result<()> {
+        match self.counts().await?.is_store_behind {
+            true => Err(Error::refused(self.objects.place(""), OLDER)),
+            false => self.check().await,
+        }
     }
 
     /// Has the store remember that etcd has come as far as it now has.
@@ -95,6 +134,9 @@ impl Marks {
         // Otherwise another process is at it.
         if self.home.transact(step).await?.succeeded {
             self.objects.put(&padded(next), Vec::new()).await?;
+            let compare = vec![Compare::text(&key, Relation::Equal, padded(next))];
+            let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
+            self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;
             self.objects.delete_all(&names).await?;
         }
         Ok(())

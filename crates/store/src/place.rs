@@ -16,7 +16,7 @@ const RENUMBERING: [u32; 2] = [0x6573_5546, 0x794c_7630];
 pub struct Place {
     pub location: String,
     /// A directory keeps this when it is renamed, or mounted elsewhere.
-    inode: Option<u64>,
+    pub inode: Option<u64>,
     /// In Unix seconds. It tells a bucket from its namesake on another server.
     made: Option<i64>,
     /// It means nothing on another machine, or after a restart.

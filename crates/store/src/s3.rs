@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ::http::{HeaderMap, HeaderName, HeaderValue};
+use ::http::HeaderValue;
 use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::FutureExt;
@@ -17,12 +17,14 @@ use crate::{Error, Result, http, tls};
 
 /// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
 const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
+/// The first of the variables that may list the servers.
+pub const ENDPOINTS: &str = "AWS_ENDPOINT_URL_S3";
 const TLS: tls::Service =
     tls::Service { authorities: "AWS_CA_BUNDLE", identity: None, protocol: b"http/1.1" };
 
 /// None stands for Amazon's.
 pub fn endpoints(settings: &Settings) -> Result<Vec<String>> {
-    let listed = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
+    let listed = [ENDPOINTS, "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]
         .into_iter()
         .find_map(|name| Some(http::parse_endpoints(name, &[settings.get(name)?])));
     Ok(listed.transpose()?.unwrap_or_default())
@@ -33,8 +35,6 @@ pub struct Server {
     pub plain: Arc<dyn ObjectStore>,
     /// Its deletes take a thousand keys each, which not every server can do.
     pub in_bulk: Arc<dyn ObjectStore>,
-    /// MinIO takes its deletes for all that is in the folder of that name. Other servers ignore the difference.
-    pub removing_folders: Arc<dyn ObjectStore>,
 }
 
 pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Server>, Greeting)> {
@@ -79,12 +79,9 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
         Ok(client) => Ok(Arc::new(client) as Arc<dyn ObjectStore>),
         Err(error) => Err(Error::refused(place, error)),
     };
-    let forced = (HeaderName::from_static("x-minio-force-delete"), HeaderValue::from_static("true"));
-    let forced = ClientOptions::new().with_default_headers(HeaderMap::from_iter([forced]));
     let server = |builder: AmazonS3Builder| {
         let single = builder.clone().with_disable_bulk_delete(true);
-        let removing_folders = build(single.clone().with_client_options(forced.clone()))?;
-        Ok(Server { plain: build(single)?, in_bulk: build(builder)?, removing_folders })
+        Ok(Server { plain: build(single)?, in_bulk: build(builder)? })
     };
     // It is unsigned and names no object, so a server refuses it without waiting for its peers.
     let greet = move |server: usize| {

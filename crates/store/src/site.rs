@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use object_store::PutMode;
 
+use crate::anchor::Anchor;
 use crate::descriptor::{self, Descriptor};
 use crate::error::{At, Kind, optional};
 use crate::files::{self, Staged, off_thread};
@@ -15,13 +16,14 @@ use crate::home::{Claim, Home};
 use crate::location::Location;
 use crate::log::{Absence, Backend, DirectoryLog, EtcdLog, NamedLogs};
 use crate::marks::Marks;
+use crate::mounts::Mounts;
 use crate::objects::Objects;
 use crate::place::Place;
 use crate::settings::Settings;
 use crate::store::Parts;
-use crate::{Error, Log, Result, Store, etcd};
+use crate::{Error, InitOptions, Log, Result, Store, etcd};
 
-const OBJECTS: &str = "objects";
+pub const OBJECTS: &str = "objects";
 const LOG: &str = "log";
 pub const MARKS: &str = "marks";
 
@@ -59,7 +61,7 @@ impl Site {
 
     pub async fn open(&self) -> Result<Store> {
         let root = self.root().await?;
-        let found = match (self.load(&root).await?, &self.location) {
+        let found = match (self.load_if_mounted(&root).await?, &self.location) {
             (Some(found), _) => found,
             (None, Location::Directory(_)) => {
                 self.save(&root, Descriptor::generate(Vec::new()), Save::IfAbsent).await?
@@ -72,13 +74,39 @@ impl Site {
 
     pub async fn open_existing(&self) -> Result<Store> {
         let root = self.root().await?;
-        let found = self.load(&root).await?.ok_or_else(|| self.absent())?;
+        let found = self.load_if_mounted(&root).await?.ok_or_else(|| self.absent())?;
         self.open_found(&root, found, Claim::None).await
     }
 
+    /// See [`Store::open_copy`].
+    pub async fn open_copy(&self, options: &InitOptions) -> Result<Store> {
+        let (root, etcd) = (self.root().await?, self.etcd_addresses(options)?);
+        let mut found = self.load(&root).await?.ok_or_else(|| self.absent())?;
+        self.readdress(&mut found, etcd, options).await?;
+        let objects = self.objects_of(&root, &found).await?;
+        let marks = self.marks(&objects, &found, Claim::Disregard).await?;
+        if let Some(marks) = &marks {
+            marks.check_copy().await?;
+        }
+        let guard =
+            Guard::new(Some(Error::refused(&self.location, "this copy is only being looked at")), None);
+        self.assemble(objects, found, marks.map(|marks| marks.home), guard)
+    }
+
+    async fn load_if_mounted(&self, root: &Root) -> Result<Option<Found>> {
+        let found = self.load(root).await?;
+        let (None, Root::Directory(path)) = (&found, root.clone()) else { return Ok(found) };
+        off_thread(&self.location, move || Mounts::of_this_user().check(&path)).await?;
+        // It may have been mounted just now.
+        self.load(root).await
+    }
+
     pub async fn open_found(&self, root: &Root, found: Found, claim: Claim) -> Result<Store> {
-        let objects = self.objects_of(root).await?;
+        let objects = self.objects_of(root, &found).await?;
         let marks = self.marks(&objects, &found, claim).await?;
+        if let (Some(_), Root::Directory(path)) = (&marks, root.clone()) {
+            off_thread(&self.location, move || Ok(Mounts::of_this_user().remember(&path))).await?;
+        }
         let home = marks.as_ref().map(|marks| marks.home.clone());
         let guard = Guard::new(found.read_only.clone(), marks);
         guard.confirm().await?;
@@ -91,8 +119,11 @@ impl Site {
             return Ok(None);
         }
         let etcd = self.etcd(&found.descriptor).await?.into();
-        let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?.into();
-        Ok(Some(Marks { home, objects: objects.within(MARKS) }))
+        let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?;
+        if let Location::S3 { .. } = self.location {
+            self.refuse_namesake(objects, &home, &found.descriptor.cluster, claim).await?;
+        }
+        Ok(Some(Marks::new(home.into(), objects.within(MARKS))))
     }
 
     pub fn assemble(
@@ -111,7 +142,7 @@ impl Site {
             // A copy has a log of its own, which names the original's workers. They must not know each other.
             (None, Location::Directory(root)) => (
                 Backend::Directory(DirectoryLog::new(root, LOG, Some(&descriptor), Absence::Damage).into()),
-                NamedLogs::Directory(root.clone()),
+                NamedLogs::Directory(anchor(root, &descriptor, &place).into()),
                 descriptor.credentials.bound_to(&place.on_this_machine()),
             ),
             (None, Location::S3 { .. }) => {
@@ -131,13 +162,18 @@ impl Site {
         Error::new(Kind::NotFound, &self.location, cause)
     }
 
-    async fn objects(&self) -> Result<Objects> {
+    pub async fn objects(&self) -> Result<Objects> {
         let site = self.clone();
         off_thread(&self.location, move || Objects::open(&site.location, &site.settings)).await
     }
 
-    pub async fn objects_of(&self, root: &Root) -> Result<Objects> {
-        if let Root::S3(objects) = root { Ok(objects.clone()) } else { self.objects().await }
+    pub async fn objects_of(&self, root: &Root, found: &Found) -> Result<Objects> {
+        Ok(match root {
+            Root::S3(objects) => objects.clone(),
+            Root::Directory(root) => {
+                self.objects().await?.anchored(anchor(root, &found.descriptor, &found.place))
+            }
+        })
     }
 
     pub async fn etcd(&self, descriptor: &Descriptor) -> Result<etcd::Client> {
@@ -201,6 +237,10 @@ impl Site {
     }
 }
 
+fn anchor(root: &Path, descriptor: &Descriptor, place: &Place) -> Anchor {
+    Anchor { root: root.into(), cluster: descriptor.cluster.clone(), inode: place.inode }
+}
+
 fn has_data(root: &Path) -> bool {
     root.join(OBJECTS).join("jobs").exists() || DirectoryLog::new(root, LOG, None, Absence::Damage).is_used()
 }
@@ -242,8 +282,11 @@ fn write_descriptor(root: &Path, descriptor: &Descriptor, mode: Save) -> Result<
     for folder in [OBJECTS, LOG] {
         files::make_private_directory(&root.join(folder))?;
     }
-    if descriptor.etcd.is_empty() {
-        DirectoryLog::new(root, LOG, None, Absence::Damage).create()?;
+    let log = descriptor.etcd.is_empty().then(|| DirectoryLog::new(root, LOG, None, Absence::Damage));
+    log.iter().try_for_each(DirectoryLog::create)?;
+    if Staged::write(root, &[&descriptor.encode()])?.create(&path)? {
+        // The first compaction tries again.
+        _ = log.iter().try_for_each(DirectoryLog::refill_reserve);
     }
-    Staged::write(root, &[&descriptor.encode()])?.create(&path).map(drop)
+    Ok(())
 }

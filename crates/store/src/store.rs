@@ -1,20 +1,26 @@
 //! The handle to a store.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kahn_transport::Credentials;
+use tokio::time::Instant;
 
 use crate::descriptor::Descriptor;
 use crate::guard::Guard;
 use crate::location::Location;
 use crate::log::NamedLogs;
-use crate::objects::Objects;
+use crate::objects::{DISBELIEF, Objects};
 use crate::settings::Settings;
 use crate::site::Site;
 use crate::{Error, InitOptions, Log, Result};
+
+/// A shared file system may show another machine's files late.
+const DIRECTORY_DISBELIEF: Duration = Duration::from_secs(10);
 
 /// When an object may be needed. Making sure that it can be read at once takes a second call.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +57,11 @@ impl Store {
         Site::new(location, Settings::from_environment())?.open_existing().await
     }
 
+    /// Opens a copy of a store, only to read it, as it would be once [`Store::init`] had adopted it.
+    pub async fn open_copy(location: &str, options: &InitOptions) -> Result<Self> {
+        Site::new(location, Settings::from_environment())?.open_copy(options).await
+    }
+
     /// Sets a store up, and opens it.
     ///
     /// An existing store keeps its keys and its log. It takes new etcd addresses if they lead to that log.
@@ -80,6 +91,16 @@ impl Store {
         self.0.objects.put_again(name, chunks).await
     }
 
+    /// Makes a put of bytes that another process has been putting since `start`. It waits its turn among this
+    /// process's own repeats, since the store may only be slow.
+    pub async fn repeat_put<T, E>(
+        &self,
+        start: Instant,
+        put: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        self.0.objects.repeat_put(start, put).await
+    }
+
     /// Reads a whole object.
     pub async fn get(&self, name: &str) -> Result<Bytes> {
         self.0.objects.get(name, None).await
@@ -102,6 +123,11 @@ impl Store {
         self.0.objects.get(name, Some(range)).await
     }
 
+    /// How long the store must go on denying an object for it to count as lost.
+    pub fn disbelief(&self) -> Duration {
+        if let Location::S3 { .. } = self.0.location { DISBELIEF } else { DIRECTORY_DISBELIEF }
+    }
+
     /// Deletes an object, if it exists.
     pub async fn delete(&self, name: &str) -> Result<()> {
         self.0.guard.may_delete().await?;
@@ -122,9 +148,19 @@ impl Store {
 
     /// The full names of the objects in a folder at any depth, sorted. `jobs/x` doesn't cover `jobs/xy`.
     ///
-    /// This is for collecting garbage, and also clears away what crashed writers left there.
+    /// This is for collecting garbage, so it also names what crashed writers left half written.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
         self.0.objects.list(prefix).await
+    }
+
+    /// The length of each whole object in a folder, at any depth.
+    pub async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        self.0.objects.sizes(folder).await
+    }
+
+    /// The full names of the folders right within one.
+    pub async fn folders(&self, folder: &str) -> Result<Vec<String>> {
+        self.0.objects.folders(folder).await
     }
 
     /// The cluster's log.

@@ -85,6 +85,7 @@ pub async fn serve(
         _ = &mut closing => return Ok(()),
     };
     let (sender, mut requests) = mpsc::channel(MOST_WAITING_REQUESTS);
+    let superseded = superseded(observer.archive().store().log());
     let server =
         Server { observer: sender, client: observer.archive().clone(), asking: Arc::new(Semaphore::new(1)) };
     let observing = async {
@@ -108,6 +109,17 @@ pub async fn serve(
         never = connections::accept(listener, routes(server, access)) => match never {},
         () = tasks.run_until(observing) => Ok(()),
         () = closed => Ok(()),
+        error = superseded => Err(error.into()),
+    }
+}
+
+/// Returns once the store must be opened anew, whether or not anybody is looking.
+async fn superseded(log: kahn_store::Log) -> kahn_store::Error {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        if let Some(error) = log.read(u64::MAX).await.err().filter(kahn_store::Error::is_superseded) {
+            return error;
+        }
     }
 }
 

@@ -111,3 +111,16 @@ async fn a_tail_stays_for_its_readers_and_an_export_that_it_overtakes_begins_aga
     assert_eq!(held(&files), "two");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_earlier_runs_checkpoint_settles_no_output_of_the_next() -> Result<()> {
+    let (_store, mut client) = with_job(1).await?;
+    commit(&mut client, JobChange::Begin(2)).await?;
+    for (run, number) in [(1, 7), (2, 1)] {
+        let checkpoint = Checkpoint { run, number, manifests: vec![], fed: vec![] };
+        commit(&mut client, JobChange::InRun(2, RunChange::Checkpoint(checkpoint))).await?;
+    }
+    let job = client.job(JOB)?;
+    assert!(!job.is_settled(&output_object(&output_folder(&job.submission.folder, 2, 0), 1, 5)));
+    Ok(())
+}

@@ -305,6 +305,10 @@ impl Worker {
             (Purpose::Journal(thread, read), Reply::Tokens(batch, is_last), _) => {
                 io.act(Action::Order(id, thread, Order::Tokens(read.end, batch, is_last)));
             }
+            (Purpose::Journal(_, read), Reply::Missing, _) => {
+                let cause = format!("its input from byte {} on is missing from the store", read.offset);
+                run.outbox.push(News::Notice(Notice::Failed(read.process, cause)));
+            }
             (Purpose::Journal(thread, read), Reply::Quiet, _) => {
                 run.read_journal(io, id, thread, read, &mut self.requests)
             }

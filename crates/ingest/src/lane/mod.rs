@@ -6,7 +6,9 @@ mod contents;
 mod reading;
 mod writing;
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use anyhow::Result;
 use kahn_store::Store;
@@ -26,6 +28,8 @@ pub struct Lane {
     pub contents: Arc<Replica<Contents>>,
     /// The page that was read last.
     page: Mutex<Option<(ObjectId, Arc<[Batch]>)>>,
+    /// By source: since when the store has denied every read.
+    denied_since: Mutex<HashMap<usize, Instant>>,
     /// The horizon below which this process has collected objects.
     collected: Mutex<u64>,
 }
@@ -40,6 +44,7 @@ impl Lane {
             name,
             contents,
             page: Mutex::default(),
+            denied_since: Mutex::default(),
             collected: 0.into(),
         }))
     }

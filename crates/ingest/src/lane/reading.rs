@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -9,11 +10,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Lane;
 use super::contents::{Batch, CHECKED_BYTES, ObjectId, Page, Part};
+use crate::Lost;
 use crate::replica::decode;
 
 const FETCHES_AT_ONCE: usize = 8;
 /// A read that has its least stops after this many parts, so a backlog of tiny ones starts to flow at once.
 const ENOUGH_PARTS: usize = 64;
+
+const ON_SPOOLS: &str = "they were kept on spools, which `kahn spool DIR` copies to the store";
 
 /// A part, with what it takes to fetch it.
 struct Found {
@@ -44,9 +48,40 @@ impl Lane {
             // They may have been trimmed, which the next try will then say.
             self.contents.refresh().await?;
         }
-        let bytes = bytes?;
+        let bytes = self.note_denial(source, bytes)?;
         let is_last = progress.ended && offset + bytes.len() as u64 == progress.durable;
         Ok((bytes, is_last))
+    }
+
+    /// Calls bytes [`Lost`] once the store has denied them for long, unless a spool may yet bring them.
+    fn note_denial(&self, source: usize, read: Result<Bytes>) -> Result<Bytes> {
+        let mut denied_since = self.denied_since.lock().expect("no holder panics");
+        let since = denied_since.remove(&source).unwrap_or_else(Instant::now);
+        read.map_err(|error| {
+            let is_denial = error.downcast_ref().is_some_and(kahn_store::Error::is_not_found)
+                && error.to_string() != ON_SPOOLS;
+            denied_since.extend(is_denial.then_some((source, since)));
+            if is_denial && since.elapsed() >= self.store.disbelief() { error.context(Lost) } else { error }
+        })
+    }
+
+    /// The objects that the store must have, each with its least length.
+    pub async fn objects(&self) -> Result<Vec<(String, u64)>> {
+        self.contents.refresh().await?;
+        let needs = |batch: &Batch| {
+            let end =
+                |part: &Part| part.stored.as_ref().map(|stored| stored.at + part.offsets.end - stored.offset);
+            let length = batch.parts.iter().filter_map(end).max().filter(|_| batch.holders.is_empty())?;
+            Some((self.object_name(batch.object), length))
+        };
+        let (pages, mut objects) = {
+            let contents = &self.contents.view().state;
+            (contents.pages.clone(), Vec::from_iter(contents.recent.iter().filter_map(needs)))
+        };
+        for page in &pages {
+            objects.extend(self.batches_of(page).await?.iter().filter_map(needs));
+        }
+        Ok(objects)
     }
 
     async fn gather(&self, source: usize, wanted: Range<u64>, enough: u64) -> Result<Bytes> {
@@ -119,7 +154,7 @@ impl Lane {
         };
         let bytes = self.store.look_for_range(&name, range).await.context(match holders[..] {
             [] => "no copy of them is within reach",
-            _ => "they were kept on spools, which `kahn spool DIR` copies to the store",
+            _ => ON_SPOOLS,
         })?;
         ensure!(is_intact(&bytes), "the journal's object {name} is corrupt");
         Ok(bytes.slice((start - stored.offset - from) as usize..).slice(..length))

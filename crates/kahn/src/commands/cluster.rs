@@ -27,6 +27,7 @@ use crate::terminal::{counted, note, print};
 
 const START_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
+const HAS_PASSWORD: &str = "etcd/has-password";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
 /// Settings for another cluster, which would be in this one's way.
 const FOREIGN: [&str; 4] = ["AWS_SESSION_TOKEN", "KAHN_ETCD_CA", "KAHN_ETCD_CERT", "KAHN_ETCD_KEY"];
@@ -88,6 +89,7 @@ impl Cluster {
             "--data-dir=etcd --listen-client-urls={etcd} --advertise-client-urls={etcd} --listen-peer-urls={peers} \
              --initial-advertise-peer-urls={peers} --initial-cluster=default={peers} --logger=zap"
         );
+        site.clear_unfinished_etcd()?;
         site.servers.push(site.start("etcd", "etcd", &line)?);
         let line = format!("server --address={} --certs-dir=certificates minio", address(S3));
         site.servers.push(site.start("minio", "minio", &line)?);
@@ -207,9 +209,19 @@ impl Site {
         Ok((name.into(), child?))
     }
 
+    /// An etcd that was left half way to having a password cannot be taken further, and has no log yet.
+    fn clear_unfinished_etcd(&self) -> Result<()> {
+        let (data, has_store) =
+            (self.directory.join("etcd"), self.directory.join("minio/kahn/cluster").try_exists()?);
+        if data.join("member").exists() && !self.directory.join(HAS_PASSWORD).try_exists()? && !has_store {
+            fs::remove_dir_all(data.join("member"))?;
+        }
+        Ok(())
+    }
+
     /// Without one, any user of the machine could rewrite the log.
     async fn require_password(&mut self, etcd: &str) -> Result<()> {
-        let (done, password) = (self.directory.join("etcd/has-password"), self.settings[SECRET].clone());
+        let (done, password) = (self.directory.join(HAS_PASSWORD), self.settings[SECRET].clone());
         if !done.exists() {
             for step in ["user add root --interactive=false", "auth enable"] {
                 self.until_done("etcdctl", &format!("--endpoints={etcd} {step}"), &password).await?;

@@ -220,6 +220,11 @@ impl Jobs {
         let client = self.store.open().await?.look_for_leader().await?;
         let jobs: Vec<_> =
             client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
+        for name in client.ledger().forgotten.values() {
+            note(format!(
+                "a restore has lost a job `{name}`, whose objects stay; `kahn rm {name}` deletes them once no job has that name"
+            ));
+        }
         for name in client.ledger().removed.values() {
             note(format!("the removed job `{name}` may still have objects; `kahn rm {name}` deletes them"));
         }

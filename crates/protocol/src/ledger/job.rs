@@ -406,7 +406,10 @@ impl Job {
                 }
             }
             RunChange::Checkpoint(checkpoint) => {
-                self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
+                // An earlier run's is committed again once its manifests are merged.
+                if checkpoint.run == self.run {
+                    self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
+                }
                 (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
                 self.set_lights([self.light.clone(), self.earlier_light.clone()]);
             }

@@ -45,7 +45,7 @@ pub(crate) struct Puts {
 
 impl Puts {
     pub fn new(id: WorkerId, store: Store, budget: Arc<Budget>) -> Self {
-        let (gatherer, offers) = (Gatherer::new(store.clone(), budget), Offers::new(store.credentials()));
+        let (gatherer, offers) = (Gatherer::new(store.clone(), budget), Offers::new(store.clone()));
         Self { id, store, gatherer, offers }
     }
 

@@ -11,6 +11,7 @@ use kahn_core::io::Stored;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_retry::{Latency, Suspicion};
+use kahn_store::Store;
 use kahn_transport::{Credentials, Stream};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout};
@@ -25,7 +26,7 @@ const GIVE_UP: Duration = Duration::from_secs(60);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 pub(super) struct Offers {
-    credentials: Credentials,
+    store: Store,
     gatherers: Mutex<HashMap<WorkerId, Arc<Remote>>>,
 }
 
@@ -41,8 +42,8 @@ struct Standing {
 }
 
 impl Offers {
-    pub fn new(credentials: Credentials) -> Self {
-        Self { credentials, gatherers: Mutex::default() }
+    pub fn new(store: Store) -> Self {
+        Self { store, gatherers: Mutex::default() }
     }
 
     /// `alone` is begun only if the gatherer fails or is late. Then the first to succeed counts.
@@ -53,23 +54,25 @@ impl Offers {
         chunks: Vec<Bytes>,
         alone: impl Future<Output = Result<Stored>>,
     ) -> Result<Stored> {
-        let remote = self.remote(to.id);
+        let (remote, start) = (self.remote(to.id), Instant::now());
         if remote.standing().suspicion.holds(Instant::now()) {
             return alone.await;
         }
         let limit = offer.window + remote.standing().latency.second_try_after().max(LEAST_WAIT);
         // It outlives this call, since its outcome tells whether the gatherer is back.
-        let gathered = tokio::spawn(remote.clone().offer(to, self.credentials.clone(), offer, chunks));
+        let gathered = tokio::spawn(remote.clone().offer(to, self.store.credentials(), offer, chunks));
         let mut gathered = pin!(async { gathered.await.ok().flatten() });
         match timeout(limit, &mut gathered).await {
             Ok(Some(stored)) => Ok(stored),
             Ok(None) => alone.await,
             Err(_) => {
                 remote.standing().suspicion.blame(Instant::now());
-                tokio::select! {
-                    Some(stored) = gathered => Ok(stored),
-                    stored = alone => stored,
-                }
+                let mut alone = pin!(alone);
+                let gathered = tokio::select! {
+                    gathered = gathered => gathered,
+                    stored = self.store.repeat_put(start, &mut alone) => return stored,
+                };
+                if let Some(stored) = gathered { Ok(stored) } else { alone.await }
             }
         }
     }

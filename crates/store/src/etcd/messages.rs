@@ -118,6 +118,11 @@ impl Outcome {
         self.found().find(|entry| entry.key == key).map(|entry| entry.value.clone())
     }
 
+    /// The id of the etcd cluster that answered.
+    pub fn cluster(&self) -> u64 {
+        self.header.as_ref().map_or(0, |header| header.cluster)
+    }
+
     pub fn revision(&self) -> i64 {
         self.header.as_ref().map_or(0, |header| header.revision)
     }
@@ -125,6 +130,8 @@ impl Outcome {
 
 #[derive(Clone, Message)]
 struct Header {
+    #[prost(uint64, tag = 1)]
+    cluster: u64,
     #[prost(int64, tag = 3)]
     revision: i64,
 }

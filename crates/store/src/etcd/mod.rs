@@ -2,16 +2,19 @@
 
 mod messages;
 
+use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use futures_util::future::join_all;
 use messages::{Compaction, Login, Session, WatchReply, WatchRequest};
 pub use messages::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use percent_encoding::percent_decode;
 use prost::Message;
+use tokio::time::timeout;
 
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::{Kind, optional};
@@ -28,6 +31,7 @@ const TLS: tls::Service = tls::Service {
     identity: Some(["KAHN_ETCD_CERT", "KAHN_ETCD_KEY"]),
     protocol: b"h2",
 };
+pub const NO_LOG: &str = "it doesn't hold this store's log: it is the wrong etcd, or has lost its data";
 /// A flag for compression, and the length.
 const PREFIX_BYTES: usize = 5;
 
@@ -80,6 +84,47 @@ impl Client {
     /// The transaction may run more than once, even after this has returned.
     pub async fn transact(&self, transaction: Transaction) -> Result<Outcome> {
         self.call("KV/Txn", &transaction).await.inspect(|_| self.has_worked.store(true, Relaxed))
+    }
+
+    /// As [`Client::transact`], but passes over a member whose answer lacks this key, since its address may lead to
+    /// another etcd. Returns `None` if all lack it.
+    pub async fn transact_finding(&self, key: &str, transaction: Transaction) -> Result<Option<Outcome>> {
+        let (body, strangers) = (encode(&transaction), Mutex::new(HashSet::new()));
+        let (body, strangers) = (&body, &strangers);
+        let attempt = |member| async move {
+            let outcome: Outcome = self.call_member(member, "KV/Txn", body).await?;
+            if outcome.value(key).is_some() {
+                return Ok(Some(outcome));
+            }
+            let mut strangers = strangers.lock().expect("no holder panics");
+            strangers.insert(member.url.clone());
+            match self.members.all().iter().all(|member| strangers.contains(&member.url)) {
+                true => Ok(None),
+                false => Err(Error::unavailable(format!("etcd at {}", member.url), NO_LOG)),
+            }
+        };
+        self.members
+            .call(&self.place, TIMEOUTS, attempt)
+            .await
+            .inspect(|_| self.has_worked.store(true, Relaxed))
+    }
+
+    /// Fails if those of the addresses that answer are not of one etcd, by its id or by having this cluster's log.
+    pub async fn check_members(&self, cluster: &str) -> Result<()> {
+        let key = format!("kahn/{cluster}/last");
+        let body = encode(&Transaction { success: vec![Operation::get(&key)], ..Transaction::default() });
+        let ask = |member| timeout(TIMEOUTS.give_up, self.call_member::<Outcome>(member, "KV/Txn", &body));
+        let answers = join_all(self.members.all().iter().map(ask)).await;
+        let mut answered = self.members.all().iter().zip(answers).filter_map(|(member, answer)| {
+            answer.ok()?.ok().map(|outcome| (&member.url, (outcome.cluster(), outcome.value(&key).is_some())))
+        });
+        let Some((first, identity)) = answered.next() else { return Ok(()) };
+        match answered.find(|(_, other)| *other != identity) {
+            Some((other, _)) => {
+                Err(Error::refused(&self.place, format!("{first} and {other} lead to different etcds")))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Returns when the key may have changed since `revision`, or the watch has broken. If the member has fallen

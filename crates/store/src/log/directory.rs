@@ -9,18 +9,21 @@
 //! short of it has lost files, or has been put back from a backup.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
 use super::frame::Slot;
+use super::reserve::Reserve;
 use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::files::{self, Staged, sync_directory};
 use crate::guard::key_replaced;
 use crate::{Error, Result, descriptor};
+
+const USUAL_RECORD_BYTES: usize = 16 << 10;
 
 pub struct DirectoryLog {
     pub root: PathBuf,
@@ -80,12 +83,18 @@ impl DirectoryLog {
     }
 
     /// A request for a turn is only a hint, so it is not synced, and failing to leave or take one is no error.
-    pub fn append(&self, index: u64, record: &[u8], request: Option<String>) -> Result<Attempt> {
+    pub fn append(
+        &self,
+        index: u64,
+        record: &[u8],
+        request: Option<String>,
+        may_use_reserve: bool,
+    ) -> Result<Attempt> {
         let turn = self.root.join("turn");
         if !self.reaches(index - 1)? {
             return Ok(Attempt::Short);
         }
-        if self.claim(index, record)? {
+        if self.claim(index, record, may_use_reserve)? {
             _ = self.set_mark(index);
             let request = fs::read(&turn).ok().filter(|_| fs::remove_file(&turn).is_ok());
             return Ok(Attempt::Won { request: request.map(Bytes::from) });
@@ -94,9 +103,9 @@ impl DirectoryLog {
         Ok(Attempt::Lost)
     }
 
-    fn claim(&self, index: u64, record: &[u8]) -> Result<bool> {
+    fn claim(&self, index: u64, record: &[u8], may_use_reserve: bool) -> Result<bool> {
         let slot = Slot::Record(index);
-        let created = !self.exists(index)? && self.publish(slot, record)?;
+        let created = !self.exists(index)? && self.publish(slot, record, may_use_reserve)?;
         let ours = created || self.load(slot)?.is_some_and(|found| found == record);
         if !ours {
             return Ok(false);
@@ -108,6 +117,10 @@ impl DirectoryLog {
     /// It is not synced, since an older mark is still true.
     fn set_mark(&self, index: u64) -> std::io::Result<()> {
         let open = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.mark);
+        // A copy of the store that was made of hard links shares it.
+        if fs::metadata(&self.mark).is_ok_and(|mark| mark.nlink() > 1) {
+            fs::remove_file(&self.mark)?;
+        }
         let file = open().or_else(|_| {
             _ = self.mark.parent().map(files::make_private_directory);
             open()
@@ -165,7 +178,7 @@ impl DirectoryLog {
             return Err(beyond_the_end(self.root.display(), index));
         }
         if self.trimmed()? < index {
-            self.publish(Slot::Snapshot(index), snapshot)?;
+            self.publish(Slot::Snapshot(index), snapshot, false)?;
         }
         let trimmed = self.trimmed()?;
         sync_directory(&self.snapshots)?;
@@ -216,8 +229,27 @@ impl DirectoryLog {
         path.try_exists().at(&path)
     }
 
-    fn publish(&self, slot: Slot, payload: &[u8]) -> Result<bool> {
-        Staged::write(&self.staging, &[&slot.header(payload), payload])?.create(&self.path(slot))
+    fn publish(&self, slot: Slot, payload: &[u8], may_use_reserve: bool) -> Result<bool> {
+        let parts = [&slot.header(payload), payload];
+        let staged = match Staged::write(&self.staging, &parts) {
+            Err(full) if full.is_full() && may_use_reserve => {
+                self.reserve().write(&self.staging, &parts).ok_or(full)
+            }
+            staged => staged,
+        };
+        staged?.create(&self.path(slot))
+    }
+
+    fn reserve(&self) -> Reserve {
+        Reserve(self.root.join("reserve"))
+    }
+
+    pub fn refill_reserve(&self) -> Result<()> {
+        self.reserve().refill(&self.staging)
+    }
+
+    pub fn check_room(&self) -> Result<()> {
+        Staged::write(&self.staging, &[&[1; USUAL_RECORD_BYTES]]).map(drop)
     }
 
     fn load(&self, slot: Slot) -> Result<Option<Bytes>> {

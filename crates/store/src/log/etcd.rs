@@ -5,35 +5,35 @@
 //! | `last` | the index of the newest record. An append moves it by one, so no index is ever won twice |
 //! | `trimmed` | the index of the snapshot, or 0 |
 //! | `turn` | a request from a writer that keeps losing, until the next append takes it |
-//! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or the digest of an object that does |
+//! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or their digest and the number of their pieces |
+//! | `pieces/` | the [pieces](super::pieces) of large entries |
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 
 use super::frame::Slot;
+use super::pieces::{PIECE_BYTES, Pieces};
 use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
-use crate::etcd::{Client, Compare, KeyValue, Operation, Relation, Transaction};
+use crate::etcd::{Compare, KeyValue, Operation, Relation, Transaction};
 use crate::files::off_thread;
 use crate::home::Home;
 use crate::objects::Objects;
 use crate::{Error, Result};
 
-/// Anything longer goes to the object store.
-const LONGEST_INLINE: usize = 256 << 10;
 const RECORDS_PER_PAGE: u64 = 64;
 const INLINE: u8 = 0;
+/// The digest of an object. It is no longer written, and such objects stay, for the backups that name them.
 const POINTER: u8 = 1;
+const PIECES: u8 = 2;
 
 pub struct EtcdLog {
     pub home: Arc<Home>,
     keys: Keys,
     large: Objects,
-    /// The names of the large record, and of the large snapshot, that were stored last. A call that is repeated
-    /// because etcd failed it must not put their keys again.
-    stored: [Mutex<String>; 2],
+    pieces: Pieces,
 }
 
 struct Keys {
@@ -64,11 +64,11 @@ enum Page {
 
 impl EtcdLog {
     /// Only this makes the counters, so an etcd that has lost its data can't pass for an empty log.
-    pub async fn create(etcd: &Client, cluster: &str) -> Result<()> {
+    pub fn creation(cluster: &str) -> Transaction {
         let keys = Keys::new(cluster);
         let success = vec![Operation::put(&keys.last, padded(0)), Operation::put(&keys.trimmed, padded(0))];
         let compare = vec![Compare::absent(&keys.last)];
-        etcd.transact(Transaction { compare, success, failure: Vec::new() }).await.map(drop)
+        Transaction { compare, success, failure: Vec::new() }
     }
 
     /// Deletes every log whose keys start with `kahn/FOLDER/`.
@@ -79,15 +79,16 @@ impl EtcdLog {
     }
 
     pub fn new(home: Arc<Home>, cluster: &str, large: Objects) -> Self {
-        Self { home, keys: Keys::new(cluster), large, stored: Default::default() }
+        Self { home, keys: Keys::new(cluster), large, pieces: Pieces(format!("kahn/{cluster}/pieces/")) }
     }
 
     pub async fn append(&self, index: u64, record: Bytes, request: Option<String>) -> Result<Attempt> {
         let (keys, slot) = (&self.keys, Slot::Record(index));
-        let (key, frame) = (keys.record(index), self.seal(slot, record).await?);
+        let is_open = Compare::text(&keys.last, Relation::Equal, padded(index - 1));
+        let (key, (frame, pieces)) = (keys.record(index), self.seal(slot, record, is_open.clone()).await?);
         let request = request.map(|request| Operation::put(&keys.turn, request));
-        let transaction = Transaction {
-            compare: vec![Compare::text(&keys.last, Relation::Equal, padded(index - 1))],
+        let mut transaction = Transaction {
+            compare: vec![is_open],
             success: vec![
                 Operation::put(&key, frame.clone()),
                 Operation::put(&keys.last, padded(index)),
@@ -96,6 +97,7 @@ impl EtcdLog {
             ],
             failure: [Operation::get(&keys.last), Operation::get(&key)].into_iter().chain(request).collect(),
         };
+        transaction.success.extend(pieces);
         let outcome = self.home.transact(transaction).await?;
         if outcome.succeeded {
             return Ok(Attempt::Won { request: outcome.value(&keys.turn) });
@@ -156,25 +158,25 @@ impl EtcdLog {
             return Ok(());
         }
         let keys = &self.keys;
-        let transaction = Transaction {
-            compare: vec![
-                Compare::text(&keys.trimmed, Relation::Less, padded(index)),
-                Compare::text(&keys.last, Relation::Greater, padded(index - 1)),
-            ],
+        let is_open = Compare::text(&keys.trimmed, Relation::Less, padded(index));
+        let (frame, pieces) = self.seal(Slot::Snapshot(index), snapshot, is_open.clone()).await?;
+        let mut transaction = Transaction {
+            compare: vec![is_open, Compare::text(&keys.last, Relation::Greater, padded(index - 1))],
             success: vec![
-                Operation::put(&keys.snapshot, self.seal(Slot::Snapshot(index), snapshot).await?),
+                Operation::put(&keys.snapshot, frame),
                 Operation::put(&keys.trimmed, padded(index)),
                 Operation::delete(&keys.records, &keys.record(index.saturating_add(1))),
             ],
             failure: vec![Operation::get(&keys.trimmed)],
         };
+        transaction.success.extend(pieces.into_iter().chain(self.pieces.trim(index)));
         let outcome = self.home.transact(transaction).await?;
         let trimmed = if outcome.succeeded { index } else { self.counter(outcome.value(&keys.trimmed))? };
         if trimmed < index {
             return Err(beyond_the_end(self.home.etcd.place(), index));
         }
         self.home.etcd.forget_history(outcome.revision()).await;
-        self.collect(trimmed).await
+        Ok(())
     }
 
     /// Returns the index of the newest record, and the records from `first` or the snapshot that covers it.
@@ -231,61 +233,38 @@ impl EtcdLog {
         str::from_utf8(&text).ok().and_then(|text| text.parse().ok()).ok_or_else(|| self.home.lost())
     }
 
-    /// Makes the value for etcd, after storing the bytes elsewhere if they are large. Equal bytes give
+    /// Makes the value for etcd, and for large bytes the puts of pieces that must go with it. Equal bytes give
     /// equal values, which is how a retry recognizes its own record.
-    async fn seal(&self, slot: Slot, bytes: Bytes) -> Result<Bytes> {
-        let payload = if bytes.len() <= LONGEST_INLINE {
+    async fn seal(&self, slot: Slot, bytes: Bytes, is_open: Compare) -> Result<(Bytes, Vec<Operation>)> {
+        let mut pieces = Vec::new();
+        let payload = if bytes.len() <= PIECE_BYTES {
             [&[INLINE], &bytes[..]].concat()
         } else {
-            let digest = fingerprint(slot, bytes.clone()).await?;
-            self.store_once(slot, large_name(slot, &digest), bytes).await?;
-            [&[POINTER], &digest[..]].concat()
+            let (digest, count) =
+                (fingerprint(slot, bytes.clone()).await?, bytes.len().div_ceil(PIECE_BYTES));
+            pieces = self.pieces.put(&self.home, slot, &digest, bytes, is_open).await?;
+            [&[PIECES], &(count as u32).to_le_bytes()[..], &digest[..]].concat()
         };
-        Ok([&slot.header(&payload), &payload[..]].concat().into())
-    }
-
-    /// The object is collected only once its slot is trimmed, and then nothing can point to it any more.
-    async fn store_once(&self, slot: Slot, name: String, bytes: Bytes) -> Result<()> {
-        let stored =
-            || self.stored[usize::from(matches!(slot, Slot::Snapshot(_)))].lock().expect("no holder panics");
-        if *stored() != name {
-            self.large.put(&name, vec![bytes]).await?;
-            *stored() = name;
-        }
-        Ok(())
+        Ok(([&slot.header(&payload), &payload[..]].concat().into(), pieces))
     }
 
     async fn unseal(&self, slot: Slot, frame: Bytes) -> Result<Bytes> {
-        let payload = slot.open(self.home.etcd.place(), frame)?;
-        match payload.split_first() {
-            Some((&INLINE, bytes)) => Ok(Bytes::copy_from_slice(bytes)),
+        let place = self.home.etcd.place();
+        let payload = slot.open(place, frame)?;
+        let (bytes, digest, place) = match payload.split_first() {
+            Some((&INLINE, bytes)) => return Ok(Bytes::copy_from_slice(bytes)),
+            Some((&PIECES, rest)) if let Some((count, digest)) = rest.split_first_chunk() => {
+                let count = u32::from_le_bytes(*count) as usize;
+                (self.pieces.get(&self.home, slot, digest, count).await?, digest, place.to_owned())
+            }
             Some((&POINTER, digest)) => {
-                let name = large_name(slot, digest);
-                let bytes = self.large.get(&name, None).await?;
-                let intact = fingerprint(slot, bytes.clone()).await? == digest;
-                if intact { Ok(bytes) } else { Err(slot.damaged(self.large.place(&name))) }
+                let name = format!("{slot}-{}", hex::encode(digest));
+                (self.large.get(&name, None).await?, digest, self.large.place(&name))
             }
-            _ => Err(slot.damaged(self.home.etcd.place())),
-        }
+            _ => return Err(slot.damaged(place)),
+        };
+        if fingerprint(slot, bytes.clone()).await? == digest { Ok(bytes) } else { Err(slot.damaged(place)) }
     }
-
-    /// Deletes the large entries that the snapshot has replaced, and those that lost their races.
-    async fn collect(&self, trimmed: u64) -> Result<()> {
-        let mut names = self.large.list("").await?;
-        names.retain(|name| {
-            let mut parts = name.split('-');
-            match (parts.next(), parts.next().and_then(|index| index.parse::<u64>().ok())) {
-                (Some("record"), Some(index)) => index <= trimmed,
-                (Some("snapshot"), Some(index)) => index < trimmed,
-                _ => false,
-            }
-        });
-        self.large.delete_all(&names).await
-    }
-}
-
-fn large_name(slot: Slot, digest: &[u8]) -> String {
-    format!("{slot}-{}", hex::encode(digest))
 }
 
 async fn fingerprint(slot: Slot, bytes: Bytes) -> Result<Vec<u8>> {

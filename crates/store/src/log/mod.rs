@@ -4,6 +4,8 @@ mod directory;
 mod etcd;
 mod frame;
 mod named;
+mod pieces;
+mod reserve;
 mod turns;
 
 use std::sync::Arc;
@@ -37,6 +39,7 @@ pub struct Log {
     seen: Arc<AtomicU64>,
     /// Another may be removed and made again, which is no sign of a restore.
     is_clusters: bool,
+    may_use_reserve: bool,
 }
 
 #[derive(Clone)]
@@ -66,7 +69,28 @@ pub struct Tail {
 
 impl Log {
     pub(crate) fn new(backend: Backend, guard: Arc<Guard>, is_clusters: bool) -> Self {
-        Self { backend, guard, is_clusters, turns: Turns::default(), seen: Arc::default() }
+        Self {
+            backend,
+            guard,
+            is_clusters,
+            may_use_reserve: false,
+            turns: Turns::default(),
+            seen: Arc::default(),
+        }
+    }
+
+    /// A handle for the records that lead to more room. A log in a directory takes a few of them on a full disk.
+    pub fn with_reserve(&self) -> Self {
+        Self { may_use_reserve: true, ..self.clone() }
+    }
+
+    /// Puts room aside again for [`Log::with_reserve`], if there is some. A compaction does that too.
+    pub async fn refill_reserve(&self) {
+        if let (Backend::Directory(log), true) =
+            (&self.backend, self.is_clusters && self.guard.may_write().is_ok())
+        {
+            _ = blocking(log, DirectoryLog::refill_reserve).await;
+        }
     }
 
     /// Tries to make `record` the record at `index`, which must follow one that the caller has read.
@@ -78,8 +102,11 @@ impl Log {
         numbered(index)?;
         self.guard.may_append().await?;
         let (request, seen) = (self.turns.wait().await, self.seen.load(SeqCst));
+        let may_use_reserve = self.may_use_reserve;
         let attempt = match &self.backend {
-            Backend::Directory(log) => blocking(log, move |log| log.append(index, &record, request)).await,
+            Backend::Directory(log) => {
+                blocking(log, move |log| log.append(index, &record, request, may_use_reserve)).await
+            }
             Backend::Etcd(log) => log.append(index, record, request).await,
         };
         let has_won = match self.guard.heed(attempt)? {
@@ -138,12 +165,17 @@ impl Log {
         self.guard.heed(match &self.backend {
             Backend::Directory(log) => blocking(log, move |log| log.compact(index, &snapshot)).await,
             Backend::Etcd(log) => log.compact(index, snapshot).await,
-        })
+        })?;
+        self.refill_reserve().await;
+        Ok(())
     }
 
-    /// Fails if etcd has no room for an append. A leader cannot put that in the log.
+    /// Fails if there is no room for an append. A leader cannot put that in the log.
     pub async fn check_room(&self) -> Result<()> {
-        if let Backend::Etcd(log) = &self.backend { log.home.check_room().await } else { Ok(()) }
+        match &self.backend {
+            Backend::Directory(log) => blocking(log, DirectoryLog::check_room).await,
+            Backend::Etcd(log) => log.home.check_room().await,
+        }
     }
 
     async fn gone_back(&self) -> Error {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use super::{Absence, Backend, DirectoryLog, EtcdLog};
+use crate::anchor::Anchor;
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::files::off_thread;
@@ -15,8 +16,7 @@ use crate::{Error, Result};
 const FOLDER: &str = "logs";
 
 pub enum NamedLogs {
-    /// The store's root.
-    Directory(PathBuf),
+    Directory(Arc<Anchor>),
     /// With all of the store's objects.
     Etcd(Arc<Home>, Objects),
 }
@@ -25,15 +25,19 @@ impl NamedLogs {
     pub async fn open(&self, descriptor: &Descriptor, name: &str, may_write: bool) -> Result<Backend> {
         let path = path(name)?;
         match self {
-            Self::Directory(root) => {
+            Self::Directory(anchor) => {
                 let absence = if may_write { Absence::Removal } else { Absence::Emptiness };
-                let log = DirectoryLog::new(root, &path, Some(descriptor), absence);
-                let create = move || if may_write { log.create().map(|()| log) } else { Ok(log) };
+                let (log, anchor) =
+                    (DirectoryLog::new(&anchor.root, &path, Some(descriptor), absence), anchor.clone());
+                let create = move || {
+                    let _held = anchor.hold()?;
+                    if may_write { log.create().map(|()| log) } else { Ok(log) }
+                };
                 Ok(Backend::Directory(off_thread(name, create).await?.into()))
             }
             Self::Etcd(home, objects) => {
                 let prefix = format!("{}/{path}", descriptor.cluster);
-                EtcdLog::create(&home.etcd, &prefix).await?;
+                home.transact(EtcdLog::creation(&prefix)).await?;
                 Ok(Backend::Etcd(EtcdLog::new(home.clone(), &prefix, within(objects, &path)).into()))
             }
         }
@@ -42,8 +46,8 @@ impl NamedLogs {
     pub async fn remove(&self, descriptor: &Descriptor, folder: &str) -> Result<()> {
         let path = path(folder)?;
         match self {
-            Self::Directory(root) => {
-                let folders = [root.join(MARKS).join(&path), root.join(&path)];
+            Self::Directory(anchor) => {
+                let folders = [anchor.root.join(MARKS).join(&path), anchor.root.join(&path)];
                 let remove =
                     |folder: &PathBuf| optional(std::fs::remove_dir_all(folder).at(folder)).map(drop);
                 off_thread(folder, move || folders.iter().try_for_each(remove)).await

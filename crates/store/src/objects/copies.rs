@@ -17,9 +17,9 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::errors::passing;
+use super::errors::{convert_in_put, passing};
 use super::{Objects, timeouts};
 use crate::error::Kind;
 use crate::{Error, ReadBack, Result, files, s3};
@@ -77,11 +77,28 @@ impl Objects {
         Ok(winner)
     }
 
+    pub async fn repeat_put<T, E>(
+        &self,
+        start: Instant,
+        put: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        self.servers.repeat(timeouts("put", 0), start, put).await
+    }
+
     async fn put_copy(&self, path: &Path, place: &str, chunks: Vec<Bytes>, is_unused: bool) -> Result<()> {
         let payload = PutPayload::from_iter(chunks);
         let timeouts = timeouts("put", payload.content_length() as u64);
         if let Some(file) = self.local_path(path) {
-            self.call(place, timeouts, |server| server.put(path, payload.clone())).await?;
+            let held = self.hold().await?;
+            let put = |server: &s3::Server| {
+                let (server, payload) = (server.plain.clone(), payload.clone());
+                async move { server.put(path, payload).await.map_err(|error| convert_in_put(place, error)) }
+            };
+            self.servers.call(place, timeouts.one_at_a_time(), put).await?;
+            if let Some(held) = held {
+                let key = path.to_string();
+                files::off_thread(place, move || held.check_has(&key)).await?;
+            }
             if payload.content_length() >= UNCACHED_BYTES {
                 tokio::task::spawn_blocking(move || files::forget_cached(&file));
             }
@@ -120,10 +137,8 @@ impl Objects {
         Ok(())
     }
 
+    /// A directory has them only if it is a copy of a bucket.
     async fn spares(&self, path: &Path, place: &str) -> Result<Vec<Path>> {
-        if self.directory.is_some() {
-            return Ok(Vec::new());
-        }
         let folder = spare_folder(path);
         let listing = |server: &dyn ObjectStore| server.list(Some(&folder)).map_ok(|object| object.location);
         self.call(place, timeouts("list", 0), |server| listing(server).try_collect()).await

@@ -9,7 +9,7 @@ use crate::Error;
 use crate::error::Kind;
 
 /// How long a bucket must deny a stored object for it to count as lost.
-const DISBELIEF: Duration = Duration::from_secs(120);
+pub const DISBELIEF: Duration = Duration::from_secs(120);
 
 const FULL: [&str; 3] = ["QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded"];
 
@@ -45,6 +45,11 @@ pub fn convert_at_opening(place: &str, error: object_store::Error) -> Error {
         denial if denial.is_denied() => Error::refused(place, cause),
         other => other,
     }
+}
+
+/// Like [`convert`], for a file whose folder may have been cleared away just as it was being made.
+pub fn convert_in_put(place: &str, error: object_store::Error) -> Error {
+    convert(place, if matches!(error, NotFound { .. }) { passing(error) } else { error })
 }
 
 /// Whether the server asks for fewer calls.

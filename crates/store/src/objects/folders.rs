@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore};
 use percent_encoding::percent_decode_str;
 
 use super::Objects;
@@ -36,18 +36,11 @@ impl Objects {
         let (path, place) = self.locate(folder)?;
         let (path, place) = (&path, &place);
         if let Some(directory) = self.local_path(path) {
+            let _held = self.hold().await?;
             let remove = move || optional(std::fs::remove_dir_all(&directory).at(&directory)).map(drop);
             return tokio::task::spawn_blocking(remove)
                 .await
                 .map_err(|error| Error::unavailable(place, error))?;
-        }
-        // A server may not know this call, refuse it, or do only part of it.
-        let at_once = |server: &Server| {
-            let server = server.removing_folders.clone();
-            async move { server.delete(path).await.map_err(|error| convert(place, error)) }
-        };
-        if let Err(error) = self.servers.call(place, DELETING, at_once).await {
-            tracing::debug!(%error, "deleting a folder's objects by their keys");
         }
         let (patience, mut last) = (Patience::BRIEF.for_object(), path.clone());
         loop {
@@ -70,11 +63,40 @@ impl Objects {
         }
         for (folder, names) in folders {
             let (path, place) = self.locate_folder(folder)?;
-            let mut keys = self.keys(&path, &place).await?;
-            keys.retain(|key| names.contains(self.name_of(key).as_str()));
+            let mut keys =
+                Vec::from_iter(self.keys(&path, &place).await?.into_iter().map(|key| key.location));
+            keys.retain(|key| names.contains(self.name_of(key.as_ref()).as_str()));
             self.delete_keys(&keys, &place, Patience::NONE).await?;
+            if let Some(directory) = self.local_path(&path) {
+                let mut unfinished = self.unfinished(&path, &place).await?;
+                unfinished.retain(|(name, _)| names.contains(name.as_str()));
+                let is_below_top = !folder.is_empty();
+                let clear = move || {
+                    for (_, file) in unfinished {
+                        optional(std::fs::remove_file(&file).at(&file))?;
+                    }
+                    // Only an empty one goes.
+                    _ = is_below_top.then(|| std::fs::remove_dir(directory));
+                    Ok(())
+                };
+                files::off_thread(&place, clear).await?;
+            }
         }
         Ok(())
+    }
+
+    /// The files in a directory's folder whose puts have not ended, each with its object's name.
+    async fn unfinished(&self, folder: &Path, place: &str) -> Result<Vec<(String, PathBuf)>> {
+        let Some(directory) = self.local_path(folder) else { return Ok(Vec::new()) };
+        // object_store stages a put as "name#1". A '#' in a caller's name is escaped.
+        let swept = directory.clone();
+        let staged =
+            files::off_thread(place, move || Ok(files::sweep(&swept, |name| name.contains('#')))).await?;
+        let named = |file: PathBuf| {
+            let (key, _) = file.strip_prefix(&directory).ok()?.to_str()?.rsplit_once('#')?;
+            Some((self.name_of(&format!("{folder}/{key}")), file))
+        };
+        Ok(staged.into_iter().filter_map(named).collect())
     }
 
     async fn delete_keys(&self, keys: &[Path], place: &str, patience: Patience) -> Result<()> {
@@ -100,9 +122,8 @@ impl Objects {
     }
 
     /// Spare keys included.
-    async fn keys(&self, folder: &Path, place: &str) -> Result<Vec<Path>> {
-        let listing = |server: &dyn ObjectStore| server.list(Some(folder)).map_ok(|object| object.location);
-        self.call(place, LISTING, |server| listing(server).try_collect()).await
+    async fn keys(&self, folder: &Path, place: &str) -> Result<Vec<ObjectMeta>> {
+        self.call(place, LISTING, |server| server.list(Some(folder)).try_collect()).await
     }
 
     /// It lists one page at most.
@@ -112,21 +133,29 @@ impl Objects {
         Ok(self.call(&self.place, LISTING, first).await?.is_empty())
     }
 
+    /// With the objects whose puts have begun in a directory, and may never end.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
         let (path, place) = self.locate_folder(folder)?;
-        if let Some(directory) = self.local_path(&path) {
-            // object_store stages a put as "name#1". A '#' in a caller's name is escaped.
-            let sweep = move || {
-                files::sweep(&directory, |name| name.contains('#'));
-                Ok(())
-            };
-            files::off_thread(&place, sweep).await?;
+        let mut names = BTreeSet::from_iter(self.sizes(folder).await?.into_keys());
+        names.extend(self.unfinished(&path, &place).await?.into_iter().map(|(name, _)| name));
+        Ok(names.into_iter().collect())
+    }
+
+    /// By object: the length of its longest copy.
+    pub async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        let ((path, place), mut sizes) = (self.locate_folder(folder)?, BTreeMap::new());
+        for key in self.keys(&path, &place).await? {
+            let size = sizes.entry(self.name_of(key.location.as_ref())).or_default();
+            *size = key.size.max(*size);
         }
-        let mut names: Vec<String> =
-            self.keys(&path, &place).await?.iter().map(|key| self.name_of(key)).collect();
-        names.sort_unstable();
-        names.dedup();
-        Ok(names)
+        Ok(sizes)
+    }
+
+    /// The folders right within one.
+    pub async fn folders(&self, folder: &str) -> Result<Vec<String>> {
+        let (path, place) = self.locate_folder(folder)?;
+        let listing = self.call(&place, LISTING, |server| server.list_with_delimiter(Some(&path))).await?;
+        Ok(listing.common_prefixes.iter().map(|folder| self.name_of(folder.as_ref())).collect())
     }
 
     fn locate_folder(&self, folder: &str) -> Result<(Path, String)> {
@@ -137,8 +166,8 @@ impl Objects {
     }
 
     /// The object that a key, plain or spare, is a copy of.
-    fn name_of(&self, key: &Path) -> String {
-        let key = key.as_ref()[self.prefix.as_ref().len()..].trim_start_matches('/');
+    fn name_of(&self, key: &str) -> String {
+        let key = key[self.prefix.as_ref().len()..].trim_start_matches('/');
         percent_decode_str(key.split_once("~/").map_or(key, |(plain, _)| plain))
             .decode_utf8_lossy()
             .into_owned()

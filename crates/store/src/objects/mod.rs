@@ -18,23 +18,26 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
+pub use self::errors::DISBELIEF;
 use self::errors::{Doubt, convert};
+use crate::anchor::{Anchor, Held};
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::optional;
 use crate::location::Location;
 use crate::settings::Settings;
-use crate::{Error, Result, s3};
+use crate::{Error, Result, files, s3};
 
 /// A download that has gone this long without a byte is given up.
 const SILENCE: Duration = Duration::from_secs(5);
 
 /// The timeouts of a call that moves `bytes`. It fails below 1 MB/s. Until one like it has been timed, another
 /// server is asked below 20 MB/s.
-fn timeouts(call: &'static str, bytes: u64) -> Timeouts {
+pub fn timeouts(call: &'static str, bytes: u64) -> Timeouts {
     Timeouts {
         ask_another: Duration::from_secs(1) + Duration::from_micros(bytes / 20),
         give_up: Duration::from_secs(30) + Duration::from_micros(bytes),
         kind: Some((call, (bytes >> 17).max(1).ilog2())),
+        may_stretch: call == "put",
     }
 }
 
@@ -45,6 +48,7 @@ pub struct Objects {
     prefix: Path,
     place: String,
     directory: Option<PathBuf>,
+    anchor: Option<Arc<Anchor>>,
     /// The objects for which a put has begun here, and none has been acknowledged.
     unsettled: Arc<Mutex<HashSet<Path>>>,
 }
@@ -57,7 +61,7 @@ impl Objects {
             Location::Directory(root) => {
                 let files = LocalFileSystem::new_with_prefix(root).map_err(|error| convert(&place, error))?;
                 let plain: Arc<dyn ObjectStore> = Arc::new(files.with_fsync(true));
-                let server = s3::Server { in_bulk: plain.clone(), removing_folders: plain.clone(), plain };
+                let server = s3::Server { in_bulk: plain.clone(), plain };
                 (vec![server], None, Path::default(), Some(root.clone()))
             }
             Location::S3 { bucket, prefix } => {
@@ -67,7 +71,17 @@ impl Objects {
             }
         };
         let servers = Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting));
-        Ok(Self { servers, prefix, place, directory, unsettled: Arc::default() })
+        Ok(Self { servers, prefix, place, directory, anchor: None, unsettled: Arc::default() })
+    }
+
+    /// From now on, calls fail while the directory is not that store's.
+    pub fn anchored(self, anchor: Anchor) -> Self {
+        Self { anchor: Some(anchor.into()), ..self }
+    }
+
+    async fn hold(&self) -> Result<Option<Held>> {
+        let Some(anchor) = self.anchor.clone() else { return Ok(None) };
+        files::off_thread(&self.place, move || anchor.hold().map(Some)).await
     }
 
     pub fn within(&self, folder: &str) -> Self {
@@ -76,6 +90,7 @@ impl Objects {
             prefix: self.prefix.clone().join(folder),
             place: self.place(folder),
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),
+            anchor: self.anchor.clone(),
             unsettled: self.unsettled.clone(),
         }
     }
@@ -103,7 +118,12 @@ impl Objects {
         let attempt = |server: &'a s3::Server| attempt(&*server.plain).map_err(|error| convert(place, error));
         // A slow disk gains nothing from being asked twice.
         let timeouts = if self.directory.is_some() { timeouts.one_at_a_time() } else { timeouts };
-        self.servers.call(place, timeouts, attempt).await
+        let _held = self.hold().await?;
+        let answer = self.servers.call(place, timeouts, attempt).await;
+        if answer.as_ref().is_err_and(Error::is_not_found) {
+            self.hold().await?;
+        }
+        answer
     }
 
     pub async fn get_key(&self, path: Path, place: String, range: Option<Range<u64>>) -> Result<Bytes> {

@@ -15,11 +15,21 @@ use crate::endpoints::{Endpoints, Role, Timeouts};
 async fn a_retry_after_a_lost_reply_finds_its_record() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let log = fixture.store.log();
-    for (index, record) in [(1, noise(100)), (2, noise(1 << 20))] {
-        fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::LoseReplies));
-        assert!(log.append(index, record.clone()).await.unwrap_err().is_transient());
-        fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
-        assert!(fixture.reopen().await.log().read(index).await.unwrap().records == [record.clone()]);
+    for (index, record, fault) in
+        [(1, noise(100), Behaviour::LoseReplies), (2, noise(1 << 20), Behaviour::LoseOutcomes)]
+    {
+        // A long request may break off on a connection that an earlier fault has spoilt.
+        let mut arrived = Vec::new();
+        for _ in 0..10 {
+            fixture.etcd_relays.iter().for_each(|relay| relay.set(fault));
+            assert!(log.append(index, record.clone()).await.unwrap_err().is_transient());
+            fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
+            arrived = fixture.reopen().await.log().read(index).await.unwrap().records;
+            if !arrived.is_empty() {
+                break;
+            }
+        }
+        assert!(arrived == [record.clone()]);
         let retried = match log.append(index, record.clone()).await {
             // The first try may only find out that the connections are broken.
             Err(_) => log.append(index, record).await,
@@ -125,17 +135,17 @@ async fn a_late_call_is_overtaken_soon_however_many_were_before() {
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_is_slow_throughout_soon_gets_each_call_once() {
-    for (slow, attempts_then) in [(5000, 1), (60_000, 3)] {
+    for (slow, attempts, attempts_then) in [(5000, 3, 1), (60_000, 5, 3)] {
         let servers = Endpoints::new(vec![(); 4], Role::Gateway);
         timed_call(&servers, &[20]).await;
-        assert_eq!(timed_call(&servers, &[slow]).await.0, 6);
+        assert_eq!(timed_call(&servers, &[slow]).await.0, attempts);
         assert_eq!(timed_call(&servers, &[slow]).await.0, attempts_then);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn calls_that_are_late_together_add_little_load_and_still_pass_a_dead_server() {
-    for (delays, most_attempts, most_ms) in [([4000, 4000], 106, 4000), ([60_000, 20], 200, 600)] {
+    for (delays, most_attempts, most_ms) in [([4000, 4000], 102, 4000), ([60_000, 20], 200, 600)] {
         let servers = Endpoints::new(vec![(); 4], Role::Gateway);
         timed_call(&servers, &[20]).await;
         let calls = join_all((0..100).map(|_| timed_call(&servers, &delays))).await;
@@ -209,7 +219,7 @@ async fn a_put_that_is_repeated_after_failing_leaves_its_first_key_alone() {
 }
 
 #[tokio::test]
-async fn an_append_that_etcd_fails_stores_its_large_record_once() {
+async fn a_large_record_needs_nothing_of_the_bucket() {
     let Some(fixture) = Fixture::s3_and_etcd().await else { return };
     let (log, record) = (fixture.store.log(), noise(1 << 20));
     fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::HangUp));

@@ -11,7 +11,7 @@ use crate::{Adoption, InitOptions, Result, Store, descriptor};
 
 on_every_back_end!(a_new_key_shuts_running_processes_out, a_store_without_its_descriptor_is_not_a_new_one);
 
-fn copy(from: &Path, to: &Path) -> Site {
+pub fn copy(from: &Path, to: &Path) -> Site {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
     site(to)
 }
@@ -20,16 +20,16 @@ fn site(path: &Path) -> Site {
     Site::new(path.to_str().unwrap(), Default::default()).unwrap()
 }
 
-async fn adopt(site: &Site, adoption: Adoption) -> Result<Store> {
+pub async fn adopt(site: &Site, adoption: Adoption) -> Result<Store> {
     site.init(InitOptions { adoption: Some(adoption), ..InitOptions::default() }).await
 }
 
-async fn append(store: &Store, index: u64) {
+pub async fn append(store: &Store, index: u64) {
     assert!(store.log().append(index, index.to_string().into()).await.unwrap());
     store.mark_appends().await.unwrap();
 }
 
-fn assert_says<T: std::fmt::Debug>(result: Result<T>, words: &str) {
+pub fn assert_says<T: std::fmt::Debug>(result: Result<T>, words: &str) {
     let error = result.unwrap_err();
     assert!(error.to_string().contains(words) && !error.is_transient(), "{error}");
 }
@@ -120,6 +120,21 @@ async fn an_older_etcd_is_noticed_by_all_and_lets_nothing_be_deleted() {
         assert_eq!(store.log().read(1).await.unwrap().records, ["1", "restored"]);
         assert_eq!(store.get("jobs/x/1").await.unwrap(), "kept");
     }
+}
+
+#[tokio::test]
+async fn a_backup_of_etcd_is_a_whole_log_whatever_has_been_trimmed_since() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let (log, [state, record]) = (fixture.store.log(), [1 << 20; 2].map(super::noise));
+    append(&fixture.store, 1).await;
+    log.compact(1, state.clone()).await.unwrap();
+    assert!(log.append(2, record.clone()).await.unwrap());
+    let backup = fixture.back_etcd_up().await;
+    log.compact(2, "small".into()).await.unwrap();
+    fixture.restore_etcd(&backup).await;
+    let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+    let tail = store.log().read(1).await.unwrap();
+    assert!(tail.snapshot == Some((1, state)) && tail.records == [record, "restored".into()]);
 }
 
 #[tokio::test]

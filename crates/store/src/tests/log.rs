@@ -184,11 +184,17 @@ async fn large_entries_are_stored_and_collected(fixture: Fixture) {
     assert!(log.read(1).await.unwrap() == Tail { snapshot: Some((1, state)), records: vec![second] });
 
     log.compact(2, noise(LARGE)).await.unwrap();
-    assert_eq!(fixture.log_files().list("").await.unwrap().len(), 1);
+    let mut files = fixture.log_files().list("").await.unwrap();
+    files.retain(|name| !name.starts_with("reserve/"));
+    assert_eq!(files.len(), usize::from(fixture.etcd_relays.is_empty()));
     assert!(fixture.store.list("").await.unwrap().is_empty());
     if !fixture.etcd_relays.is_empty() {
         let left = fixture.tamper(|keys| Operation::range(&format!("{keys}r"), &format!("{keys}~"))).await;
         assert_eq!(left.found().count(), 2, "the snapshot and its counter");
+        let left = fixture
+            .tamper(|keys| Operation::range(&format!("{keys}pieces/"), &format!("{keys}pieces0")))
+            .await;
+        assert_eq!(left.found().map(|piece| piece.value.len()).sum::<usize>(), LARGE);
     }
 }
 
@@ -229,8 +235,29 @@ async fn a_missing_record_is_an_error(fixture: Fixture) {
 
 async fn damaged_or_missing_large_entries_are_errors(fixture: Fixture) {
     let (log, files) = (filled(&fixture, 1).await, fixture.log_files());
-    log.compact(1, noise(LARGE)).await.unwrap();
-    let name = files.list("").await.unwrap().remove(0);
+    let state = noise(LARGE);
+    log.compact(1, state.clone()).await.unwrap();
+    let mut name = format!("snapshots/{:020}", 1);
+    if !fixture.etcd_relays.is_empty() {
+        let pieces = fixture
+            .tamper(|keys| Operation::range(&format!("{keys}pieces/"), &format!("{keys}pieces0")))
+            .await;
+        let key = &pieces.found().next().unwrap().key;
+        for damage in [Operation::put(key, "other"), Operation::delete(key, "")] {
+            fixture.tamper(|_| damage).await;
+            let fresh = fixture.reopen().await.log();
+            assert!(super::error_after_doubting(async || fresh.read(1).await).await.0.is_corrupt());
+        }
+        // Earlier versions kept it as an object.
+        let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &state);
+        name = format!("snapshot-1-{}", hex::encode(digest));
+        files.put(&name, vec![state.clone()]).await.unwrap();
+        let pointer = [&[1], digest.as_ref()].concat();
+        let header = crc32fast::hash(&[b"snapshot-1", &pointer[..]].concat()).to_le_bytes();
+        fixture.tamper(|keys| Operation::put(&(keys + "snapshot"), [&header[..], &pointer].concat())).await;
+    }
+    let log = fixture.reopen().await.log();
+    assert!(log.read(1).await.unwrap().snapshot == Some((1, state)));
     files.put_in_place(&name, noise(LARGE), object_store::PutMode::Overwrite).await.unwrap();
     assert!(log.read(1).await.unwrap_err().is_corrupt());
     files.delete(&name).await.unwrap();

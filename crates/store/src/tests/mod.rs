@@ -1,11 +1,13 @@
 //! One suite for every back end. The etcd and S3 cases need the variables from `.ci/services start`,
 //! and are skipped without them.
 
+mod congestion;
 mod failover;
 mod identity;
 mod log;
 mod objects;
 mod opening;
+mod places;
 mod relay;
 mod removal;
 mod replies;

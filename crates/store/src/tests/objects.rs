@@ -99,7 +99,7 @@ async fn a_folder_is_removed_whole_and_alone(fixture: Fixture) {
 }
 
 #[tokio::test]
-async fn listing_clears_only_abandoned_staging_files() {
+async fn listing_clears_abandoned_staging_files_and_names_the_others() {
     let fixture = Fixture::directory().await;
     fixture.store.put("jobs/old#1", Vec::new()).await.unwrap();
     let [object, abandoned, busy] = ["old%231", "abandoned#1", "busy#1"]
@@ -108,8 +108,12 @@ async fn listing_clears_only_abandoned_staging_files() {
         File::create(old).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     }
     File::create(&busy).unwrap();
-    assert_eq!(fixture.store.list("jobs").await.unwrap(), ["jobs/old#1"]);
+    assert_eq!(fixture.store.list("jobs").await.unwrap(), ["jobs/busy", "jobs/old#1"]);
     assert!(!abandoned.exists() && busy.exists());
+    fixture.store.delete_all(&["jobs/old#1".into()]).await.unwrap();
+    assert!(busy.exists());
+    fixture.store.delete_all(&["jobs/busy".into()]).await.unwrap();
+    assert!(!fixture.directory.path().join("objects/jobs").exists());
 }
 
 async fn a_repeated_put_leans_on_nothing_that_an_earlier_one_left(fixture: Fixture) {

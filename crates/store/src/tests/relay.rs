@@ -11,6 +11,8 @@ pub enum Behaviour {
     Pass,
     /// Requests arrive, and their replies vanish.
     LoseReplies,
+    /// Even a long request arrives, and the connection breaks in place of etcd's outcome.
+    LoseOutcomes,
     /// Nothing moves, until the behaviour changes.
     Pause,
     HangUp,
@@ -66,7 +68,9 @@ async fn forward(
     loop {
         let length = from.read(&mut buffer).await?;
         let now = *behaviour.wait_for(|now| *now != Behaviour::Pause).await.map_err(io::Error::other)?;
+        let names_a_key = || buffer[..length].windows(5).any(|word| word == b"kahn/");
         match now {
+            Behaviour::LoseOutcomes if replies && names_a_key() => return Ok(()),
             Behaviour::LoseReplies if replies && length > 0 => lost = true,
             // TCP doesn't carry on after a hole.
             _ if length == 0 || lost || now == Behaviour::HangUp => return Ok(()),

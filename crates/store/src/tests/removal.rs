@@ -14,6 +14,7 @@ struct Bucket {
     keys: BTreeSet<String>,
     has_bulk_delete: bool,
     requests: usize,
+    was_forced: bool,
 }
 
 impl Bucket {
@@ -57,6 +58,7 @@ async fn serve(client: TcpStream, bucket: Arc<Mutex<Bucket>>) -> Option<()> {
         while !head.ends_with("\r\n\r\n") {
             client.read_line(&mut head).await.ok().filter(|&length| length > 0)?;
         }
+        bucket.lock().unwrap().was_forced |= head.contains("force-delete");
         let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         let mut body = vec![0; length.unwrap_or(0)];
         client.read_exact(&mut body).await.ok()?;
@@ -72,7 +74,7 @@ async fn serve(client: TcpStream, bucket: Arc<Mutex<Bucket>>) -> Option<()> {
 async fn remove(objects: usize, has_bulk_delete: bool) -> usize {
     let others = BTreeSet::from(["jobs/w/1", "jobs/x-1/1", "jobs/xy/1"].map(String::from));
     let keys = (0..objects).map(|number| format!("jobs/x/output/{number}")).chain(others.clone()).collect();
-    let bucket = Arc::new(Mutex::new(Bucket { keys, has_bulk_delete, requests: 0 }));
+    let bucket = Arc::new(Mutex::new(Bucket { keys, has_bulk_delete, ..Bucket::default() }));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (client, served) = (bucket_at(&format!("http://{}", listener.local_addr().unwrap())), bucket.clone());
     tokio::spawn(async move {
@@ -83,6 +85,7 @@ async fn remove(objects: usize, has_bulk_delete: bool) -> usize {
     client.remove_folder("jobs/x").await.unwrap();
     let bucket = bucket.lock().unwrap();
     assert_eq!(bucket.keys, others);
+    assert!(!bucket.was_forced, "MinIO would delete the old versions that a bucket keeps");
     bucket.requests
 }
 

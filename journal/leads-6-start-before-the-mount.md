@@ -1,0 +1,13 @@
+# A start before the mount made another cluster
+
+Found by an independent tester (a model).
+
+**How it showed.** A worker labelled its disk for a new store under the mount point, and `submit` and `feed` put a job there.
+
+**Cause.** An empty directory needs no set-up, and a bare mount point is one.
+
+**Fix.** No store is made below a bare mount point of `/etc/fstab`, nor where this user has opened a store with an etcd log on a file system that is not mounted now. Workers wait. The units start after remote file systems.
+
+**Test.** `a_bare_mount_point_is_known_from_the_table_or_from_earlier_use`, and `tests/bugs/leads/worker_before_the_mount_makes_another_cluster.py`.
+
+**Cost and limits.** A small note in the user's home. A first start, before a mount that is in no table, cannot be told from a new store.

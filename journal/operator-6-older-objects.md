@@ -1,0 +1,13 @@
+# Objects older than the log went unnoticed
+
+Found by an independent tester (a model).
+
+**How it showed.** The objects were rolled back in place. The job finished with exit 0, and its output was gone.
+
+**Cause.** Marks were compared one way only, and the next mark erased the difference.
+
+**Fix.** Every check looks both ways, and no mark is made over a difference. A restarting bucket or a cached listing can look the same, so the error is one that may pass, and is final after two minutes.
+
+**Test.** `objects_that_are_one_mark_older_than_the_log_are_noticed`.
+
+**Cost and limits.** One more write to etcd for each mark. A rollback of less than the 3 s between marks is not noticed.
