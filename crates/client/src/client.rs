@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use kahn_network::did_you_mean;
-use kahn_protocol::ledger::{self, Change, Extent, Job, Ledger, LogTail, Record};
+use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTail, Record};
 use kahn_store::{Patience, Store, Tail};
 
 use crate::{bad_input, opening_error};
@@ -55,7 +55,7 @@ impl Client {
         Self::opened(Patience::BRIEF.retry(|| Store::open(location)).await, Some(job.into())).await
     }
 
-    async fn opened(store: kahn_store::Result<Store>, focus: Option<String>) -> Result<Self> {
+    pub(crate) async fn opened(store: kahn_store::Result<Store>, focus: Option<String>) -> Result<Self> {
         let store = store.map_err(opening_error)?;
         let mut client = Self {
             store,
@@ -172,10 +172,12 @@ impl Client {
         &mut self,
         decide: impl Fn(&Self) -> Result<Option<Change>>,
     ) -> Result<bool> {
-        let log = self.store.log();
         self.refresh().await?;
         loop {
             let Some(change) = decide(self)? else { return Ok(false) };
+            let makes_room =
+                matches!(change, Change::Remove(_) | Change::Job(_, JobChange::Cancel | JobChange::Free(_)));
+            let log = if makes_room { self.store.log().with_reserve() } else { self.store.log() };
             let record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
             let (index, bytes) = (self.ledger.index + 1, ledger::encode(&record));
             if self.patience.retry(|| log.append(index, bytes.clone())).await? {

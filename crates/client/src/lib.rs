@@ -14,6 +14,7 @@
 
 #![forbid(unsafe_code)]
 
+mod adoption;
 mod archive;
 mod client;
 mod damage;

@@ -18,8 +18,15 @@ impl Client {
     /// that is empty, so any later call finishes what an interrupted one has left.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
         let is_half_removed = self.ledger().removed.values().any(|removed| removed == name);
+        let is_forgotten = |client: &Self| {
+            client.record(name).is_err()
+                && client.ledger().forgotten.values().any(|forgotten| forgotten == name)
+        };
         match self.record(name).cloned() {
             Ok(job) => self.forget(name, &job).await?,
+            Err(_) if is_forgotten(self) => {
+                self.commit(|client| Ok(is_forgotten(client).then(|| Change::Remove(name.into())))).await?
+            }
             Err(_) if is_half_removed => {}
             Err(unknown) => return Err(unknown),
         }
@@ -29,6 +36,7 @@ impl Client {
                 format!("some objects of job `{name}` are left; run `kahn rm {name}` again")
             })?;
         }
+        self.store.log().refill_reserve().await;
         Ok(())
     }
 
@@ -39,11 +47,17 @@ impl Client {
                 "job `{name}` has not stopped; run `kahn stop {name}` or `kahn cancel {name}` first"
             ))),
         };
-        // On a full disk the log has no room until the objects have gone. Nobody can resume the job there either.
-        if is_full(self.store.to_string().as_ref()) && removal(job).is_ok() {
-            self.delete_folder(&job.submission.folder).await?;
+        match self.change_job(name, removal).await {
+            // Even the log's reserve is used up, or it never had one. Nobody can resume the job there either.
+            Err(error)
+                if error.downcast_ref().is_some_and(kahn_store::Error::is_full)
+                    && is_full(self.store.to_string().as_ref()) =>
+            {
+                self.delete_folder(&job.submission.folder).await?;
+                self.change_job(name, removal).await?
+            }
+            outcome => outcome?,
         }
-        self.change_job(name, removal).await?;
         if job.state != JobState::Finished && job.origin.is_some() && self.leader().is_some() {
             let age = unix_time() - job.stopped_at.unwrap_or(0.0);
             tokio::time::sleep(Duration::from_secs_f64(

@@ -1,5 +1,6 @@
 //! The client against a directory store, with the test in the leader's place.
 
+mod adoptions;
 mod archives;
 
 use std::fs;

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::ledger::{self, Change, Record};
-use kahn_client::{bad_input, opening_error};
+use kahn_client::{Client, bad_input, opening_error};
 use kahn_ingest::DiskSettings;
 use kahn_network::ByteSize;
 use kahn_process::Registry;
@@ -60,8 +60,15 @@ impl Init {
             _ => self.new_key.then_some(Adoption::NewKey),
         };
         let options = InitOptions { etcd: self.etcd, is_network_trusted: self.trusted_network, adoption };
-        let store = Store::init(&self.store.location, options).await;
-        confirm(format!("{} is ready", store.map_err(opening_error)?));
+        let location = &self.store.location;
+        if self.moved {
+            Client::check_copy(location, &options).await?;
+        }
+        let store = Store::init(location, options).await.map_err(opening_error)?;
+        if self.restored {
+            Client::open_for(location, "").await?.find_forgotten().await?;
+        }
+        confirm(format!("{store} is ready"));
         Ok(())
     }
 }
