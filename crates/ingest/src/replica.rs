@@ -3,14 +3,14 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use kahn_store::{Log, Tail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
 
-/// The first byte of every record, snapshot and page.
+/// The first byte of every record, snapshot and page, unless a log has a later format of its own.
 const FORMAT: u8 = 1;
 const RECORDS_PER_SNAPSHOT: u64 = 256;
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
@@ -19,11 +19,19 @@ const LONGEST_POLL: Duration = Duration::from_millis(200);
 const POLL_SHARE: u32 = 20;
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("a vector grows").into()
+    encode_as(FORMAT, value)
+}
+
+fn encode_as(format: u8, value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, vec![format]).expect("a vector grows").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let [FORMAT, body @ ..] = bytes else { bail!("the journal was written by a newer kahn") };
+    decode_as(FORMAT, bytes)
+}
+
+pub fn decode_as<T: DeserializeOwned>(format: u8, bytes: &[u8]) -> Result<T> {
+    let body = bytes.strip_prefix(&[format]).context("the journal was written by a newer kahn")?;
     postcard::from_bytes(body).context("the journal's log cannot be read")
 }
 
@@ -32,7 +40,18 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + 'static {
     /// One record. Its writer has checked it against the very state to which it is applied.
     type Change: Serialize + DeserializeOwned;
 
+    /// The format in which it is written. One that raises this must read the earlier ones.
+    const FORMAT: u8 = FORMAT;
+
     fn apply(&mut self, change: Self::Change);
+
+    fn from_snapshot(bytes: &[u8]) -> Result<Self> {
+        decode_as(Self::FORMAT, bytes)
+    }
+
+    fn from_record(bytes: &[u8]) -> Result<Self::Change> {
+        decode_as(Self::FORMAT, bytes)
+    }
 }
 
 /// The state after record `index`.
@@ -87,11 +106,11 @@ impl<S: State> Replica<S> {
         if let Some((trimmed, snapshot)) = tail.snapshot {
             index = trimmed;
             if index > view.index {
-                (view.index, view.state) = (index, decode(&snapshot)?);
+                (view.index, view.state) = (index, S::from_snapshot(&snapshot)?);
             }
         }
         for record in tail.records.iter().skip((view.index - index) as usize) {
-            view.state.apply(decode(record)?);
+            view.state.apply(S::from_record(record)?);
             view.index += 1;
         }
         Ok(())
@@ -140,7 +159,7 @@ impl<S: State> Replica<S> {
             let (index, record) = {
                 let view = self.view();
                 let Some(change) = decide(&view.state)? else { return Ok(()) };
-                (view.index + 1, encode(&change))
+                (view.index + 1, encode_as(S::FORMAT, &change))
             };
             if self.log.append(index, record.clone()).await? {
                 return self.adopt(index, &record);
@@ -151,11 +170,11 @@ impl<S: State> Replica<S> {
     fn adopt(&self, index: u64, record: &[u8]) -> Result<()> {
         let mut view = self.view();
         if view.index < index {
-            view.state.apply(decode(record)?);
+            view.state.apply(S::from_record(record)?);
             view.index = index;
         }
         if index.is_multiple_of(RECORDS_PER_SNAPSHOT) {
-            let (log, index, snapshot) = (self.log.clone(), view.index, encode(&view.state));
+            let (log, index, snapshot) = (self.log.clone(), view.index, encode_as(S::FORMAT, &view.state));
             // If this fails, the next snapshot does its work.
             tokio::spawn(async move {
                 if let Err(error) = log.compact(index, snapshot).await {

@@ -14,6 +14,13 @@ pub type Block = u64;
 const BLOCKS_PER_SECOND: u64 = 10;
 /// How long a block lasts.
 pub const BLOCK_TIME: Duration = Duration::from_millis(1000 / BLOCKS_PER_SECOND);
+/// Times that are this many blocks apart cannot both be right.
+pub(crate) const FAR: u64 = 100;
+
+/// How many whole blocks a time lasts.
+pub fn blocks(time: Duration) -> u64 {
+    (time.as_millis() / BLOCK_TIME.as_millis()) as u64
+}
 
 impl Rate {
     /// A block's positions in an antenna's stream.

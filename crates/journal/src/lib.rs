@@ -8,6 +8,7 @@
 //! 3. The block is then **released**. A [`Reader`] can have it, and it never changes.
 //!
 //! An [`Epoch`] names the holders from some block on. Only a change of epoch is written to the log.
+//! What cannot be decided yet is left in [`Doubt`]. `docs/holders.md` has the rules.
 //!
 //! The network, the log and the disk are reached through [`World`], and time through tokio's clock, so a simulation
 //! runs this very code.
@@ -17,6 +18,7 @@
 pub mod assembler;
 mod block;
 mod epoch;
+mod give_up;
 mod holder;
 mod listener;
 mod message;
@@ -24,12 +26,14 @@ mod planted;
 mod reader;
 #[cfg(test)]
 mod sim;
+mod tail;
 mod world;
 
-pub use block::{BLOCK_TIME, Block, Content, Digest};
-pub use epoch::{Epoch, Member};
+pub use block::{BLOCK_TIME, Block, Content, Digest, blocks};
+pub use epoch::{Doubt, Epoch, Member};
+pub use give_up::{find_lost, give_up_absent, give_up_lost};
 pub use holder::{Holder, Label, Plan};
-pub use listener::{Draft, Listener};
+pub use listener::{Heard, Listener};
 pub use message::{Drops, Gaps, HolderStatus, Reply, Request, StationStatus};
 pub use reader::Reader;
 pub use world::{Cluster, Notice, Place, World};

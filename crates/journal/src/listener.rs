@@ -1,6 +1,5 @@
 //! Cutting what a machine hears into drafts of blocks.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::assembler::{Assembler, Dropped, Held, Moment, Rate};
@@ -9,15 +8,17 @@ use crate::{Block, Content, Station};
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
 const REORDERING: Duration = Duration::from_millis(30);
 
-/// What a listener has heard of a station since its last draft.
+/// What a listener tells its holder of a station.
 #[derive(Debug)]
-pub struct Draft {
-    /// The station.
-    pub station: Station,
-    /// It takes no more frames for blocks before this one. It is 0 if frames have come whose time is still in doubt.
-    pub over: Block,
-    /// A block's newest version. From `over` on, a later one may still take its place.
-    pub content: Option<(Block, Content)>,
+pub enum Heard {
+    /// A block's newest version. Until the block is over, a later one may still take its place.
+    Draft(Block, Content),
+    /// It takes no more frames for blocks before this one.
+    Over(Block),
+    /// It has no time to go by, so it has no say in gaps.
+    NoTime,
+    /// Frames have come whose time it does not believe yet.
+    Doubted,
 }
 
 /// A machine's assembler, and how far each station has been drafted.
@@ -26,40 +27,47 @@ pub struct Listener {
     pub assembler: Assembler,
     rate: Rate,
     ticked_at: Duration,
-    next: BTreeMap<Station, Block>,
 }
 
 impl Listener {
     /// It has no stations yet. The arguments are those of [`Assembler::new`].
     pub fn new(rate: Rate, lateness: Duration, memory: u64) -> Self {
-        Self {
-            assembler: Assembler::of_blocks(rate, lateness, memory),
-            rate,
-            ticked_at: Duration::ZERO,
-            next: BTreeMap::new(),
-        }
+        Self { assembler: Assembler::of_blocks(rate, lateness, memory), rate, ticked_at: Duration::ZERO }
     }
 
-    /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second.
-    pub fn tick(&mut self, moment: Moment, mut draft: impl FnMut(Draft)) -> Vec<Dropped> {
+    /// Changes the stations. Those that stay keep their frames, and what is left of the others is drafted.
+    pub fn listen_to(&mut self, stations: &[Station], mut tell: impl FnMut(Station, Heard)) {
+        for station in Vec::from_iter(self.assembler.stations().filter(|it| !stations.contains(it))) {
+            let held = self.assembler.stream_mut(station);
+            let end = self.rate.positions(self.rate.block(held.last_end()) + 1).start;
+            draft_blocks(held, self.rate, end, |(block, content)| {
+                tell(station, Heard::Draft(block, content))
+            });
+            tell(station, Heard::NoTime);
+        }
+        self.assembler.listen_to(stations.iter().copied());
+    }
+
+    /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second, with a moment
+    /// before which it has been given every frame that came.
+    pub fn tick(&mut self, moment: Moment, mut tell: impl FnMut(Station, Heard)) -> Vec<Dropped> {
         let dropped = self.assembler.tick(moment);
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
-        let Some(overdue) = self.assembler.overdue(moment.now) else {
-            self.assembler
-                .doubted_since(since)
-                .for_each(|station| draft(Draft { station, over: 0, content: None }));
+        let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))
+        else {
+            self.assembler.doubted_since(since).for_each(|station| tell(station, Heard::Doubted));
+            self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         };
         let rate = self.rate;
         for station in Vec::from_iter(self.assembler.stations()) {
-            let (held, next) = (self.assembler.stream_mut(station), self.next.entry(station).or_default());
-            let before = *next;
-            *next = (*next).max(draft_blocks(held, rate, overdue, |content| {
-                draft(Draft { station, over: before, content: Some(content) })
-            }));
-            if *next > before {
-                held.release(rate.positions(*next).start);
-                draft(Draft { station, over: *next, content: None });
+            let held = self.assembler.stream_mut(station);
+            let over = draft_blocks(held, rate, overdue, |(block, content)| {
+                tell(station, Heard::Draft(block, content))
+            });
+            if over > rate.block(held.closed()) {
+                held.release(rate.positions(over).start);
+                tell(station, Heard::Over(over));
             }
         }
         dropped

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, Content, Digest, Station};
+use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,15 +64,15 @@ pub enum Purpose {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "only `Status` and `Gaps` are made outside this crate")]
 pub enum Request {
-    /// Which process is there, if it can hold more?
+    /// Who is there?
     Hello,
     /// How is it doing? Gaps are counted within these positions.
     Status(Range<u64>),
     /// Is it at work as the owner? The answer comes after a second, or as soon as that ends.
     Watch { station: Station, term: Term },
-    /// What has it heard, from a block on? With an epoch, the blocks before are released. It waits a moment
+    /// What has it heard, from a block on? With a term, the blocks before are released. It waits a moment
     /// to have heard those before `until`.
-    Drafts { station: Station, process: u64, epoch: Option<u64>, from: Block, until: Block },
+    Drafts { station: Station, term: Option<Term>, from: Block, until: Block },
     /// A version of a block, or just some ranges of it.
     Fetch { station: Station, block: Block, checksum: u32, ranges: Option<Box<[Range<u32>]>> },
     /// Check and sync these.
@@ -83,6 +83,30 @@ pub enum Request {
     Read { station: Station, epoch: u64, block: Block, is_final: bool },
     /// Where are the gaps among these positions?
     Gaps { station: Station, within: Range<u64> },
+    /// Which of these blocks does it have, as an epoch sealed them?
+    Holdings { station: Station, epoch: u64, within: Range<Block> },
+    /// Read the station's log again.
+    Amended { station: Station },
+}
+
+/// Who has answered a greeting.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub member: Member,
+    /// Whether its disk can hold more.
+    pub is_fit: bool,
+    /// Whether its machine keeps being held up.
+    pub is_starved: bool,
+}
+
+/// A disk's last records of an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub member: Member,
+    /// Whether it had anything of the station when its worker started.
+    pub has_station: bool,
+    pub released: Block,
+    pub sealed: Vec<Block>,
 }
 
 /// What a holder has heard of a station.
@@ -92,6 +116,12 @@ pub struct Drafts {
     pub over: Option<Block>,
     /// It has drafted all that it is likely to hear before this block.
     pub heard: Block,
+    /// The end of the last block that it has, or had no room for, before those that were asked for.
+    pub heard_before: Block,
+    /// When its worker started.
+    pub started: Block,
+    /// Whether its time has been far from its machine's date for seconds.
+    pub is_astray: bool,
     /// The first few from the block that was asked for.
     pub digests: BTreeMap<Block, Digest>,
     /// Further versions of those that have frames which they lack. An earlier life or epoch left them.
@@ -113,9 +143,7 @@ impl Drafts {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "only `Status` and `Gaps` are read outside this crate")]
 pub enum Reply {
-    Process(u64),
-    /// The same, from one whose machine keeps being held up.
-    Starved(u64),
+    Hello(Hello),
     Status(HolderStatus),
     Drafts(Drafts),
     Bytes(Bytes),
@@ -124,11 +152,8 @@ pub enum Reply {
         content: Option<Content>,
         released: Block,
     },
-    Listing {
-        process: u64,
-        released: Block,
-        sealed: Vec<Block>,
-    },
+    Listing(Listing),
+    Holdings(Vec<Range<Block>>),
     Done,
     NotYet,
     /// It lacks that, or its copy is damaged.

@@ -11,12 +11,15 @@ pub enum Bug {
     FirstHole,
     CopyTail,
     Witness,
-    GiveUp,
+    Absent,
+    AskHolders,
+    CutOff,
     EpochFromLog,
     NoOverwrite,
     Reserve,
     Recopy,
     KeepEpochsApart,
+    Compare,
     // These are planted in the simulated world.
     #[cfg(test)]
     SyncAll,
@@ -24,8 +27,6 @@ pub enum Bug {
     SyncRecord,
     #[cfg(test)]
     Named,
-    #[cfg(test)]
-    Compare,
     #[cfg(test)]
     Mark,
     #[cfg(test)]

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use kahn_retry::Backoff;
 use tokio::time::Instant;
 
-use crate::epoch::{epoch_of, keepers};
+use crate::epoch::{epoch_of, keepers, named, next_doubt};
 use crate::world::ask;
-use crate::{Block, Cluster, Epoch, Reply, Request, Station};
+use crate::{Block, Cluster, Doubt, Epoch, Reply, Request, Station};
 
 /// While a station is quiet, the log is read this often.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
@@ -54,9 +54,10 @@ impl Reader {
         self.known.lock().expect("no holder panics")
     }
 
-    /// Blocks before this one can be read without waiting.
-    pub fn released(&self) -> Block {
-        self.known().released
+    /// The end of the blocks, from one on, that can be read without waiting.
+    pub fn released(&self, from: Block) -> Block {
+        let known = self.known();
+        known.released.min(next_doubt(&known.history, from).unwrap_or(Block::MAX))
     }
 
     /// Keeps a block that was read, in place of the last, since it will be asked for again.
@@ -80,6 +81,10 @@ impl Reader {
         let is_news = {
             let mut known = self.known();
             known.refresh_at = Instant::now() + REFRESH_EVERY;
+            // What a wrong clock began may have been taken back.
+            if history.last().map(|it| it.first_sealed) < known.history.last().map(|it| it.first_sealed) {
+                known.released = 0;
+            }
             std::mem::replace(&mut known.history, history.clone()) != history
         };
         if is_news {
@@ -100,12 +105,27 @@ impl Reader {
             bail!("the journal no longer reaches back that far")
         };
         self.learn(last.first_sealed);
+        let second = block as f64 / 10.0;
         if block < history[index].first_sealed {
-            return Ok(Some(Bytes::new()));
+            let Some(doubt) = history[index].doubt_at(cluster.date()) else { return Ok(Some(Bytes::new())) };
+            let why = match doubt {
+                Doubt::Tail => {
+                    let holders = named(history[..index].last().into_iter().flat_map(Epoch::addresses));
+                    format!("the disks that {holders} had then. Bring them back, or run `kahn give-up`")
+                }
+                Doubt::Frames => {
+                    "a listener that may have heard it. Bring all back, or run `kahn give-up`".into()
+                }
+                Doubt::Future => {
+                    "the workers' date to reach the antennas' time. Set the wrong one right".into()
+                }
+            };
+            bail!("station {station} at Unix second {second} waits for {why}");
         }
         let (mut keepers, helper) = (keepers(&history, index), self.known().helper);
         // A source is away from its owner mostly because that machine is slow.
-        keepers[..3].rotate_left(1);
+        let holders = keepers.len().min(3);
+        keepers[..holders].rotate_left(1);
         keepers.sort_by_key(|&keeper| (Some(keeper) != self.here, Some(keeper) != helper));
         let (epoch, is_final, mut failure) = (history[index].id, index + 1 < history.len(), None);
         for keeper in keepers {
@@ -124,10 +144,11 @@ impl Reader {
                 Err(error) => failure = Some(format!("{error:#}")),
             }
         }
-        let second = block as f64 / 10.0;
         match failure {
             Some(why) => bail!("no copy of station {station} at Unix second {second} is within reach: {why}"),
-            None => bail!("station {station} at Unix second {second} is lost: no holder has a copy"),
+            None => bail!(
+                "station {station} at Unix second {second} is lost: no holder has a copy. Bring its disks back, or run `kahn give-up`"
+            ),
         }
     }
 

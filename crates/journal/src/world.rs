@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures_util::future::join_all;
 
 use crate::{Block, Drops, Epoch, Label, Reply, Request, Station};
 
@@ -18,6 +19,16 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// A station's epochs, including all that were committed before this call.
     fn history(&self, station: Station) -> impl Future<Output = Result<Vec<Epoch>>> + Send;
+
+    /// Commits what `change` makes of a station's latest epochs, and returns them. It may be called more than once.
+    fn amend(
+        &self,
+        station: Station,
+        change: impl Fn(&mut Vec<Epoch>) + Send + Sync,
+    ) -> impl Future<Output = Result<Vec<Epoch>>> + Send;
+
+    /// The present by this machine's date, which may be wrong.
+    fn date(&self) -> Block;
 }
 
 /// Where an entry is on a disk.
@@ -33,15 +44,7 @@ pub struct Place {
 
 /// What a holder needs besides.
 pub trait World: Cluster {
-    /// Appends an epoch if the last one is still the one with this id, and returns whether it did.
-    fn append(
-        &self,
-        station: Station,
-        after: Option<u64>,
-        epoch: Epoch,
-    ) -> impl Future<Output = Result<bool>> + Send;
-
-    /// The block after the last that any job's checkpoint has used.
+    /// The blocks before this one are released, as the jobs' logs show.
     fn mark(&self, station: Station) -> impl Future<Output = Result<Block>> + Send;
 
     /// Appends to the disk, and syncs. Only one call is made at a time.
@@ -55,6 +58,9 @@ pub trait World: Cluster {
 
     /// How many bytes the journal may take of the disk, in all.
     fn capacity(&self) -> u64;
+
+    /// The disk's id, which stays with it at any address.
+    fn disk(&self) -> u64;
 
     /// A number that nobody else draws.
     fn random(&self) -> u64;
@@ -74,11 +80,15 @@ pub enum Notice {
     /// A draft was dropped, or nothing could be written, for this reason.
     DiskFailing(String),
     /// This machine began an epoch.
-    Changed(Epoch),
-    /// The end of the last epoch was learnt only from restarted holders, and these were given up.
-    GaveUp(Vec<SocketAddr>),
+    Changed(Box<Epoch>),
     /// Nothing can be released, for this reason.
     Stalled(String),
+}
+
+/// Tells a station's holders that the log has changed within their epoch.
+pub(crate) async fn announce(cluster: &impl Cluster, station: Station, history: &[Epoch]) {
+    let holders = history.last().into_iter().flat_map(Epoch::addresses);
+    join_all(holders.map(|holder| ask(cluster, holder, Request::Amended { station }))).await;
 }
 
 pub(crate) async fn ask(cluster: &impl Cluster, to: SocketAddr, request: Request) -> Result<Reply> {

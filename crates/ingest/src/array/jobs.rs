@@ -44,19 +44,17 @@ impl Jobs {
         *self.ledger.lock().await = Ledger::default();
     }
 
-    /// The block after the last of a station's that any job's checkpoint has used.
+    /// The block after the last of a station's that any job's checkpoint has used, or whose gaps its events have.
     pub async fn mark(&self, array: &Array, station: Station) -> Result<Block> {
         let (ledger, log) = (self.ledger().await?, array.log().await?);
         log.refresh().await?;
-        let mark = |(folder, Bound { binding, .. }): (&String, &Bound)| {
+        let mark = |(folder, Bound { binding, logged, .. }): (&String, &Bound)| {
             let (_, job) = in_folder(&ledger, folder)?;
             let sources = job.submission.live_sources.iter();
             let readers = sources.filter(|(_, name)| binding.stations.get(name) == Some(&station));
-            let tokens = readers
-                .filter_map(|(id, _)| job.reached.get(id).copied())
-                .max()
-                .filter(|&tokens| tokens > 0)?;
-            Some(binding.blocks(tokens.checked_mul(binding.token_bytes)?).end)
+            let tokens = readers.map(|(id, _)| job.reached.get(id).copied().unwrap_or(0)).max()?;
+            let bytes = tokens.checked_mul(binding.token_bytes).unwrap_or(0).max(logged.to);
+            (bytes > 0).then(|| binding.blocks(bytes).end)
         };
         Ok(log.view().state.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }

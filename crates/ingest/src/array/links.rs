@@ -6,36 +6,23 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use kahn_journal::{Cluster, Epoch, Holder, Reply, Request, Station};
+use kahn_journal::{Block, Cluster, Epoch, Holder, Reply, Request, Station, blocks};
 use kahn_store::Store;
 use kahn_transport::Stream;
-use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
+use super::history::{Amendment, History};
 use super::service::Machine;
 use crate::journal::Opened;
-use crate::replica::{Replica, State};
+use crate::packets::moment;
+use crate::replica::Replica;
 use crate::wire;
 
 /// The first four bytes of a connection to a worker's holder. As the length of a worker's own greeting it is too great.
 pub const HOLDER_GREETING: u32 = u32::from_le_bytes(*b"hld\xf1");
 /// Well within the time after which a server hangs up.
 const LONGEST_IDLE: Duration = Duration::from_secs(20);
-/// A station that has had more changes than this while a job kept its blocks loses the oldest.
-const MOST_EPOCHS: usize = 2048;
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct History(pub Vec<Epoch>);
-
-impl State for History {
-    type Change = Epoch;
-
-    fn apply(&mut self, epoch: Epoch) {
-        self.0.push(epoch);
-        self.0.drain(..self.0.len().saturating_sub(MOST_EPOCHS));
-    }
-}
 
 pub struct Links {
     pub store: Store,
@@ -51,7 +38,7 @@ impl Links {
     }
 
     /// Each station has a log of its own, so that changes never contend and a machine reads only what concerns it.
-    pub async fn log_of(&self, station: Station) -> Result<Arc<Replica<History>>> {
+    async fn log_of(&self, station: Station) -> Result<Arc<Replica<History>>> {
         let name = format!("array/stations/{station}");
         self.histories.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
     }
@@ -82,5 +69,24 @@ impl Cluster for Links {
         let log = self.log_of(station).await?;
         log.refresh().await?;
         Ok(log.view().state.0.clone())
+    }
+
+    async fn amend(
+        &self,
+        station: Station,
+        change: impl Fn(&mut Vec<Epoch>) + Send + Sync,
+    ) -> Result<Vec<Epoch>> {
+        let log = self.log_of(station).await?;
+        let decide = |History(old): &History| {
+            let mut new = old.clone();
+            change(&mut new);
+            Ok(Amendment::between(old, &new))
+        };
+        log.change(decide).await?;
+        Ok(log.view().state.0.clone())
+    }
+
+    fn date(&self) -> Block {
+        blocks(moment().date)
     }
 }

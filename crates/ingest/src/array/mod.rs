@@ -3,6 +3,8 @@
 //! The rules are in [`kahn_journal`]. This is their network, log and disk.
 
 mod gaps;
+mod giving_up;
+mod history;
 mod jobs;
 mod links;
 mod map;

@@ -35,7 +35,7 @@ impl Array {
         let (reader, last_needed) = (self.reader(station), rate.block(enough.max(start + 1) - 1));
         let Some(last) = self.await_block(&reader, last_needed, patience).await? else { return Ok(None) };
         // What else is released comes too, in whole tokens, so a source that is behind reads ahead in large steps.
-        let released = rate.positions(reader.released().max(last_needed + 1)).start;
+        let released = rate.positions(reader.released(last_needed).max(last_needed + 1)).start;
         let end = if released >= limit { limit } else { released - (released - start) % least.max(1) };
         let read = |block: Block| {
             let (reader, last) = (&reader, last.clone());

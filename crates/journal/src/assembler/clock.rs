@@ -22,6 +22,8 @@ const COAST_AFTER: Duration = Duration::from_secs(2);
 /// It stands again after this long, so that an array which is off for days fills no disk with gaps.
 const COAST_FOR: Duration = Duration::from_secs(3600);
 const DATE_WITHIN: Duration = Duration::from_secs(2);
+/// A frame that is this far behind is not just late.
+pub const FAR_BACK: Duration = Duration::from_secs(3);
 const MOST_RIVALS: usize = 4;
 
 /// The samples for each station that make a timeline believable, if the machine's date agrees with it.
@@ -117,6 +119,8 @@ pub struct Clock {
     rate: Rate,
     /// The most bytes of frames that a rival keeps.
     pub memory: u64,
+    /// Whether it only drafts, so that other listeners' clocks check it, and a wrong time can be taken back.
+    pub is_one_of_many: bool,
     believed: Option<Timeline>,
     rivals: Vec<Timeline>,
     first: Option<u64>,
@@ -124,7 +128,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(rate: Rate, memory: u64) -> Self {
-        Self { rate, memory, believed: None, rivals: Vec::new(), first: None }
+        Self { rate, memory, is_one_of_many: false, believed: None, rivals: Vec::new(), first: None }
     }
 
     pub fn hear(&mut self, arrival: Arrival) -> Verdict {
@@ -146,7 +150,13 @@ impl Clock {
         });
         let rival = &mut self.rivals[index];
         rival.hear(rate, &arrival);
-        if self.believed.as_ref().is_some_and(|believed| arrival.frame.position < believed.reading()) {
+        let behind =
+            self.believed.as_ref().map_or(0, |it| it.reading().saturating_sub(arrival.frame.position));
+        let ahead = self
+            .believed
+            .as_ref()
+            .map_or(0, |it| it.running(rate, arrival.at).saturating_sub(arrival.frame.position));
+        if behind > 0 && !(self.is_one_of_many && ahead > rate.bytes(FAR_BACK)) {
             return Verdict::Usable(arrival, skew);
         }
         rival.waiting_bytes += arrival.frame.cost();
@@ -204,7 +214,9 @@ impl Clock {
             return false;
         }
         let fills_memory = rival.waiting_bytes > self.memory / 2;
-        if is_dated(rival) && has(PROOF_WITH_DATE) || has(LONGEST_PROOF) || fills_memory {
+        // Gaps wait for a listener that hears only a little, so it must come to draft that.
+        let has_waited = self.is_one_of_many && now >= rival.first.1 + RECENT;
+        if is_dated(rival) && (has(PROOF_WITH_DATE) || has_waited) || has(LONGEST_PROOF) || fills_memory {
             return true;
         }
         match reached {
@@ -224,6 +236,10 @@ impl Clock {
     pub fn time(&self, now: Duration) -> Option<u64> {
         let believed = self.believed.as_ref()?;
         Some(believed.running(self.rate, now.saturating_sub(COAST_AFTER).min(believed.heard_at + COAST_FOR)))
+    }
+
+    pub fn stands(&self, now: Duration) -> bool {
+        self.believed.as_ref().is_some_and(|believed| now > believed.heard_at + COAST_AFTER + COAST_FOR)
     }
 
     pub fn doubted_since(&self, since: Duration) -> impl Iterator<Item = Station> {

@@ -43,7 +43,7 @@ pub struct Held {
     pub(crate) sheets: Option<Sheets>,
     senders: Senders,
     bytes: u64,
-    capacity: u64,
+    pub(super) capacity: u64,
     /// Delays differ by this many bytes' time for no reason.
     jitter: u64,
     /// The end of the frame that came last.

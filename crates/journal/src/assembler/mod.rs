@@ -118,7 +118,15 @@ impl Assembler {
 
     /// One with no stations yet, whose frames are taken out as whole blocks.
     pub(crate) fn of_blocks(rate: Rate, lateness: Duration, memory: u64) -> Self {
-        Self { makes_blocks: true, ..Self::new(rate, [], lateness, memory) }
+        let mut assembler = Self { makes_blocks: true, ..Self::new(rate, [], lateness, memory) };
+        assembler.clock.is_one_of_many = true;
+        assembler
+    }
+
+    /// Changes what [`Assembler::new`] was given, and keeps every frame.
+    pub fn set_lateness(&mut self, lateness: Duration, memory: u64) {
+        (self.lateness, self.memory) = (lateness, memory);
+        self.streams.values_mut().for_each(|held| held.capacity = held.capacity.max(memory));
     }
 
     /// Changes the stations. Those that stay keep their frames.
@@ -159,6 +167,13 @@ impl Assembler {
     pub fn tick(&mut self, moment: Moment) -> Vec<Dropped> {
         let reached = self.streams.values().filter_map(Held::journalled).min().or(self.start);
         let believed = self.clock.review(moment, reached, self.streams.len());
+        let time = self.clock.time(moment.now).filter(|_| self.makes_blocks && !believed.is_empty());
+        if time.zip(reached).is_some_and(|(time, reached)| time + self.rate.bytes(clock::FAR_BACK) < reached)
+        {
+            // The time that it had was wrong, and must not keep the right frames out.
+            let stations = std::mem::take(&mut self.streams).into_keys();
+            self.listen_to(stations);
+        }
         let keep = |arrival: Arrival| self.streams.get_mut(&arrival.frame.station)?.hear(arrival, 0).err();
         believed.into_iter().filter_map(keep).collect()
     }
@@ -166,6 +181,11 @@ impl Assembler {
     /// Frames below this position should have come by now. It is unknown until the antennas' time is.
     pub fn overdue(&self, now: Duration) -> Option<u64> {
         Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
+    }
+
+    /// Whether all have been silent for so long that the clock has stopped.
+    pub(crate) fn stands(&self, now: Duration) -> bool {
+        self.clock.stands(now)
     }
 
     /// The stations that have sent frames since then whose time is not believed.

@@ -3,13 +3,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
-use crate::message::{Drafts, Purpose, Record, Supply, Term};
+use crate::block::{FAR, blocks};
+use crate::message::{Drafts, Hello, Listing, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
-use crate::{BLOCK_TIME, Block, Content, HolderStatus, Reply, Request, Station, StationStatus, World};
+use crate::{
+    BLOCK_TIME, Block, Content, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, World,
+};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// An owner that gets no news sooner goes on with the blocks that others have whole.
@@ -28,12 +31,11 @@ impl<W: World> Holder<W> {
         Ok(match request {
             Request::Hello => {
                 let state = self.lock();
-                ensure!(state.space.is_fit(), "its disk is failing");
-                if state.is_starved() {
-                    Reply::Starved(self.me.process)
-                } else {
-                    Reply::Process(self.me.process)
-                }
+                Reply::Hello(Hello {
+                    member: self.me,
+                    is_fit: state.space.is_fit(),
+                    is_starved: state.is_starved(),
+                })
             }
             Request::Status(within) => Reply::Status(self.status(within)),
             Request::Gaps { station, within } => {
@@ -49,10 +51,12 @@ impl<W: World> Holder<W> {
                 let is_at_work = self.lock().shelf(station).owned == Some(term.epoch);
                 over.unwrap_or(if is_at_work { Reply::Done } else { Reply::NotYet })
             }
-            Request::Drafts { process, .. } if process != self.me.process => Reply::Fenced,
-            Request::Drafts { station, process, epoch, from, until } => {
-                self.drafts(station, epoch.map(|epoch| Term { epoch, process }), from..until).await
+            Request::Drafts { term: Some(term), .. } if term.process != self.me.process => Reply::Fenced,
+            Request::Drafts { station, term, from, until } => self.drafts(station, term, from..until).await,
+            Request::Holdings { station, epoch, within } => {
+                Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
+            Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Fetch { station, block, checksum, ranges } => {
                 let bytes = self.load(station, block, checksum).await.and_then(|content| match ranges {
                     Some(ranges) => content.gather(&ranges),
@@ -68,7 +72,7 @@ impl<W: World> Holder<W> {
                 let released = shelf.released_in(epoch);
                 let keys = shelf.seals.range((released, 0)..).map(|(key, _)| *key);
                 let sealed = keys.filter(|&(_, of)| of == epoch).map(|(block, _)| block).collect();
-                Reply::Listing { process: self.me.process, released, sealed }
+                Reply::Listing(Listing { member: self.me, has_station: shelf.was_found, released, sealed })
             }),
             Request::Read { station, epoch, block, is_final } => {
                 self.read(station, epoch, block, is_final).await
@@ -122,6 +126,13 @@ impl<W: World> Holder<W> {
         Reply::Drafts(Drafts {
             over,
             heard: shelf.heard(),
+            started: shelf
+                .over
+                .filter(|&over| over > 0)
+                .unwrap_or(self.world.date())
+                .saturating_sub(blocks(self.started.elapsed())),
+            heard_before: shelf.heard_before(from),
+            is_astray: shelf.astray_since.is_some_and(|since| since.elapsed() > DEAF_AFTER),
             others: shelf.others(&digests),
             digests,
             lacking,
@@ -192,10 +203,13 @@ impl<W: World> Holder<W> {
             if !state.space.has_room(capacity) && new.first().is_some_and(|(block, _)| !is_needed(*block)) {
                 return Ok(Reply::Full);
             }
+            let lacked = Vec::from_iter(new.iter().map(|(block, _)| *block));
             new.into_iter().for_each(|(block, content)| state.add_version(station, block, content));
             for Record { block, digest, supply } in &records {
                 if let (Purpose::Acknowledge(_), Some(digest)) = (purpose, digest) {
-                    state.shelf(station).note_lacking(supply.bytes(), digest);
+                    state
+                        .shelf(station)
+                        .note_lacking(supply.bytes() * u32::from(lacked.contains(block)), digest);
                 }
                 if let (Supply::Patch(draft, _), Some(digest)) = (supply, digest) {
                     state.drop_unwritten(station, *block, *draft, digest);
@@ -240,8 +254,17 @@ impl<W: World> Holder<W> {
     /// What it holds, with the gaps in a range.
     pub fn status(&self, within: Range<u64>) -> HolderStatus {
         let (capacity, state) = (self.world.capacity(), self.lock());
+        let first = if within.is_empty() { Block::MAX } else { state.plan.rate.block(within.start) };
+        let date = self.world.date();
         let status = |shelf: &Shelf| {
-            let released = shelf.released.values().copied().max().unwrap_or(0);
+            // What a wrong clock began does not count.
+            let counts = |&(&id, &released): &(&u64, &Block)| {
+                released < date + FAR || shelf.history.iter().any(|epoch| epoch.id == id)
+            };
+            let released = shelf.released.iter().filter(counts).map(|(_, &it)| it).max().unwrap_or(0);
+            let is_ahead = |it: &&Epoch| it.doubt == Some(Doubt::Future) && first < it.first_sealed;
+            let released =
+                shelf.history.iter().filter(is_ahead).fold(released, |it, epoch| it.min(epoch.start));
             let oldest = shelf.seals.keys().next().map(|&(block, _)| block);
             let gaps = shelf.gaps(state.plan.rate, within.clone());
             StationStatus { oldest, released, known_to: gaps.known_to, gap_bytes: gaps.bytes }

@@ -2,40 +2,44 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use kahn_retry::Backoff;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::Holder;
-use super::owner::silent_until;
+use super::hearing::{Hearing, Voice};
+use crate::block::{FAR, blocks};
 use crate::message::{Purpose, Record};
 use crate::planted::{Bug, planted};
-use crate::world::ask;
-use crate::{Block, Epoch, Member, Notice, Reply, Request, Station, World};
+use crate::tail::Tail;
+use crate::world::{SILENCE, ask};
+use crate::{BLOCK_TIME, Block, Doubt, Epoch, Member, Notice, Reply, Request, Station, World};
 
-const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
 /// Enough that two destroyed listeners cost one wait, and not one after the other.
 const GREETINGS_AT_ONCE: usize = 6;
 const LEARNING_TIME: Duration = Duration::from_millis(300);
-/// How long restarted holders wait for the others. One that is given up counts as destroyed.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
-/// The same if none of the three answers, which most likely means that they are still starting.
-const GIVE_UP_ALL_AFTER: Duration = Duration::from_secs(600);
+/// A stretch holds the later blocks up for this long, and is then left in doubt.
+pub const DOUBT_AFTER: Duration = Duration::from_secs(5);
+/// Listeners differ by up to so many blocks on what the present is.
+const SKEW: u64 = 10;
+/// An epoch that would only repeat the last waits this long.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
+/// Beyond this many epochs, the oldest are forgotten once no job keeps their blocks.
+const MOST_EPOCHS: usize = 2048;
 
-/// How an epoch ended.
-struct Tail {
-    /// The blocks that may have been released, though no holder knows that all three have them.
-    unconfirmed: Range<Block>,
-    /// The holders that answered, as they then were.
-    fenced: Vec<Member>,
-    /// Whether one of them has not restarted. A restarted one cannot know that its disk is not old.
-    has_witness: bool,
+/// How the last epoch ended.
+enum End {
+    Proved(Tail),
+    /// The blocks before `released` are its own, and it has released nothing since `over_at`.
+    Unknown {
+        released: Block,
+        over_at: Instant,
+    },
 }
 
 impl<W: World> Holder<W> {
@@ -47,35 +51,147 @@ impl<W: World> Holder<W> {
         suspect: Option<SocketAddr>,
     ) -> Result<()> {
         let after = last.map(|last| last.id);
-        if self.world.history(station).await?.last().map(|last| last.id) != after {
-            return Ok(());
+        let Some((history, end)) = self.end(station, after).await? else { return Ok(()) };
+        // The wait for the end may have been long, so the holders are chosen only now.
+        let holders = self.choose(station, history.last(), suspect).await?;
+        let start = match (&end, history.last()) {
+            (Some(End::Proved(tail)), Some(last)) => {
+                self.hand_on(station, last, tail, holders).await?;
+                tail.unconfirmed.end
+            }
+            (Some(End::Unknown { released, .. }), _) => *released,
+            _ => 0,
+        };
+        let (id, date) = (self.world.random(), self.world.date());
+        let blank = Epoch {
+            id,
+            holders,
+            start,
+            first_sealed: start,
+            doubt: None,
+            began: Block::MAX / 2,
+            absent: Vec::new(),
+            gives_up: false,
+        };
+        let mut next = [&history[..], &[blank]].concat();
+        let mut hearing = self.hear_next(station, &next).await?;
+        let false_future = hearing.false_future(&history, date);
+        if let Some(index) = false_future {
+            let start = history[index].start;
+            next.drain(index..history.len());
+            (next[index].start, next[index].first_sealed) = (start, start);
+            hearing = self.hear_next(station, &next).await?;
         }
-        let holders = self.choose(station, last, suspect).await?;
-        let start = match last {
-            Some(last) => self.close(station, last, holders).await?,
-            None => 0,
+        let over_at = match end {
+            Some(End::Unknown { over_at, .. }) if false_future.is_none() => Some(over_at),
+            _ => None,
         };
-        let drafts = async |holder: Member| match ask(
-            &self.world,
-            holder.address,
-            Request::Drafts { station, process: holder.process, epoch: None, from: start, until: start },
-        )
-        .await?
-        {
-            Reply::Drafts(drafts) => Ok(drafts),
-            _ => bail!("{} has restarted", holder.address),
-        };
-        let first_sealed = silent_until(start, &try_join_all(holders.map(drafts)).await?);
-        if first_sealed == 0 {
+        let epoch = begin(&mut next, &hearing, over_at, date);
+        if epoch.first_sealed == 0 {
             // Some listener has yet to learn the time.
             sleep(LEARNING_TIME).await;
             return Ok(());
         }
-        let epoch = Epoch { id: self.world.random(), holders, start, first_sealed };
-        if self.world.append(station, after, epoch.clone()).await? {
-            self.world.notice(station, Notice::Changed(epoch));
+        if hearing.is_outnumbered {
+            // If the other listeners are only cut off, their side is to win.
+            sleep(SILENCE).await;
+        } else if history
+            .last()
+            .is_some_and(|it| (it.holders, it.first_sealed) == (holders, epoch.first_sealed))
+        {
+            sleep(REPEAT_AFTER).await;
+        }
+        let cut = false_future.map(|index| &history[index]);
+        let append = |history: &mut Vec<Epoch>| {
+            let kept = cut.map_or(Some(history.len()), |cut| history.iter().position(|it| it == cut));
+            let is_next = history.last().map(|last| last.id) == after || planted(Bug::Compare);
+            if let Some(kept) = kept.filter(|_| is_next) {
+                history.truncate(kept);
+                history.push(epoch.clone());
+            }
+        };
+        let history = self.world.amend(station, append).await?;
+        if history.iter().any(|it| it.id == id) {
+            self.world.notice(station, Notice::Changed(epoch.into()));
+        }
+        if history.len() > MOST_EPOCHS {
+            let keep = self.lock().plan.keep;
+            self.world.amend(station, |history| forget_spent(history, keep)).await?;
         }
         Ok(())
+    }
+
+    /// Waits until the end of the last epoch is proved, or until that is surely over and has been waited for. Returns
+    /// nothing once it is not the last any more.
+    async fn end(&self, station: Station, last: Option<u64>) -> Result<Option<(Arc<[Epoch]>, Option<End>)>> {
+        let mut backoff = Backoff::new(BLOCK_TIME, REPEAT_AFTER);
+        loop {
+            let (history, date) = (self.read_history(station).await?, self.world.date());
+            if history.last().map(|last| last.id) != last {
+                return Ok(None);
+            }
+            let Some(epoch) = history.last() else { return Ok(Some((history, None))) };
+            if history.iter().any(|it| it.doubt != it.doubt_at(date)) {
+                let doubt =
+                    |history: &mut Vec<Epoch>| history.iter_mut().for_each(|it| it.doubt = it.doubt_at(date));
+                self.world.amend(station, doubt).await?;
+                continue;
+            }
+            // Workers that the map no longer names have stopped listening.
+            let is_retired =
+                !epoch.addresses().iter().any(|holder| self.lock().plan.machines.contains(holder));
+            let (asked, tail) = (Instant::now(), Tail::ask(&self.world, station, epoch).await);
+            let over_at = (is_retired || tail.is_over()).then(|| {
+                let mut state = self.lock();
+                let (known, at) =
+                    (&mut state.shelf(station).over_since, if is_retired { asked } else { Instant::now() });
+                known.insert(known.filter(|(id, _)| *id == epoch.id).unwrap_or((epoch.id, at))).1
+            });
+            let mark =
+                if tail.has_witness || over_at.is_none() { 0 } else { self.world.mark(station).await? };
+            // A job that has followed a wrong clock proves nothing.
+            let mark = if tail.unconfirmed.end < date + FAR && date + FAR < mark { 0 } else { mark };
+            if self.proves(station, &history, &tail, mark).await? {
+                return Ok(Some((history, Some(End::Proved(tail)))));
+            }
+            if self.read_history(station).await? != history {
+                continue;
+            }
+            if let Some(over_at) = over_at.filter(|at| at.elapsed() >= DOUBT_AFTER) {
+                let released = tail.unconfirmed.start.max(mark);
+                return Ok(Some((history, Some(End::Unknown { released, over_at }))));
+            }
+            sleep(backoff.pause()).await;
+        }
+    }
+
+    /// Whether a tail is an epoch's true end. Where a holder's disk did not answer, it is sought at other addresses.
+    pub(super) async fn proves(
+        &self,
+        station: Station,
+        history: &[Epoch],
+        tail: &Tail,
+        mark: Block,
+    ) -> Result<bool> {
+        if tail.is_proved(mark) && (tail.has_witness || !tail.is_shuffled) {
+            return Ok(true);
+        }
+        Ok(self.find_disks(station, history).await? && tail.is_proved(mark))
+    }
+
+    /// What all have heard from the start of the last of these epochs.
+    async fn hear_next(&self, station: Station, history: &[Epoch]) -> Result<Hearing> {
+        let Epoch { holders, start: from, .. } = history[history.len() - 1];
+        let voice = async |Member { address, .. }| match self
+            .ask(address, Request::Drafts { station, term: None, from, until: from })
+            .await?
+        {
+            Reply::Drafts(drafts) => Ok(Voice { address, drafts }),
+            _ => bail!("{address} doesn't say what it has heard"),
+        };
+        let mut hearing = Hearing::new(from, try_join_all(holders.map(voice)).await?);
+        self.hear_all(station, history, &mut hearing).await;
+        Ok(hearing)
     }
 
     /// Listeners come first, since the others need every frame forwarded.
@@ -101,12 +217,9 @@ impl<W: World> Holder<W> {
         candidates.retain(|&address| seen.insert(address));
         candidates.sort_by_key(|&address| Some(address) == suspect);
 
-        let greet = async |address| match timeout(GREETING_PATIENCE, self.world.call(address, Request::Hello))
-            .await
-        {
-            Ok(Ok(Reply::Process(process))) => Some((Member { address, process }, false)),
-            Ok(Ok(Reply::Starved(process))) => Some((Member { address, process }, true)),
-            _ => None,
+        let greet = |address| async move {
+            let hello = self.greet(address).await.filter(|hello| hello.is_fit)?;
+            Some((Member { address, ..hello.member }, hello.is_starved))
         };
         let mut answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
         let (mut chosen, mut starved) = (Vec::new(), Vec::new());
@@ -131,9 +244,15 @@ impl<W: World> Holder<W> {
             .with_context(|| format!("it needs three workers with a disk, and only {count} answer"))
     }
 
-    /// Gives the next holders the end of an epoch, and returns the block after it.
-    async fn close(&self, station: Station, epoch: &Epoch, next: [Member; 3]) -> Result<Block> {
-        let Tail { unconfirmed, fenced, has_witness } = self.fence(station, epoch).await;
+    /// Gives the next holders the end of an epoch.
+    pub(super) async fn hand_on(
+        &self,
+        station: Station,
+        epoch: &Epoch,
+        tail: &Tail,
+        next: [Member; 3],
+    ) -> Result<()> {
+        let Tail { unconfirmed, fenced, .. } = tail;
         let keepers = Vec::from_iter(fenced.iter().map(|holder| holder.address));
         let fetched = unconfirmed.clone().map(|block| self.copy_of(station, epoch.id, block, &keepers));
         let records: Vec<_> = try_join_all(fetched).await?.into_iter().flatten().collect();
@@ -141,7 +260,7 @@ impl<W: World> Holder<W> {
         // its disk since it listed them may have been alone in having blocks that were never released.
         for holder in fenced.iter().filter(|_| records.len() < unconfirmed.clone().count()) {
             let reply = ask(&self.world, holder.address, Request::Fence { station, epoch: epoch.id }).await?;
-            let is_same = matches!(reply, Reply::Listing { process, .. } if process == holder.process);
+            let is_same = matches!(reply, Reply::Listing(listing) if listing.member == *holder);
             ensure!(is_same, "{} has restarted", holder.address);
         }
         let give = async |holder: Member| {
@@ -154,50 +273,7 @@ impl<W: World> Holder<W> {
         if !records.is_empty() && !planted(Bug::CopyTail) {
             try_join_all(next.map(give)).await?;
         }
-        if has_witness {
-            return Ok(unconfirmed.end);
-        }
-        let absent: Vec<_> =
-            epoch.addresses().into_iter().filter(|holder| !keepers.contains(holder)).collect();
-        if !absent.is_empty() {
-            self.world.notice(station, Notice::GaveUp(absent));
-        }
-        Ok(unconfirmed.end.max(self.world.mark(station).await?))
-    }
-
-    async fn fence(&self, station: Station, epoch: &Epoch) -> Tail {
-        let fence = async |holder: Member| {
-            let mut backoff = Backoff::default();
-            loop {
-                match ask(&self.world, holder.address, Request::Fence { station, epoch: epoch.id }).await {
-                    Ok(Reply::Listing { process, released, sealed }) => {
-                        return (holder, process, released, sealed);
-                    }
-                    _ => sleep(backoff.pause()).await,
-                }
-            }
-        };
-        let (mut answers, started) = (FuturesUnordered::from_iter(epoch.holders.map(fence)), Instant::now());
-        let (mut released, mut sealed) = (epoch.first_sealed, BTreeSet::new());
-        let (mut fenced, mut has_witness) = (Vec::new(), false);
-        while !has_witness {
-            let waits_long = fenced.is_empty() || planted(Bug::GiveUp);
-            let deadline = started + if waits_long { GIVE_UP_ALL_AFTER } else { GIVE_UP_AFTER };
-            let Ok(Some((holder, process, known, blocks))) = timeout_at(deadline, answers.next()).await
-            else {
-                break;
-            };
-            has_witness = process == holder.process || planted(Bug::Witness);
-            released = released.max(known);
-            sealed.extend(blocks);
-            fenced.push(Member { process, ..holder });
-        }
-        let first_hole = (released..).find(|block| !sealed.contains(block)).expect("the list has an end");
-        let end = sealed
-            .last()
-            .filter(|_| planted(Bug::FirstHole))
-            .map_or(first_hole, |last| released.max(last + 1));
-        Tail { unconfirmed: released..end, fenced, has_witness }
+        Ok(())
     }
 
     /// A block as an epoch sealed it, from the first of these machines that has it, or `None` if all lack it.
@@ -217,5 +293,55 @@ impl<W: World> Holder<W> {
             }
         }
         outcome
+    }
+}
+
+/// Says where the last of these epochs begins to seal, and what the blocks before that are. With `over_at`, the one
+/// before it may have released blocks until then.
+fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, date: Block) -> Epoch {
+    let (last, start, present) = (history.len() - 1, hearing.from, hearing.present().unwrap_or(date));
+    (history[last].began, history[last].absent) = (present, hearing.absent.clone());
+    let is_awaited = hearing.whole(start).is_none() && hearing.awaited(history, start).is_some();
+    let (first_sealed, doubt) = match over_at {
+        Some(at) => {
+            let then = present.saturating_sub(blocks(at.elapsed()));
+            (then.max(start) + SKEW, Some(Doubt::Tail))
+        }
+        None if is_awaited => {
+            hearing.resumes_after(start).map_or((start, None), |it| (it, Some(Doubt::Frames)))
+        }
+        None => (hearing.silent_until(), None),
+    };
+    let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };
+    if over_at.is_none() && epoch.leaps(date) { Epoch { doubt: Some(Doubt::Future), ..epoch } } else { epoch }
+}
+
+fn forget_spent(history: &mut Vec<Epoch>, keep: Block) {
+    let spent = history.iter().skip(1).take_while(|next| next.first_sealed < keep).count();
+    history.drain(..spent.min(history.len().saturating_sub(MOST_EPOCHS)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn epochs_with_kept_blocks_are_never_forgotten() {
+        let member = Member { address: ([10, 0, 0, 1], 1).into(), process: 0, disk: None };
+        let epoch = |id| Epoch {
+            id,
+            holders: [member; 3],
+            start: 10 * id,
+            first_sealed: 10 * id,
+            doubt: None,
+            began: 0,
+            absent: Vec::new(),
+            gives_up: false,
+        };
+        let mut history = Vec::from_iter((0..3000).map(epoch));
+        forget_spent(&mut history, 55);
+        assert_eq!(history[0].start, 50);
+        forget_spent(&mut history, Block::MAX);
+        assert_eq!(history.len(), MOST_EPOCHS);
     }
 }

@@ -9,10 +9,10 @@ use tokio::time::{Instant, sleep};
 
 use super::owner::{DEAF, Ending, Owner, SLOW};
 use super::{Holder, State, WINDOW};
-use crate::epoch::{epoch_of, keepers};
+use crate::epoch::{epoch_of, keepers, next_doubt};
 use crate::message::{Purpose, Term};
 use crate::planted::{Bug, planted};
-use crate::world::{SILENCE, ask};
+use crate::world::SILENCE;
 use crate::{BLOCK_TIME, Block, Epoch, Notice, Reply, Request, Station, World};
 
 /// Holders try a change one after another, since racing only wastes work.
@@ -32,15 +32,14 @@ impl<W: World> Holder<W> {
         let mut backoff = Backoff::default();
         loop {
             let named_in = self.lock().shelf(station).named_in;
-            let history = match self.world.history(station).await {
-                Ok(history) => Arc::<[Epoch]>::from(history),
+            let history = match self.read_history(station).await {
+                Ok(history) => history,
                 Err(error) => {
                     self.world.notice(station, Notice::Stalled(format!("{error:#}")));
                     sleep(backoff.pause()).await;
                     continue;
                 }
             };
-            self.lock().shelf(station).history = history.clone();
             let listeners = self.lock().plan.listeners.get(&station).cloned();
             let is_outdated = |state: &mut State| {
                 let is_unknown = |epoch| !history.iter().any(|known| known.id == epoch);
@@ -55,7 +54,7 @@ impl<W: World> Holder<W> {
                     Some((epoch, rank)) => tokio::select! {
                         biased;
                         suspect = self.hold(station, epoch, rank) => suspect,
-                        () = self.copy_history(station, &history) => unreachable!("it never returns"),
+                        () = self.tend_history(station, rank) => unreachable!("it never returns"),
                     },
                     None => {
                         let was_left_out = history.iter().flat_map(|it| it.holders).any(|it| it == self.me);
@@ -136,7 +135,7 @@ impl<W: World> Holder<W> {
         let ending = match rank {
             _ if is_fenced => Ending::Elsewhere,
             0 => {
-                let Err(ending) = Owner { holder: self, station, epoch }.run().await;
+                let Err(ending) = Owner { holder: self, station, epoch, until: None }.run().await;
                 ending
             }
             _ => self.watch(station, epoch).await,
@@ -164,21 +163,50 @@ impl<W: World> Holder<W> {
         loop {
             if trial.0.elapsed() >= OWNERS_TRIAL {
                 let (_, was_over, was_released) = std::mem::replace(&mut trial, progress());
-                let (heard, released) =
-                    (trial.1.zip(was_over).map_or(0, |(now, was)| now - was), trial.2 - was_released);
+                let (heard, released) = (
+                    trial.1.zip(was_over).map_or(0, |(now, was)| now.saturating_sub(was)),
+                    trial.2 - was_released,
+                );
                 // One that releases nothing is silent, or waits for room on a disk.
                 let was_behind = was_over > Some(was_released + 2 * WINDOW);
                 if was_behind && released > 0 && (released as f64) < SLOWEST_PACE * heard as f64 {
                     return Ending::Change(Some(owner.address));
                 }
             }
-            let reply = ask(&self.world, owner.address, Request::Watch { station, term }).await;
+            let reply = self.ask(owner.address, Request::Watch { station, term }).await;
+            if self.lock().was_held_up_since(seen_at) && reply.is_ok() {
+                seen_at = Instant::now();
+            }
             let is_silent = seen_at.elapsed() >= SILENCE;
             match reply {
                 Ok(Reply::Done) => seen_at = Instant::now(),
                 Ok(Reply::NotYet) if !is_silent => {}
                 Ok(Reply::Fenced) => return Ending::Elsewhere,
                 _ => return Ending::Change(is_silent.then_some(owner.address)),
+            }
+        }
+    }
+
+    /// Copies and settles the past, and starts over whenever the log is amended.
+    async fn tend_history(&self, station: Station, rank: usize) {
+        loop {
+            let history = self.lock().shelf(station).history.clone();
+            let is_amended =
+                |state: &mut State| (!Arc::ptr_eq(&state.shelf(station).history, &history)).then_some(());
+            let await_amendment = async {
+                while self.wait(station, LOOK_AT_HISTORY_EVERY, is_amended).await.is_none() {
+                    let keep = self.lock().plan.keep;
+                    // The news of its end may be lost.
+                    if next_doubt(&history, keep).is_some() {
+                        _ = self.read_history(station).await;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = await_amendment => {}
+                () = self.copy_history(station, &history) => {}
+                () = self.settle(station, &history), if rank == 0 => {}
             }
         }
     }
@@ -221,7 +249,11 @@ impl<W: World> Holder<W> {
                         Ok(Reply::Done)
                     )
                 }
-                outcome => outcome.is_ok(),
+                outcome => {
+                    // A disk that has it may be at another address by now.
+                    _ = self.find_disks(station, history).await;
+                    outcome.is_ok()
+                }
             }
         };
         futures_util::future::join(copy, sleep(BLOCK_TIME / 2)).await.0

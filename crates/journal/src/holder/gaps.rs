@@ -38,7 +38,7 @@ impl Shelf {
         let index = epoch_of(&self.history, block)?;
         let epoch = &self.history[index];
         if block < epoch.first_sealed {
-            return Some((epoch.first_sealed, None));
+            return epoch.doubt.is_none().then_some((epoch.first_sealed, None));
         }
         let is_released = index + 1 < self.history.len() || block < self.released_in(epoch.id);
         match self.seal(block, epoch.id).filter(|_| is_released)?.checksum {

@@ -4,26 +4,31 @@ mod answers;
 mod change;
 mod duty;
 mod gaps;
+mod hearing;
 mod owner;
+mod reach;
+mod settling;
 mod shelf;
 mod space;
 mod starvation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::shelf::Entry;
 pub use self::shelf::Label;
-use self::shelf::{Entry, Shelf};
+use self::shelf::Shelf;
 use self::space::Space;
 use crate::assembler::Rate;
-use crate::{Block, Content, Draft, Member, Notice, Place, Station, World};
+use crate::{Block, Content, Epoch, Heard, Member, Notice, Place, Station, World};
 
 /// An owner seals at most this many blocks beyond those that it has released.
 const WINDOW: u64 = 8;
@@ -47,6 +52,9 @@ struct State {
     space: Space,
     /// Oldest first.
     held_up_at: [Option<Instant>; starvation::HOLD_UPS],
+    ticked_at: Instant,
+    /// The machines that have let a call run out and not answered since, and when each was last wanted.
+    silent: BTreeMap<SocketAddr, Instant>,
 }
 
 impl State {
@@ -74,6 +82,7 @@ pub struct Holder<W> {
     memory: u64,
     started: Instant,
     state: Mutex<State>,
+    census: tokio::sync::Mutex<reach::Census>,
     wants_sync: Notify,
     has_new_station: Notify,
 }
@@ -92,11 +101,16 @@ impl<W: World> Holder<W> {
             shelves: BTreeMap::new(),
             space: Space::new(memory),
             held_up_at: Default::default(),
+            ticked_at: Instant::now(),
+            silent: BTreeMap::new(),
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
-        let (me, started) = (Member { address, process: world.random() }, Instant::now());
-        let (wants_sync, has_new_station) = Default::default();
-        let holder = Self { world, me, memory, started, state: state.into(), wants_sync, has_new_station };
+        state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
+        let (me, started) =
+            (Member { address, process: world.random(), disk: Some(world.disk()) }, Instant::now());
+        let (census, wants_sync, has_new_station) = Default::default();
+        let holder =
+            Self { world, me, memory, started, state: state.into(), census, wants_sync, has_new_station };
         holder.follow(plan);
         holder
     }
@@ -124,39 +138,48 @@ impl<W: World> Holder<W> {
     }
 
     /// Takes what its listener has heard. It never blocks.
-    pub fn hear(&self, Draft { station, over, content }: Draft) {
-        let (capacity, mut state) = (self.world.capacity(), self.lock());
+    pub fn hear(&self, station: Station, heard: Heard) {
+        let mut state = self.lock();
+        let (shelf, date) = (state.shelf(station), self.world.date());
+        let knew_time = shelf.over.is_some();
+        match heard {
+            Heard::Draft(block, content) => {
+                // It has a time, and no block is over yet.
+                shelf.over.get_or_insert(0);
+                self.keep_draft(&mut state, station, block, content);
+            }
+            Heard::Over(over) => shelf.note_over(Some(over), date),
+            Heard::NoTime => shelf.note_over(None, date),
+            Heard::Doubted => {
+                let (now, spell) = (Instant::now(), shelf.doubt.take());
+                let goes_on = spell.filter(|spell| spell.end.elapsed() < answers::DEAF_AFTER);
+                shelf.doubt = Some(goes_on.map_or(now, |spell| spell.start)..now);
+            }
+        }
         let shelf = state.shelf(station);
-        if over == 0 && content.is_none() {
-            let (now, spell) = (Instant::now(), shelf.doubt.take());
-            let goes_on = spell.filter(|spell| spell.end.elapsed() < answers::DEAF_AFTER);
-            return shelf.doubt = Some(goes_on.map_or(now, |spell| spell.start)..now);
+        if shelf.over.is_some() && (!knew_time || shelf.heard() >= shelf.wanted) {
+            shelf.changed.notify_waiters();
+            shelf.wanted = Block::MAX;
         }
-        if let Some((_, Content { digest, .. })) = &content
-            && !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me))
-        {
-            shelf.note_lacking(digest.gap_bytes(), digest);
+    }
+
+    fn keep_draft(&self, state: &mut State, station: Station, block: Block, content: Content) {
+        let shelf = state.shelf(station);
+        if !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me)) {
+            shelf.note_lacking(content.digest.gap_bytes(), &content.digest);
         }
-        match content {
-            None => {}
-            Some(_) if !state.space.has_room(capacity) => self.world.notice(station, Notice::DiskFull),
-            Some(_) if state.space.unwritten_bytes > self.memory => {
-                self.world.notice(station, Notice::DiskFailing("it is too slow".into()))
-            }
-            Some((block, content)) => {
-                state.shelf(station).note_draft(block, content.digest.checksum);
-                state.add_version(station, block, content);
-            }
+        if !state.space.has_room(self.world.capacity()) {
+            state.shelf(station).dropped = block + 1;
+            self.world.notice(station, Notice::DiskFull);
+        } else if state.space.unwritten_bytes > self.memory {
+            state.shelf(station).dropped = block + 1;
+            self.world.notice(station, Notice::DiskFailing("it is too slow".into()));
+        } else {
+            state.shelf(station).note_draft(block, content.digest.checksum);
+            state.add_version(station, block, content);
         }
         if state.space.unwritten_bytes > self.memory / 2 {
             self.wants_sync.notify_one();
-        }
-        let shelf = state.shelf(station);
-        let is_first = shelf.over.is_none();
-        shelf.over = shelf.over.max(Some(over));
-        if is_first || shelf.heard() >= shelf.wanted {
-            shelf.changed.notify_waiters();
-            shelf.wanted = Block::MAX;
         }
     }
 
@@ -174,7 +197,27 @@ impl<W: World> Holder<W> {
                 }
             }
         };
-        futures_util::future::join3(self.keep_writing(), serve, self.watch_for_hold_ups()).await.0
+        futures_util::future::join4(
+            self.keep_writing(),
+            serve,
+            self.watch_for_hold_ups(),
+            self.probe_the_silent(),
+        )
+        .await
+        .0
+    }
+
+    fn listeners(&self, station: Station) -> Vec<SocketAddr> {
+        self.lock().plan.listeners.get(&station).cloned().unwrap_or_default()
+    }
+
+    /// Reads a station's epochs, and keeps them on its shelf.
+    async fn read_history(&self, station: Station) -> Result<Arc<[Epoch]>> {
+        let history = Arc::<[Epoch]>::from(self.world.history(station).await?);
+        if self.lock().shelf(station).history != history {
+            self.change_shelf(station, |shelf| shelf.history = history.clone());
+        }
+        Ok(history)
     }
 
     pub(crate) fn has_sealed(&self, station: Station, block: Block, epoch: u64) -> bool {

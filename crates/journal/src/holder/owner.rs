@@ -2,18 +2,19 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::{select_ok, try_join_all};
 use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
+use super::change::DOUBT_AFTER;
+use super::hearing::{Hearing, Voice};
 use super::{Holder, WINDOW};
 use crate::block::common;
-use crate::message::{Drafts, Purpose, Record, Supply};
+use crate::message::{Drafts, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
-use crate::world::{SILENCE, ask};
+use crate::world::SILENCE;
 use crate::{BLOCK_TIME, Block, Content, Digest, Epoch, Member, Notice, Reply, Request, Station, World};
 
 /// A round costs eight messages and three syncs, however many blocks it has. So it waits for this many.
@@ -26,8 +27,7 @@ const SOUND: f32 = 0.02;
 const SHORTEST_TRIAL: u64 = 100;
 /// A longer silence is recorded by a new epoch, and not block by block.
 const LONGEST_SEALED_SILENCE: u64 = 100;
-/// A listener that is this many blocks behind another, and holds a gap up, is replaced.
-const MOST_LAG: u64 = 100;
+const SAY_WHY_EVERY: Duration = Duration::from_millis(500);
 /// A holder that takes this long to sync, time after time, cannot keep up with the sky.
 pub const SLOW: Duration = Duration::from_millis(700);
 
@@ -47,45 +47,112 @@ struct Decision {
     content: Option<Content>,
 }
 
+/// What came of a round.
+pub enum Round {
+    /// With how long each holder took to sync.
+    Sealed { until: Block, took: Vec<Duration> },
+    /// Nobody heard the blocks before this one, which are too many to seal.
+    Silent { until: Block },
+    /// The next block waits for a listener that is out of reach, and later ones may have been heard.
+    Awaits { listener: SocketAddr, resumes: bool },
+    /// The next block may still be heard.
+    Open,
+}
+
 pub struct Owner<'a, W> {
     pub holder: &'a Holder<W>,
     pub station: Station,
     pub epoch: &'a Epoch,
+    /// Where it ends, if it settles a stretch of the past.
+    pub until: Option<Block>,
 }
 
 impl<W: World> Owner<'_, W> {
-    /// Each round asks the three holders what they have heard, joins that, and waits until all three have synced it.
+    /// Releases round after round.
     pub async fn run(&self) -> Result<Infallible, Ending> {
         let (mut released, mut slow_for) = (self.epoch.first_sealed, [Duration::ZERO; 3]);
+        let mut awaited_since = None;
         loop {
-            let heard = try_join_all(self.epoch.holders.map(|holder| self.drafts(holder, released))).await?;
-            self.judge_health(released, &heard)?;
-            let blocks = self.decidable(released, &heard)?;
-            let decisions = try_join_all(blocks.clone().map(|block| self.decide(block, &heard))).await?;
-            let Some(decisions) =
-                decisions.into_iter().collect::<Option<Vec<_>>>().filter(|all| !all.is_empty())
-            else {
-                sleep(BLOCK_TIME).await;
-                continue;
-            };
-            let seals =
-                self.epoch.holders.iter().zip(&heard).map(|(&to, drafts)| self.seal(to, &decisions, drafts));
-            if planted(Bug::AllThree) {
-                select_ok(seals.map(Box::pin)).await?;
-            } else {
-                self.judge_speeds(&try_join_all(seals).await?, &mut slow_for)?;
+            let history = self.holder.lock().shelf(self.station).history.clone();
+            let round = self.round(&history, released).await?;
+            let since = awaited_since.take().unwrap_or_else(Instant::now);
+            match round {
+                Round::Sealed { until, took } => {
+                    self.judge_speeds(&took, &mut slow_for)?;
+                    released = until;
+                }
+                Round::Silent { .. } => return Err(Ending::Change(None)),
+                Round::Awaits { resumes: true, .. } if since.elapsed() > DOUBT_AFTER => {
+                    return Err(Ending::Change(None));
+                }
+                Round::Awaits { listener, .. } => {
+                    let why = format!(
+                        "only {listener} may have heard it, and that is out of reach; if it is gone for good, run `kahn give-up`"
+                    );
+                    self.holder.world.notice(self.station, Notice::Stalled(why));
+                    awaited_since = Some(since);
+                    sleep(SAY_WHY_EVERY).await;
+                }
+                Round::Open => sleep(BLOCK_TIME).await,
             }
-            released = blocks.end;
         }
     }
 
-    async fn ask(&self, holder: Member, request: Request) -> Result<Reply, Ending> {
-        let asked = Instant::now();
-        match ask(&self.holder.world, holder.address, request).await {
+    /// Asks the three holders what they have heard, and before any gap all others who may have. Then it joins that,
+    /// and waits until all three have synced it.
+    pub async fn round(&self, history: &[Epoch], from: Block) -> Result<Round, Ending> {
+        let voices = try_join_all(self.epoch.holders.map(|holder| self.voice(holder, from))).await?;
+        let mut hearing = Hearing::new(from, voices);
+        if self.until.is_none() {
+            self.judge_health(&hearing)?;
+            if hearing.false_future(history, self.holder.world.date()).is_some() {
+                return Err(Ending::Change(None));
+            }
+        }
+        // A listener that answered sooner than another would be sent blocks that it has heard since.
+        let in_step = hearing.drafts().map(|drafts| drafts.heard).filter(|&it| it >= self.round_end(from));
+        let mut limit = in_step.chain(self.until).fold(from + WINDOW, Block::min);
+        let first_broken = (from..limit).find(|&block| hearing.whole(block).is_none()).unwrap_or(limit);
+        if first_broken < hearing.over().min(limit) || self.until.is_some() || !self.epoch.absent.is_empty() {
+            self.holder.hear_all(self.station, history, &mut hearing).await;
+            self.record_absence(&hearing)?;
+        } else {
+            limit = first_broken;
+        }
+        let is_open = |&block: &Block| {
+            hearing.whole(block).is_none()
+                && (block >= hearing.over() || hearing.awaited(history, block).is_some())
+        };
+        let until = (from..limit).find(is_open).unwrap_or(limit);
+        if until == from {
+            let listener = hearing.awaited(history, from).filter(|_| from < hearing.over());
+            let resumes = hearing.resumes_after(from).is_some();
+            return Ok(listener.map_or(Round::Open, |listener| Round::Awaits { listener, resumes }));
+        }
+        let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
+        if silent_until > from + LONGEST_SEALED_SILENCE {
+            return Ok(Round::Silent { until: silent_until });
+        }
+        let decisions = try_join_all((from..until).map(|block| self.decide(block, &hearing))).await?;
+        let Some(decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(Round::Open);
+        };
+        let seals = self.epoch.holders.iter().zip(hearing.drafts());
+        let seals = Vec::from_iter(seals.map(|(&to, drafts)| self.seal(to, &decisions, drafts)));
+        let took = match planted(Bug::AllThree) {
+            true => vec![select_ok(seals.into_iter().map(Box::pin)).await?.0; 3],
+            false => try_join_all(seals).await?,
+        };
+        Ok(Round::Sealed { until, took })
+    }
+
+    async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {
+        match self.holder.ask(to, request).await {
             Ok(Reply::Fenced) => Err(Ending::Elsewhere),
             Ok(reply) => Ok(reply),
+            Err(_) if !self.epoch.addresses().contains(&to) => Ok(Reply::Missing),
             // One that refuses at once costs a change no time, and may be back by then.
-            Err(_) => Err(Ending::Change((asked.elapsed() >= SILENCE).then_some(holder.address))),
+            Err(_) => Err(Ending::Change(self.holder.is_silent(to).then_some(to))),
         }
     }
 
@@ -94,56 +161,36 @@ impl<W: World> Owner<'_, W> {
         from + ROUND - from.wrapping_add(self.holder.me.process) % ROUND
     }
 
-    async fn drafts(&self, holder: Member, from: Block) -> Result<Drafts, Ending> {
-        let (process, epoch) = (holder.process, Some(self.epoch.id));
-        let until = self.round_end(from);
-        match self.ask(holder, Request::Drafts { station: self.station, process, epoch, from, until }).await?
-        {
-            Reply::Drafts(drafts) if planted(Bug::AskAll) && holder != self.holder.me => {
-                Ok(Drafts { over: drafts.over, ..Drafts::default() })
+    async fn voice(&self, Member { address, process, .. }: Member, from: Block) -> Result<Voice, Ending> {
+        let term = self.until.is_none().then_some(Term { epoch: self.epoch.id, process });
+        let request = Request::Drafts { station: self.station, term, from, until: self.round_end(from) };
+        let is_other = address != self.holder.me.address;
+        let drafts = match self.ask(address, request).await? {
+            Reply::Drafts(drafts) if planted(Bug::AskAll) && is_other => {
+                Drafts { over: drafts.over, ..Drafts::default() }
             }
-            Reply::Drafts(drafts) if planted(Bug::AllClocks) && holder != self.holder.me => {
-                Ok(Drafts { over: None, ..drafts })
-            }
-            Reply::Drafts(drafts) => Ok(drafts),
-            _ => Err(Ending::Change(Some(holder.address))),
-        }
-    }
-
-    /// The next blocks that some holder has whole, or of which none will hear more.
-    fn decidable(&self, from: Block, heard: &[Drafts]) -> Result<Range<Block>, Ending> {
-        if silent_until(from, heard) > from + LONGEST_SEALED_SILENCE {
-            return Err(Ending::Change(None));
-        }
-        let is_open = |&block: &Block| {
-            block >= over(heard) && !heard.iter().any(|drafts| drafts.whole(block).is_some())
+            Reply::Drafts(drafts) if planted(Bug::AllClocks) && is_other => Drafts { over: None, ..drafts },
+            Reply::Drafts(drafts) => drafts,
+            _ => return Err(Ending::Change(Some(address))),
         };
-        // A listener that answered sooner than another would be sent blocks that it has heard since.
-        let in_step = heard.iter().map(|drafts| drafts.heard).filter(|&it| it >= self.round_end(from));
-        let limit = in_step.fold(from + WINDOW, Block::min);
-        let end = (from..limit).find(is_open).unwrap_or(limit);
-        let furthest = heard.iter().filter_map(|drafts| drafts.over).max().unwrap_or(0);
-        let lags = |drafts: &Drafts| drafts.over.is_some_and(|over| over > 0 && over + MOST_LAG < furthest);
-        match heard.iter().position(lags).filter(|_| end == from) {
-            Some(laggard) => Err(Ending::Change(Some(self.epoch.holders[laggard].address))),
-            None => Ok(from..end),
-        }
+        Ok(Voice { address, drafts })
     }
 
     /// Joins the drafts. Where they differ, a whole one wins, and then the earlier holder. Returns `None` if one was damaged.
-    async fn decide(&self, block: Block, heard: &[Drafts]) -> Result<Option<Decision>, Ending> {
-        let digests: Vec<_> = heard.iter().map(|drafts| drafts.digests.get(&block)).collect();
-        let holders = || self.epoch.holders.iter().zip(heard);
-        let others = holders().flat_map(|(it, has)| has.others.iter().map(move |other| (it, other)));
+    async fn decide(&self, block: Block, hearing: &Hearing) -> Result<Option<Decision>, Ending> {
+        let digests: Vec<_> = hearing.drafts().map(|drafts| drafts.digests.get(&block)).collect();
+        let addresses = || hearing.voices.iter().map(|voice| voice.address);
+        let others =
+            hearing.voices.iter().flat_map(|it| it.drafts.others.iter().map(|other| (it.address, other)));
         let others =
             Vec::from_iter(others.filter(|(_, other)| other.0 == block).map(|(it, other)| (it, &other.1)));
         if others.is_empty() && digests.iter().all(|digest| *digest == digests[0]) {
             return Ok(Some(Decision { block, digest: digests[0].cloned(), content: None }));
         }
-        let whole = holders().find_map(|(&it, has)| Some((it, has.whole(block)?)));
+        let whole = hearing.whole(block);
         let mut joined: Option<Content> = None;
-        for (&holder, digest) in
-            self.epoch.holders.iter().zip(digests).filter_map(|(it, has)| Some((it, has?))).chain(others)
+        for (holder, digest) in
+            addresses().zip(digests).filter_map(|(it, has)| Some((it, has?))).chain(others)
         {
             let ranges = joined.as_ref().map(|joined| joined.digest.gaps.clone());
             let gaps = ranges.as_ref().map_or(digest.gaps.clone(), |gaps| common(gaps, &digest.gaps));
@@ -196,7 +243,7 @@ impl<W: World> Owner<'_, W> {
         loop {
             let (purpose, asked) = (Purpose::Acknowledge(holder.process), Instant::now());
             let request = Request::Seal { station, epoch, released, records: records.clone(), purpose };
-            match self.ask(holder, request).await? {
+            match self.ask(holder.address, request).await? {
                 Reply::Done => return Ok(asked.elapsed()),
                 Reply::Full => {
                     let why = format!("the disk of {} is full", holder.address);
@@ -219,7 +266,7 @@ impl<W: World> Owner<'_, W> {
         if let Some(content) = content {
             return record(Supply::Whole(content.samples.clone()));
         }
-        for holder in self.epoch.holders {
+        for holder in self.epoch.addresses() {
             let fetch = Request::Fetch { station: self.station, block: *block, checksum, ranges: None };
             if let Reply::Bytes(samples) = self.ask(holder, fetch).await? {
                 return record(Supply::Whole(samples));
@@ -228,19 +275,31 @@ impl<W: World> Owner<'_, W> {
         Err(Ending::Change(None))
     }
 
+    /// Which silences wait for a listener depends on when it was lost, so a new epoch records that, and its return.
+    fn record_absence(&self, hearing: &Hearing) -> Result<(), Ending> {
+        let (before, now) = (&self.epoch.absent, &hearing.absent);
+        let may_change = hearing.from >= self.epoch.first_sealed + SHORTEST_TRIAL;
+        let has_returned =
+            |it: &&SocketAddr| may_change && hearing.voices.iter().any(|voice| voice.address == **it);
+        match now.iter().find(|it| !before.contains(it)).or(before.iter().find(has_returned)) {
+            Some(&listener) if self.until.is_none() => Err(Ending::Change(Some(listener))),
+            _ => Ok(()),
+        }
+    }
+
     /// Replaces a holder that is deaf or starved.
-    fn judge_health(&self, released: Block, heard: &[Drafts]) -> Result<(), Ending> {
+    fn judge_health(&self, hearing: &Hearing) -> Result<(), Ending> {
         let plan = &self.holder.lock().plan;
         let listens = |holder: &Member| {
             plan.listeners.get(&self.station).is_some_and(|all| all.contains(&holder.address))
         };
         let is_sound = |drafts: &Drafts| drafts.lacking < SOUND && !drafts.is_starved;
-        let holders = || self.epoch.holders.iter().zip(heard);
+        let holders = || self.epoch.holders.iter().zip(hearing.drafts());
         let is_dispensable = |bad: &Member| {
             let mut others = holders().filter(|(other, _)| *other != bad && listens(other)).peekable();
             others.peek().is_some() && others.all(|(_, drafts)| is_sound(drafts))
         };
-        let may_change = released >= self.epoch.first_sealed + SHORTEST_TRIAL && plan.machines.len() > 3;
+        let may_change = hearing.from >= self.epoch.first_sealed + SHORTEST_TRIAL && plan.machines.len() > 3;
         let mut bad =
             holders().filter(|(it, drafts)| drafts.is_starved || listens(it) && drafts.lacking > DEAF);
         match bad.find(|(it, _)| may_change && is_dispensable(it)) {
@@ -261,16 +320,4 @@ impl<W: World> Owner<'_, W> {
         }
         Ok(())
     }
-}
-
-/// No holder will hear more of the blocks before this one. One right clock is enough to hold a gap back.
-fn over(heard: &[Drafts]) -> Block {
-    let drafted = || heard.iter().filter_map(|drafts| Some(drafts.digests.last_key_value()?.0 + 1)).min();
-    heard.iter().filter_map(|drafts| drafts.over).min().or_else(drafted).unwrap_or(0)
-}
-
-/// The end of the blocks, from one on, of which no holder has or will have anything.
-pub fn silent_until(from: Block, heard: &[Drafts]) -> Block {
-    let first_drafts = heard.iter().filter_map(|drafts| drafts.digests.keys().next().copied());
-    first_drafts.fold(over(heard), Block::min).max(from)
 }

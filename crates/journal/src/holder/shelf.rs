@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::WINDOW;
-use crate::block::common;
+use crate::block::{FAR, common};
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Epoch, Place, Station};
 
@@ -66,11 +66,17 @@ pub struct Shelf {
     pub seals: BTreeMap<(Block, u64), Seal>,
     /// By epoch, how far it is known to have been released.
     pub released: BTreeMap<u64, Block>,
+    /// Whether the disk had anything of the station when this process started.
+    pub was_found: bool,
     pub fenced: BTreeSet<u64>,
     /// The listener takes no more frames for blocks before this one.
     pub over: Option<Block>,
+    /// Since when `over` has been far from the machine's date.
+    pub astray_since: Option<Instant>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
     pub doubt: Option<Range<Instant>>,
+    /// An epoch whose end is not known, and since when it has been known to be over.
+    pub over_since: Option<(u64, Instant)>,
     /// The epoch that this process is at work in as the owner.
     pub owned: Option<u64>,
     /// The last epoch in whose name it was asked something.
@@ -79,6 +85,8 @@ pub struct Shelf {
     pub history: Arc<[Epoch]>,
     /// The block after the last that the listener has drafted, finally or not.
     pub drafted: Block,
+    /// The block after the last whose draft had to be dropped.
+    pub dropped: Block,
     /// The checksum of its newest draft of each of the last blocks.
     newest: BTreeMap<Block, u32>,
     /// See [`Drafts::lacking`](crate::message::Drafts::lacking). Outside an epoch, it follows the drafts' gaps.
@@ -107,6 +115,23 @@ impl Shelf {
     /// The listener has drafted all that it is likely to hear before this block.
     pub fn heard(&self) -> Block {
         self.drafted.max(self.over.unwrap_or(0))
+    }
+
+    /// See [`Drafts::heard_before`](crate::message::Drafts::heard_before).
+    pub fn heard_before(&self, block: Block) -> Block {
+        let kept = self.versions.range(..(block, 0)).next_back().map_or(0, |(&(block, _), _)| block + 1);
+        kept.max(self.dropped.min(block))
+    }
+
+    /// Takes the listener's time, which goes back only if it was wrong.
+    pub fn note_over(&mut self, over: Option<Block>, date: Block) {
+        if over.is_some() && over < self.over {
+            (self.drafted, self.dropped) = (0, 0);
+            self.newest.clear();
+        }
+        let is_astray = over.is_some_and(|over| over.abs_diff(date) > FAR);
+        (self.over, self.astray_since) =
+            (over, is_astray.then(|| self.astray_since.unwrap_or_else(Instant::now)));
     }
 
     pub fn note_lacking(&mut self, bytes: u32, of: &Digest) {
@@ -163,6 +188,20 @@ impl Shelf {
     /// Whether it has a block as an epoch sealed it, with its samples.
     pub fn has_sealed(&self, block: Block, epoch: u64) -> bool {
         self.seals.get(&(block, epoch)).is_some_and(|seal| self.has_written(block, seal.checksum))
+    }
+
+    /// The unbroken runs of these blocks that it has, as an epoch sealed them.
+    pub fn holdings(&self, epoch: u64, within: Range<Block>) -> Vec<Range<Block>> {
+        let keys = self.seals.range((within.start, 0)..).map(|(key, _)| *key);
+        let mut runs = Vec::<Range<Block>>::new();
+        for (block, of) in keys.take_while(|&(block, _)| block < within.end) {
+            match runs.last_mut() {
+                _ if of != epoch || !self.has_sealed(block, epoch) => {}
+                Some(run) if run.end == block => run.end += 1,
+                _ => runs.push(block..block + 1),
+            }
+        }
+        runs
     }
 
     fn has_written(&self, block: Block, checksum: Option<u32>) -> bool {

@@ -17,6 +17,11 @@ const MEMORY: Duration = Duration::from_secs(40);
 pub const HOLD_UPS: usize = 3;
 
 impl State {
+    /// Whether this machine has stood still since then, even if its watch has yet to notice.
+    pub fn was_held_up_since(&self, then: Instant) -> bool {
+        self.held_up_at[HOLD_UPS - 1] > Some(then) || self.ticked_at.elapsed() > TICK + LATE
+    }
+
     pub fn is_starved(&self) -> bool {
         self.held_up_at[0].is_some_and(|at| at.elapsed() < MEMORY)
     }
@@ -26,6 +31,7 @@ impl<W: World> Holder<W> {
     pub(super) async fn watch_for_hold_ups(&self) {
         loop {
             let began = Instant::now();
+            self.lock().ticked_at = began;
             sleep(TICK).await;
             if began.elapsed() > TICK + LATE {
                 let times = &mut self.lock().held_up_at;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::milliseconds;
 use super::world::{APART, Node, Sim, State};
@@ -11,36 +12,94 @@ use crate::message::{Purpose, Record};
 use crate::world::ask;
 use crate::{Reply, Request};
 
-/// Shorter than the wait after which a holder is given up, which would count as harm.
 const STORM: Duration = Duration::from_secs(7);
 
 impl Sim {
-    /// Stops a machine, and perhaps destroys it or gives it an old disk.
+    /// Gives a machine that is down an old or an empty disk, or destroys it.
+    fn harm(&self, index: usize, kinds: u8) {
+        let state = &mut *self.lock();
+        let State { machines, random, .. } = state;
+        let (machine, kept) = (&mut machines[index], random.f64());
+        let (id, oldest_lost) = (machine.disk_id, machine.disk.len().saturating_sub(random.usize(..200)));
+        let mut numbers = 0..;
+        match random.u8(..kinds) {
+            0 => machine.disk.retain(|_, _| random.f64() < kept),
+            1 => machine.disk.retain(|_, _| numbers.next() < Some(oldest_lost)),
+            kind => {
+                machine.disk.clear();
+                machine.disk_id = if kind == 2 && random.bool() { id } else { random.u64(..) };
+                machine.is_gone |= kind == 3;
+            }
+        }
+        state.forget_lost_drafts(index, id);
+    }
+
+    /// Stops a machine, and perhaps harms it.
     fn strike(&self, index: usize, harms: bool) {
         self.stop(index);
-        let State { machines, random, allowance, .. } = &mut *self.lock();
-        let mut down = milliseconds(random.choice([1, 30, 300, 2000]).unwrap());
-        if harms && *allowance > 0 {
-            *allowance -= 1;
-            let (disk, kept) = (&mut machines[index].disk, random.f64());
-            let oldest_lost = disk.len().saturating_sub(random.usize(..200));
-            let mut numbers = 0..;
-            match random.u8(..4) {
-                0 => disk.retain(|_, _| random.f64() < kept),
-                1 => disk.retain(|_, _| numbers.next() < Some(oldest_lost)),
-                2 => disk.clear(),
-                _ => {
-                    disk.clear();
-                    machines[index].is_gone = true;
-                    down = Duration::ZERO;
-                }
-            }
+        let down = milliseconds(self.lock().random.choice([1, 30, 300, 2000]).unwrap());
+        if harms && self.lock().allowance > 0 {
+            self.lock().allowance -= 1;
+            self.harm(index, 4);
         }
         let sim = self.clone();
         tokio::spawn(async move {
             sleep(down).await;
             sim.start(index);
         });
+    }
+
+    /// All lose power, and come back one by one over minutes: two of them first, with old or empty disks, and perhaps
+    /// all at each other's addresses.
+    pub async fn black_out(&self) {
+        let (mut random, count) = (self.fork_random(), 0..self.count());
+        let mut order = Vec::from_iter(count.clone());
+        count.for_each(|machine| self.stop(machine));
+        if random.bool() {
+            let machines = &mut self.lock().machines;
+            let mut disks = Vec::from_iter(
+                machines
+                    .iter_mut()
+                    .map(|it| (std::mem::take(&mut it.disk), it.disk_id, it.batches, it.capacity)),
+            );
+            random.shuffle(&mut disks);
+            for (it, disk) in machines.iter_mut().zip(disks) {
+                (it.disk, it.disk_id, it.batches, it.capacity) = disk;
+            }
+        }
+        random.shuffle(&mut order);
+        order[..2].iter().for_each(|&machine| self.harm(machine, 3));
+        for machine in order {
+            self.start(machine);
+            sleep(Duration::from_secs(random.choice([0, 0, 2, 15, 40]).unwrap())).await;
+        }
+    }
+
+    /// Some machines lose the others, and perhaps the antennas, for a long time. All still reach the log.
+    pub async fn cut_off_rack(&self) {
+        let (mut random, count) = (self.fork_random(), self.count());
+        let until = Instant::now() + Duration::from_secs(random.u64(4..40));
+        let (is_deaf, (far, near)) = (random.bool(), (0..count).partition::<Vec<_>, _>(|_| random.bool()));
+        {
+            let state = &mut *self.lock();
+            for one in far {
+                state.machines[one].deaf_until = is_deaf.then_some(until);
+                state.cuts.extend(near.iter().map(|&other| ((one.min(other), one.max(other)), until)));
+            }
+        }
+        sleep_until(until).await;
+    }
+
+    fn fork_random(&self) -> Rng {
+        self.lock().random.fork()
+    }
+
+    fn count(&self) -> usize {
+        self.lock().machines.len()
+    }
+
+    pub fn has_destroyed(&self) -> bool {
+        self.lock().machines.iter().any(|machine| machine.is_gone)
     }
 
     fn cut(&self, machine: usize, others: impl IntoIterator<Item = usize>) {
@@ -128,7 +187,7 @@ impl Sim {
         (0..machines.len()).filter(is_up).count() >= 3 && listeners.values().all(|all| all.iter().any(is_up))
     }
 
-    /// Replaces destroyed machines, after long enough for them to be given up.
+    /// Replaces destroyed machines, after a while.
     pub async fn replace_destroyed(&self) {
         sleep(Duration::from_secs(12)).await;
         let count = self.lock().machines.len();

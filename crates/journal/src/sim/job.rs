@@ -1,15 +1,18 @@
 //! A job that reads every station, and holds the journal to its promises.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::world::{Life, Node, Sim};
+use super::world::{Drafted, Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
-use crate::{BLOCK_TIME, Block, Cluster, Reader, Reply, Request, Station};
+use crate::{
+    BLOCK_TIME, Block, Cluster, Reader, Reply, Request, Station, find_lost, give_up_absent, give_up_lost,
+};
 
 /// A checkpoint is this many blocks behind what has been read, as one with older snapshots is.
 const CHECKPOINT_LAG: u64 = 150;
@@ -25,7 +28,7 @@ pub enum Broken {
     Lost(usize, usize),
     /// One of its station's holders has no copy, long after the faults.
     TooFewCopies(usize, usize),
-    /// It lacks a frame that one of its holders had drafted.
+    /// It lacks a frame that a listener had drafted.
     FalseGap(usize, usize),
     /// It is kept, and no holder lists its gaps, or one lists other gaps than were read.
     Unlisted(usize, usize),
@@ -33,9 +36,25 @@ pub enum Broken {
     Stuck(usize, usize),
 }
 
+impl Broken {
+    pub fn place(&self) -> (Station, Block) {
+        use Broken::*;
+        let (Changed(station, index)
+        | Invented(station, index)
+        | Lost(station, index)
+        | TooFewCopies(station, index)
+        | FalseGap(station, index)
+        | Unlisted(station, index)
+        | Stuck(station, index)) = *self;
+        (station as Station, FIRST_BLOCK + index as Block)
+    }
+}
+
 #[derive(Default)]
 struct Seen {
     blocks: [Vec<Bytes>; STATIONS],
+    /// When each was read.
+    times: [Vec<Block>; STATIONS],
     paused_until: Option<Instant>,
 }
 
@@ -69,6 +88,8 @@ impl Job {
             sleep_until(paused_until.unwrap_or(self.dusk)).await;
             if let Ok(Some(samples)) = reader.read(&node, next).await {
                 self.seen().blocks[station].push(samples);
+                self.seen().times[station].push(node.date());
+                self.sim.lock().read[station] = next + 1;
             }
         }
     }
@@ -115,6 +136,31 @@ impl Job {
             }
         }
         Ok(())
+    }
+
+    /// The operator gives up the destroyed machines, if the job waits for them.
+    pub async fn give_up_if_stuck(&self) {
+        sleep(Duration::from_secs(20)).await;
+        if self.lag() > Duration::from_secs(10) {
+            self.give_up().await;
+        }
+    }
+
+    pub async fn give_up(&self) {
+        let node = Node::apart(&self.sim);
+        for station in 0..STATIONS as Station {
+            let blocks = self.sim.lock().keep..Block::MAX;
+            for _ in 0..100 {
+                if find_lost(&node, station, blocks.clone()).await.is_ok() {
+                    give_up_absent(&node, station, blocks.clone()).await.unwrap();
+                    if let Ok(lost) = find_lost(&node, station, blocks.clone()).await {
+                        give_up_lost(&node, station, &lost).await.unwrap();
+                        break;
+                    }
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
     }
 
     /// Two more machines may be lost once history has been copied, which goes at twice the pace of the sky.
@@ -224,7 +270,7 @@ impl Job {
     }
 
     /// Any number of machines are harmed, which ends the job's run. What its checkpoint used may then be lost,
-    /// but must not change.
+    /// but must not change. Once that is given up, every block can be read.
     pub async fn meet_disaster(&self) -> Result<(), Broken> {
         sleep(Duration::from_secs(5)).await;
         self.seen().paused_until = Some(Instant::now() + Duration::from_secs(9999));
@@ -235,19 +281,51 @@ impl Job {
             let used = (self.sim.lock().marks[station] - FIRST_BLOCK) as usize;
             self.replay_station(station, used, true).await?;
         }
+        sleep(Duration::from_secs(20)).await;
+        self.give_up().await;
+        let (node, kept) = (Node::apart(&self.sim), self.sim.lock().keep);
+        let (present, deadline) = (node.date(), Instant::now() + Duration::from_secs(120));
+        for station in 0..STATIONS {
+            let reader = Reader::new(station as Station, None);
+            for block in kept..present {
+                while !matches!(reader.read(&node, block).await, Ok(Some(_))) {
+                    if Instant::now() > deadline {
+                        return Err(Broken::Stuck(station, (block - FIRST_BLOCK) as usize));
+                    }
+                }
+            }
+        }
         Ok(())
     }
 
     pub fn check_gaps(&self) -> Result<(), Broken> {
         let (state, seen) = (self.sim.lock(), self.seen());
         for (station, blocks) in seen.blocks.iter().enumerate() {
-            let history = &state.logs[&(station as Station)];
+            let key = station as Station;
             for (index, (block, samples)) in (FIRST_BLOCK..).zip(blocks).enumerate() {
-                let holders = history[epoch_of(history, block).unwrap()].holders;
-                let drafts = holders.map(|it| state.drafted.get(&(it.process, station as Station, block)));
+                // A listener that is out of reach cannot be told from a dead one. So it is done without if another
+                // went on hearing the antenna, or if that was silent for all when it was lost.
+                let is_done_without = |machine: usize| {
+                    let failed = |blocks| state.machines[machine].failures.range(blocks).next().is_some();
+                    let (silence, read_at) = (&state.silence, seen.times[station][index]);
+                    let was_silent = (silence.end..silence.end + 400).contains(&block)
+                        && failed(silence.start..silence.end + 40);
+                    failed(block - 20..read_at + 1)
+                        && (was_silent
+                            || state
+                                .heard
+                                .range((key, block - 10, 0)..(key, block + 10, 0))
+                                .any(|it| it.2 != machine))
+                };
                 for (at, position) in (0..).step_by(8).zip(RATE.positions(block).step_by(8)) {
-                    let was_drafted =
-                        drafts.iter().flatten().any(|gaps| !gaps.iter().any(|gap| gap.contains(&at)));
+                    let has_it = |draft: &&Drafted| !draft.digest.gaps.iter().any(|gap| gap.contains(&at));
+                    let was_drafted = state
+                        .drafted
+                        .get(&(key, block))
+                        .into_iter()
+                        .flatten()
+                        .filter(has_it)
+                        .any(|it| !is_done_without(it.machine));
                     match samples.get(at as usize..at as usize + 8).unwrap_or(&[0; 8]) {
                         [0, 0, 0, 0, 0, 0, 0, 0] if was_drafted => {
                             return Err(Broken::FalseGap(station, index));
@@ -261,6 +339,18 @@ impl Job {
             }
         }
         Ok(())
+    }
+
+    /// How many of a station's frames in these seconds were not read as they were sent.
+    pub fn flaws(&self, station: usize, seconds: Range<usize>) -> usize {
+        let (seen, mut flaws) = (self.seen(), 0);
+        for index in 10 * seconds.start..10 * seconds.end {
+            let mut read = seen.blocks[station].get(index).map_or(&[][..], |block| block).chunks(8);
+            let sent =
+                RATE.positions(FIRST_BLOCK + index as Block).step_by(8).map(|position| frame(position, 1));
+            flaws += sent.filter(|sent| read.next() != Some(sent)).count();
+        }
+        flaws
     }
 
     pub fn digest(&self) -> Result<u32, Broken> {

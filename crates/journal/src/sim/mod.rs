@@ -1,7 +1,8 @@
 //! A seeded simulation of the holders, under a job that checks what it reads.
 //!
-//! `KAHN_SEEDS=N` runs more seeds, and `KAHN_SEED=N` runs one and prints its holders' notices.
+//! `KAHN_SEEDS=N` runs more seeds, and `KAHN_SEED=N` runs one and prints its holders' notices, and what it broke.
 
+mod drills;
 mod faults;
 mod job;
 mod world;
@@ -14,10 +15,10 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep};
 
 use self::job::{Broken, Job};
-use self::world::{Machine, Sim, State, address};
+use self::world::{Drafted, Machine, Sim, State, address};
 use crate::assembler::{Frame, Moment, Rate};
 use crate::planted::{Bug, PLANTED};
-use crate::{Block, Station};
+use crate::{Block, Heard, Station};
 
 const STATIONS: usize = 2;
 /// A block is five frames of 8 bytes.
@@ -39,13 +40,13 @@ fn frame(position: u64, twin: u8) -> [u8; 8] {
 async fn shine(sim: Sim, dusk: Instant) {
     let mut random = sim.lock().random.fork();
     let mut on_the_way = BTreeMap::<Duration, Vec<(usize, Frame)>>::new();
-    let silent_from = random.u32(300..4000);
     for number in 0u32.. {
         tokio::time::sleep_until(dusk + FRAME_TIME * number).await;
         let (now, listeners) = (FRAME_TIME * number, sim.lock().listeners.clone());
-        let position = RATE.bytes(DUSK + now);
-        let is_silent = (silent_from..silent_from + 800).contains(&number);
+        let is_silent = sim.lock().silence.contains(&RATE.block(RATE.bytes(DUSK + now)));
         for (&station, machines) in listeners.iter().filter(|_| !is_silent) {
+            let Some(ahead) = sim.lock().ahead[usize::from(station)] else { continue };
+            let position = RATE.bytes(DUSK + now + ahead);
             for &machine in machines {
                 let is_odd = sim.lock().has_odd_frames;
                 let samples = frame(position, 1 + u8::from(random.u8(..100) == 0 && is_odd)).to_vec().into();
@@ -59,7 +60,8 @@ async fn shine(sim: Sim, dusk: Instant) {
             }
         }
         for (machine, frame) in on_the_way.remove(&now).unwrap_or_default() {
-            if let Some(life) = &mut sim.lock().machines[machine].life {
+            let machine = &mut sim.lock().machines[machine];
+            if let Some(life) = machine.life.as_mut().filter(|_| machine.deaf_until < Some(Instant::now())) {
                 _ = life.listener.assembler.hear(frame, address(99), now);
             }
         }
@@ -69,39 +71,42 @@ async fn shine(sim: Sim, dusk: Instant) {
 }
 
 fn draft(sim: &Sim, machine: usize, moment: Moment) {
-    let mut drafts = Vec::new();
-    let Some((process, holder, was_deaf)) = sim.lock().machines[machine].life.as_mut().map(|life| {
-        life.listener.tick(moment, |draft| drafts.push(draft));
-        let knows_time = drafts.iter().any(|draft| draft.over > 0);
-        let is_first = knows_time && !std::mem::replace(&mut life.has_drafted, true);
-        (life.process, life.holder.clone(), is_first && life.started.elapsed() >= Duration::from_secs(3))
+    let mut news = Vec::new();
+    let Some(holder) = sim.lock().machines[machine].life.as_mut().map(|life| {
+        life.listener.tick(moment, |station, heard| news.push((station, heard)));
+        life.holder.clone()
     }) else {
         return;
     };
-    for draft in drafts {
-        let (block, gaps) =
-            draft.content.as_ref().map(|(block, it)| (*block, it.digest.gaps.clone())).unzip();
-        let key = (process, draft.station, block.unwrap_or(0));
-        // Frames of a block that the machine drafted before it restarted have come too late.
-        let is_first = !sim.lock().drafted.contains_key(&key);
-        let is_late = gaps.is_some() && is_first && sim.lock().machines[machine].has_written(key.1, key.2);
-        // No gap waits for a listener that has not learnt the time 3 s after its start. That excuses only the old
-        // frames that it drafts at the moment when it does.
-        let is_stale = was_deaf
-            && crate::BLOCK_TIME * (key.2 + 1).saturating_sub(FIRST_BLOCK) as u32 + Duration::from_secs(3)
-                < moment.now;
-        sim.lock().machines[machine].dropped_draft = is_late || is_stale;
-        holder.hear(draft);
-        let mut state = sim.lock();
-        if !state.machines[machine].dropped_draft {
-            state.drafted.extend(gaps.map(|gaps| (key, gaps)));
+    for (station, heard) in news {
+        let mut draft = None;
+        {
+            let state = &mut *sim.lock();
+            let closed = state.closed.entry((machine, station)).or_default();
+            match &heard {
+                Heard::Over(over) => *closed = (*closed).max(*over),
+                // Whatever comes for a block after its machine has closed it is later than the lateness allows.
+                Heard::Draft(block, content) if block >= closed => {
+                    draft = Some((*block, content.digest.clone()))
+                }
+                _ => {}
+            }
+            state.machines[machine].dropped_draft = false;
+        }
+        holder.hear(station, heard);
+        let state = &mut *sim.lock();
+        let Machine { disk_id: disk, dropped_draft, .. } = state.machines[machine];
+        state.heard.extend(draft.as_ref().map(|(block, _)| (station, *block, machine)));
+        if let Some((block, digest)) = draft.filter(|_| !dropped_draft) {
+            state.drafted.entry((station, block)).or_default().push(Drafted { machine, disk, digest });
         }
     }
 }
 
 /// Starts the machines and the antennas.
 fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instant) {
-    let machine = |_| Machine {
+    let machine = |index| Machine {
+        disk_id: index as u64,
         capacity: if has_small_disks { random.u64(60_000..200_000) } else { u64::MAX / 2 },
         sync_time: milliseconds(5),
         // A fast clock gives frames up early.
@@ -117,7 +122,8 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         (station, machines)
     };
     let listeners = (0..STATIONS as Station).map(listeners).collect();
-    let (logs, cuts, drafted) = Default::default();
+    let (logs, cuts, drafted, heard, closed) = Default::default();
+    let (dusk, silent_from) = (Instant::now(), FIRST_BLOCK + random.u64(60..800));
     let sim = Sim(Arc::new(Mutex::new(State {
         random: random.fork(),
         machines,
@@ -130,11 +136,16 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         allowance: 0,
         marks: [FIRST_BLOCK; STATIONS],
         keep: FIRST_BLOCK,
+        dusk,
+        read: [FIRST_BLOCK; STATIONS],
         drafted,
+        heard,
+        closed,
+        silence: silent_from..silent_from + 160,
+        ahead: [Some(Duration::ZERO); STATIONS],
         supplied_bytes: 0,
     })));
     (0..count).for_each(|machine| sim.start(machine));
-    let dusk = Instant::now();
     tokio::spawn(shine(sim.clone(), dusk));
     (sim, dusk)
 }
@@ -151,12 +162,17 @@ async fn night(seed: u64) -> Result<u32, Broken> {
         if is_beyond_bound {
             return job.meet_disaster().await;
         }
-        for _ in 0..2 {
+        for round in 0..3 {
             if has_small_disks {
                 job.pause(Duration::from_secs(random.u64(10..50))).await;
             }
-            sim.storm(2).await;
-            if sim.can_do_without_the_destroyed() {
+            match round {
+                1 if random.bool() => sim.black_out().await,
+                1 => sim.cut_off_rack().await,
+                _ => sim.storm(2).await,
+            }
+            if sim.has_destroyed() && sim.can_do_without_the_destroyed() {
+                job.give_up_if_stuck().await;
                 job.catch_up().await?;
             }
             sim.replace_destroyed().await;
@@ -172,6 +188,9 @@ async fn night(seed: u64) -> Result<u32, Broken> {
         job.check_gaps()
     };
     let outcome = outcome.await.and_then(|()| job.digest());
+    if let Some(broken) = outcome.as_ref().err().filter(|_| setting("KAHN_SEED").is_some()) {
+        sim.lock().describe(broken.place());
+    }
     // The machines and the simulation refer to each other.
     (0..count).for_each(|machine| sim.stop(machine));
     outcome
@@ -279,7 +298,7 @@ macro_rules! is_caught {
         fn $test() {
             PLANTED.set(Some(Bug::$bug));
             // Other bugs may only confuse the check of gaps, which is not to catch them.
-            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks);
+            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::CutOff);
             let is_telling = |broken: &Broken| makes_gaps == matches!(broken, Broken::FalseGap(..));
             let caught = ($seed..$seed + 400).find_map(|seed| Some((seed, run(seed).err().filter(is_telling)?)));
             let (seed, broken) = caught.expect("some seed catches it");
@@ -293,21 +312,22 @@ is_caught! {
     an_owner_that_asks_only_itself: AskAll 3,
     an_owner_that_trusts_only_its_own_clock: AllClocks 3,
     a_holder_that_compares_no_checksum: Checksum 0,
-    holders_that_do_not_sync: SyncAll 8,
+    holders_that_do_not_sync: SyncAll 11,
     records_that_are_not_synced: SyncRecord 0,
-    one_place_for_all_epochs: KeepEpochsApart 75,
+    one_place_for_all_epochs: KeepEpochsApart 85,
     a_release_before_all_have_synced: AllThree 20,
     a_restarted_process_that_stays_in_its_epoch: Named 26,
-    a_listing_without_a_fence: Fence 150,
-    a_tail_beyond_a_hole: FirstHole 183,
-    a_tail_that_is_not_copied: CopyTail 570,
-    an_append_that_ignores_a_race: Compare 72,
-    believing_a_restarted_holder: Witness 14,
-    waiting_for_destroyed_holders: GiveUp 8,
-    ignoring_the_mark: Mark 389,
-    reading_any_epoch: EpochFromLog 497,
-    a_replaced_holder_that_deletes: KeepOnLeaving 27,
-    freeing_what_is_kept: NoOverwrite 13,
+    a_listing_without_a_fence: Fence 237,
+    a_tail_beyond_a_hole: FirstHole 185,
+    a_tail_that_is_not_copied: CopyTail 628,
+    an_append_that_ignores_a_race: Compare 221,
+    believing_a_restarted_holder: Witness 15,
+    asking_no_listener_but_the_holders: AskHolders 8,
+    calling_a_cut_a_silence: CutOff 17,
+    ignoring_the_mark: Mark 589,
+    reading_any_epoch: EpochFromLog 502,
+    a_replaced_holder_that_deletes: KeepOnLeaving 33,
+    freeing_what_is_kept: NoOverwrite 18,
     a_disk_without_a_reserve: Reserve 3,
     history_that_is_not_copied: Recopy 0,
 }

@@ -1,6 +1,6 @@
 //! Machines, their disks, the network and the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,12 +12,14 @@ use fastrand::Rng;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{RATE, STATIONS, milliseconds};
+use super::{FIRST_BLOCK, RATE, STATIONS, milliseconds};
+use crate::block::blocks;
+use crate::holder::Entry;
 use crate::message::Purpose;
-use crate::planted::{Bug, planted};
+use crate::planted::{Bug, PLANTED, planted};
 use crate::{
-    Block, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station,
-    World,
+    Block, Cluster, Digest, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request,
+    Station, World,
 };
 
 /// Where the job runs and the log is. No fault strikes it.
@@ -33,11 +35,8 @@ pub struct Stored {
 }
 
 pub struct Life {
-    pub process: u64,
     pub holder: Arc<Holder<Node>>,
     pub listener: Listener,
-    pub started: Instant,
-    pub has_drafted: bool,
     tasks: Vec<AbortHandle>,
 }
 
@@ -46,6 +45,7 @@ pub struct Machine {
     pub life: Option<Life>,
     pub is_gone: bool,
     pub disk: BTreeMap<(u32, u32), Stored>,
+    pub disk_id: u64,
     pub batches: u32,
     pub capacity: u64,
     /// While it is down, calls get no answer, and not even a refusal.
@@ -55,21 +55,22 @@ pub struct Machine {
     pub delay: Duration,
     pub lateness: Duration,
     pub loss: f64,
+    /// Until when no packet reaches it.
+    pub deaf_until: Option<Instant>,
     pub dropped_draft: bool,
-}
-
-impl Machine {
-    pub fn has_written(&self, station: Station, block: Block) -> bool {
-        let is_it =
-            |it: &Stored| (it.label.station, it.label.block) == (station, block) && !it.bytes.is_empty();
-        self.disk.values().rev().take(64).any(is_it)
-    }
+    /// The blocks in whose time a call to it failed or ran out.
+    pub failures: BTreeSet<Block>,
 }
 
 /// May strike a machine, at these odds, at a moment at which a fault does the most harm.
 pub type Trigger = fn(&Sim, usize, u16);
 
-type Gaps = Box<[Range<u32>]>;
+#[derive(Debug)]
+pub struct Drafted {
+    pub machine: usize,
+    pub disk: u64,
+    pub digest: Digest,
+}
 
 pub struct State {
     pub random: Rng,
@@ -82,13 +83,24 @@ pub struct State {
     pub straggling: f64,
     /// Whether frames can be late, or differ between listeners.
     pub has_odd_frames: bool,
+    /// When all antennas are silent.
+    pub silence: Range<Block>,
+    /// How far each antenna's clock is ahead, unless it is off.
+    pub ahead: [Option<Duration>; STATIONS],
     pub trigger: Option<Trigger>,
     /// The machines that may still be destroyed, or get an old disk.
     pub allowance: usize,
     pub marks: [Block; STATIONS],
     pub keep: Block,
-    /// The gaps of each draft that a process took.
-    pub drafted: BTreeMap<(u64, Station, Block), Gaps>,
+    pub dusk: Instant,
+    /// How far the job has read.
+    pub read: [Block; STATIONS],
+    /// Each draft that a machine took, unless its disk lost that before the job had read the block.
+    pub drafted: BTreeMap<(Station, Block), Vec<Drafted>>,
+    /// Which machines heard something of a block, whether or not they could keep it.
+    pub heard: BTreeSet<(Station, Block, usize)>,
+    /// How far each machine, in any of its lives, has refused frames as too late.
+    pub closed: BTreeMap<(usize, Station), Block>,
     /// The samples that have been sent along with seals.
     pub supplied_bytes: u64,
 }
@@ -105,6 +117,41 @@ fn machine_at(address: SocketAddr) -> usize {
 }
 
 impl State {
+    pub fn date(&self) -> Block {
+        FIRST_BLOCK + blocks(self.dusk.elapsed())
+    }
+
+    /// Prints what is known of a block.
+    pub fn describe(&self, (station, block): (Station, Block)) {
+        println!("listeners: {:?}", self.listeners[&station]);
+        self.logs[&station].iter().for_each(|epoch| println!("{epoch:?}"));
+        for (index, machine) in self.machines.iter().enumerate() {
+            let failures = Vec::from_iter(machine.failures.range(block - 50..block + 100));
+            println!(
+                "machine {index}, with disk {}, lateness {:?} and loss {}, failed at {failures:?}",
+                machine.disk_id, machine.lateness, machine.loss
+            );
+        }
+        self.drafted
+            .range((station, block - 2)..(station, block + 3))
+            .for_each(|drafts| println!("{drafts:?}"));
+    }
+
+    /// Forgets the drafts of unread blocks that a machine has just lost, with its power or its disk.
+    pub fn forget_lost_drafts(&mut self, index: usize, disk: u64) {
+        let labels = self.machines[index].disk.values().map(|stored| &stored.label);
+        let left = BTreeSet::from_iter(labels.filter_map(|label| match &label.entry {
+            Entry::Version(digest) => Some((label.station, label.block, digest.checksum)),
+            Entry::Seal { .. } => None,
+        }));
+        for (&(station, block), drafts) in &mut self.drafted {
+            let is_read = block < self.read[usize::from(station)];
+            drafts.retain(|it| {
+                is_read || it.disk != disk || left.contains(&(station, block, it.digest.checksum))
+            });
+        }
+    }
+
     pub fn plan(&self) -> Plan {
         let addresses = |machines: &Vec<usize>| machines.iter().copied().map(address).collect();
         let listeners =
@@ -135,25 +182,32 @@ impl Sim {
         let mut listener = Listener::new(RATE, machine.lateness, 1 << 20);
         let heard = state.listeners.iter().filter(|(_, machines)| machines.contains(&index));
         listener.assembler.listen_to(heard.map(|(&station, _)| station));
-        let node =
-            Node { sim: self.clone(), index, capacity: machine.capacity, first_draw: Some(process).into() };
+        let node = Node {
+            sim: self.clone(),
+            index,
+            capacity: machine.capacity,
+            disk: machine.disk_id,
+            first_draw: Some(process).into(),
+        };
         drop(state);
         let holder = Arc::new(Holder::new(node, address(index), 1 << 24, plan, found));
         let running = holder.clone();
         let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
         let machine = &mut self.lock().machines[index];
         machine.batches = machine.batches.next_multiple_of(BATCHES_PER_SEGMENT);
-        machine.life =
-            Some(Life { process, holder, listener, started: Instant::now(), has_drafted: false, tasks });
+        machine.life = Some(Life { holder, listener, tasks });
     }
 
     /// Cuts the power, which loses any of the writes that are not synced.
     pub fn stop(&self, index: usize) {
-        let State { machines, random, .. } = &mut *self.lock();
+        let state = &mut *self.lock();
+        let State { machines, random, .. } = state;
         let machine = &mut machines[index];
         machine.life.take().into_iter().flat_map(|life| life.tasks).for_each(|task| task.abort());
         machine.disk.retain(|_, stored| stored.synced_at <= Instant::now() || random.bool());
         machine.is_silent = random.u8(..4) == 0;
+        let disk = machine.disk_id;
+        state.forget_lost_drafts(index, disk);
     }
 
     fn pull_trigger(&self, machine: usize, odds: u16) {
@@ -209,19 +263,41 @@ pub struct Node {
     sim: Sim,
     index: usize,
     capacity: u64,
+    disk: u64,
     first_draw: Mutex<Option<u64>>,
 }
 
 impl Node {
     pub fn apart(sim: &Sim) -> Self {
-        Self { sim: sim.clone(), index: APART, capacity: 0, first_draw: None.into() }
+        Self { sim: sim.clone(), index: APART, capacity: 0, disk: 0, first_draw: None.into() }
+    }
+}
+
+/// Notes a call that fails, or whose caller may have stopped waiting.
+struct Call<'a> {
+    sim: &'a Sim,
+    to: usize,
+    made: Instant,
+    is_refused: bool,
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        if self.is_refused || self.made.elapsed() >= milliseconds(1500) {
+            let state = &mut *self.sim.lock();
+            let date = state.date();
+            state.machines[self.to].failures.insert(date);
+        }
     }
 }
 
 impl Cluster for Node {
     async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
         // A request arrives even if its sender has died or given up.
-        tokio::spawn(self.sim.clone().deliver(self.index, machine_at(to), request)).await?
+        let mut call = Call { sim: &self.sim, to: machine_at(to), made: Instant::now(), is_refused: false };
+        let reply = tokio::spawn(self.sim.clone().deliver(self.index, call.to, request)).await?;
+        call.is_refused = reply.is_err();
+        reply
     }
 
     async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
@@ -230,30 +306,43 @@ impl Cluster for Node {
         self.sim.travel(APART, self.index).await;
         Ok(history)
     }
-}
 
-impl World for Node {
-    async fn append(&self, station: Station, after: Option<u64>, epoch: Epoch) -> Result<bool> {
+    async fn amend(
+        &self,
+        station: Station,
+        change: impl Fn(&mut Vec<Epoch>) + Send + Sync,
+    ) -> Result<Vec<Epoch>> {
         self.sim.travel(self.index, APART).await;
-        {
+        let (history, is_changed) = {
             let State { logs, machines, .. } = &mut *self.sim.lock();
             let log = logs.entry(station).or_default();
-            if log.last().map(|last| last.id) != after && !planted(Bug::Compare) {
-                return Ok(false);
-            }
-            let left = log
-                .last()
-                .into_iter()
-                .flat_map(Epoch::addresses)
-                .filter(|it| !epoch.addresses().contains(it));
+            let before = log.clone();
+            change(log);
+            let stays = |it: &SocketAddr| log.last().is_some_and(|last| last.addresses().contains(it));
+            let left = before.last().into_iter().flat_map(Epoch::addresses).filter(|it| !stays(it));
             for machine in left.filter(|_| planted(Bug::KeepOnLeaving)).map(machine_at) {
                 machines[machine].disk.retain(|_, stored| stored.label.station != station);
             }
-            log.push(epoch);
+            assert!(
+                log.windows(2).all(|pair| pair[0].first_sealed <= pair[1].start) || PLANTED.get().is_some()
+            );
+            (log.clone(), *log != before)
+        };
+        if is_changed && self.index != APART {
+            self.sim.pull_trigger(self.index, 2);
         }
-        self.sim.pull_trigger(self.index, 2);
         self.sim.travel(APART, self.index).await;
-        Ok(true)
+        Ok(history)
+    }
+
+    fn date(&self) -> Block {
+        self.sim.lock().date()
+    }
+}
+
+impl World for Node {
+    fn disk(&self) -> u64 {
+        self.disk
     }
 
     async fn mark(&self, station: Station) -> Result<Block> {
@@ -308,7 +397,7 @@ impl World for Node {
 
     fn notice(&self, station: Station, notice: Notice) {
         if std::env::var_os("KAHN_SEED").is_some() {
-            println!("{:?} machine {} station {station}: {notice:?}", Instant::now(), self.index);
+            println!("{} machine {} station {station}: {notice:?}", self.date(), self.index);
         }
         if matches!(notice, Notice::DiskFull | Notice::DiskFailing(_)) {
             self.sim.lock().machines[self.index].dropped_draft = true;

@@ -86,6 +86,8 @@ pub enum Command {
     /// Choose the workers that each antenna sends to, or print that map
     #[cfg(feature = "radio")]
     Map(live::Map),
+    /// Make gaps of the antennas' samples that a job waits for, if their disks are gone for good
+    GiveUp(JobArgument),
     /// Send standard input, or a command's output, to a live source
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
@@ -149,6 +151,7 @@ impl Command {
             Self::Rm(job) => block_on(async { job.open().await?.remove(&job.name).await }),
             #[cfg(feature = "radio")]
             Self::Map(map) => block_on(map.run()),
+            Self::GiveUp(job) => block_on(live::give_up(&job)),
             Self::Feed(feed) => block_on(feed.run()),
             #[cfg(feature = "radio")]
             Self::Capture(capture) => block_on(capture.run()),

@@ -268,6 +268,41 @@ fn what_was_acknowledged_outlives_a_crash_of_all_and_the_loss_of_two_disks() {
 }
 
 #[test]
+fn samples_whose_disks_are_all_lost_are_waited_for_until_they_are_given_up() {
+    let (mut night, start) = (Night::new(3, 3, ""), unix_second());
+    night.submit("keeper", start, None);
+    night.scene.expect(0, "cancel keeper");
+    night.send(3, "--loss 0.3").expect(0);
+    let seconds = night.await_present("keeper", start);
+    (0..3).for_each(|worker| night.destroy(worker));
+    night.scene.expect(1, "give-up keeper").complains_of(&["three holders"]);
+    night.start_all();
+    let _antennas = night.send(60, "");
+    night.submit("night", start, Some(seconds));
+    let waits = |cause: &str| cause.contains("Unix second") && cause.contains("kahn give-up");
+    eventually("the cause", || {
+        night.scene.status("night")["cause"].as_str().filter(|it| waits(it)).map(drop)
+    });
+    // Only the silence before the antennas began is in the log.
+    let saved = night.scene.expect(0, "cat night out_0").out.len();
+    assert!(saved <= (seconds - 3) * SECOND, "{saved}");
+
+    night.submit("later", unix_second() + 1, Some(1));
+    night.scene.expect(0, "wait later");
+    night.scene.expect(0, "give-up night");
+    night.scene.expect(0, "wait night");
+    assert!(night.scene.expect(0, "cat night out_0").out == vec![0; seconds * SECOND]);
+    night.await_gap_events("night");
+    eventually("the other job's events", || {
+        let events = night.scene.events("keeper", "gap");
+        let ranges = events.iter().filter_map(|event| event["ranges"]["antenna_0"].as_array()).flatten();
+        let within = |at: &serde_json::Value| (at.as_u64().unwrap() as usize).min(seconds * SECOND);
+        let told: usize = ranges.map(|range| within(&range[1]) - within(&range[0])).sum();
+        (told == seconds * SECOND).then_some(())
+    });
+}
+
+#[test]
 fn a_full_disk_makes_a_gap_and_keeps_what_a_job_needs() {
     let (night, start) = (Night::new(3, 3, "--disk-size 6MB"), unix_second());
     night.submit("keeper", start, None);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use kahn_journal::assembler::{Dropped, Moment, Rate};
-use kahn_journal::{Draft, Holder, Listener, Station};
+use kahn_journal::{Heard, Holder, Listener, Station};
 use tokio::sync::watch;
 
 use super::Machine;
@@ -20,6 +20,8 @@ const LONGEST_NAP: Duration = Duration::from_millis(20);
 const IDLE_NAP: Duration = Duration::from_millis(100);
 /// A flood must not keep blocks from being drafted.
 const LONGEST_DRAIN: Duration = Duration::from_millis(50);
+/// Nor must a backlog in the socket fill the room for frames.
+const MOST_UNDRAFTED: Duration = Duration::from_millis(500);
 /// Beyond their lateness, frames wait this long at most for their block to be drafted.
 const FRAMES_WAIT: Duration = Duration::from_secs(3);
 const SILENCE: Duration = Duration::from_secs(10);
@@ -110,11 +112,18 @@ impl Listening {
             socket.advice(bytes_per_second).into_iter().for_each(|advice| tracing::warn!("{advice}"));
             nap = nap.min(socket.patience(bytes_per_second) / 8);
         }
-        let is_alike =
-            |old: &Tuning| (old.map.sample_rate, old.map.lateness) == (map.sample_rate, map.lateness);
-        let new = || Listener::new(rate, map.lateness, rate.bytes(map.lateness + FRAMES_WAIT));
-        let mut listener = self.tuning.take().filter(is_alike).map_or_else(new, |old| old.listener);
-        listener.assembler.listen_to(routes().map(|(&station, _)| station));
+        let (stations, memory) =
+            (Vec::from_iter(routes().map(|(&it, _)| it)), rate.bytes(map.lateness + FRAMES_WAIT));
+        let tell = |station, heard| self.holder.hear(station, heard);
+        let mut listener = match self.tuning.take() {
+            Some(old) if old.map.sample_rate == map.sample_rate => old.listener,
+            old => {
+                old.into_iter().for_each(|mut old| old.listener.listen_to(&[], tell));
+                Listener::new(rate, map.lateness, memory)
+            }
+        };
+        listener.assembler.set_lateness(map.lateness, memory);
+        listener.listen_to(&stations, tell);
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
@@ -125,14 +134,18 @@ impl Listening {
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
     fn drain(&mut self) -> Option<Duration> {
-        let (news, started) = (&self.holder.world().news, moment().now);
-        let (mut moment, mut is_behind) = (moment(), false);
+        // Only what had come by this moment is surely read, however long the thread is held up meanwhile.
+        let (news, moment, mut is_behind) = (&self.holder.world().news, moment(), false);
+        let most = self.tuning.as_ref().map_or(u64::MAX, |it| Rate(it.map.sample_rate).bytes(MOST_UNDRAFTED));
         for socket in self.sockets.values_mut() {
+            let mut taken = 0;
             loop {
+                let mut received = None;
                 let take = |packet: &[u8], sender| {
+                    let moment = *received.get_or_insert_with(self::moment);
                     self.heard_at = moment.now;
                     let Some(Err((station, why))) =
-                        self.tuning.as_mut().map(|it| it.take(packet, sender, moment))
+                        self.tuning.as_mut().map(|it| it.take(packet, sender, moment, &mut taken))
                     else {
                         return;
                     };
@@ -140,8 +153,7 @@ impl Listening {
                     news.drop_packet(station, format!("dropped a packet from {sender}: {why:#}"), is_alarm);
                 };
                 let has_more = socket.receive(take).unwrap_or(false);
-                moment = self::moment();
-                if !has_more || moment.now > started + LONGEST_DRAIN {
+                if !has_more || taken > most || self::moment().now > moment.now + LONGEST_DRAIN {
                     is_behind |= has_more;
                     break;
                 }
@@ -149,11 +161,11 @@ impl Listening {
         }
         IS_MISSING_FRAMES.store(self.missed_at.is_some_and(|at| moment.now < at + MISSING_FOR), Relaxed);
         let tuning = self.tuning.as_mut()?;
-        let hear = |draft: Draft| {
-            if draft.content.as_ref().is_some_and(|(_, content)| !content.digest.gaps.is_empty()) {
+        let hear = |station, heard| {
+            if matches!(&heard, Heard::Draft(_, content) if !content.digest.gaps.is_empty()) {
                 self.missed_at = Some(moment.now);
             }
-            self.holder.hear(draft);
+            self.holder.hear(station, heard);
         };
         for why in tuning.listener.tick(moment, hear) {
             news.drop_packet(None, format!("dropped a packet: {why}"), false);
@@ -175,12 +187,14 @@ impl Tuning {
         packet: &[u8],
         sender: SocketAddr,
         moment: Moment,
+        taken: &mut u64,
     ) -> Result<(), (Option<Station>, anyhow::Error)> {
         let AntennaMap { sample_rate, sideband, .. } = *self.map;
         let expected =
             Expected { rate: Rate(sample_rate), sideband: Some(sideband), near: moment.date.as_secs() };
         let frame = packets::parse(packet, expected, &mut self.samples).map_err(|why| (None, why))?;
         let station = frame.station;
+        *taken += frame.samples.len() as u64;
         match self.senders.get(&station) {
             Some(senders) if senders.contains(&sender.ip()) => self
                 .listener

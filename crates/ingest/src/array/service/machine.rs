@@ -12,7 +12,6 @@ use tokio::task::spawn_blocking;
 use super::news::News;
 use crate::array::Array;
 use crate::array::jobs::Jobs;
-use crate::array::links::History;
 use crate::replica::encode;
 
 pub struct Machine {
@@ -50,18 +49,21 @@ impl Cluster for Machine {
     async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
         self.array.0.links.history(station).await
     }
+
+    async fn amend(
+        &self,
+        station: Station,
+        change: impl Fn(&mut Vec<Epoch>) + Send + Sync,
+    ) -> Result<Vec<Epoch>> {
+        self.array.0.links.amend(station, change).await
+    }
+
+    fn date(&self) -> Block {
+        self.array.0.links.date()
+    }
 }
 
 impl World for Machine {
-    async fn append(&self, station: Station, after: Option<u64>, epoch: Epoch) -> Result<bool> {
-        let log = self.array.0.links.log_of(station).await?;
-        let decide = |History(epochs): &History| {
-            Ok((epochs.last().map(|last| last.id) == after).then(|| epoch.clone()))
-        };
-        log.change(decide).await?;
-        Ok(log.view().state.0.contains(&epoch))
-    }
-
     async fn mark(&self, station: Station) -> Result<Block> {
         self.jobs.mark(&self.array, station).await
     }
@@ -86,6 +88,10 @@ impl World for Machine {
 
     fn capacity(&self) -> u64 {
         self.disk.capacity()
+    }
+
+    fn disk(&self) -> u64 {
+        self.disk.id()
     }
 
     fn random(&self) -> u64 {

@@ -68,11 +68,6 @@ impl News {
                 format!("{me}'s disk is full of samples that jobs keep, so it drops new ones")
             }
             Notice::DiskFailing(why) => format!("{me}'s disk fails, so it drops samples: {why}"),
-            Notice::GaveUp(absent) => {
-                format!(
-                    "station {station} goes on without {absent:?}, on the word of holders that have restarted"
-                )
-            }
         };
         complaints.make(&alarm);
         drops.entry(station).or_default().cause = Some(alarm.clone());

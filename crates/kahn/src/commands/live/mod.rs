@@ -6,6 +6,7 @@ mod binding;
 #[cfg(feature = "radio")]
 mod capture;
 mod feed;
+mod give_up;
 #[cfg(feature = "radio")]
 mod map;
 #[cfg(feature = "radio")]
@@ -30,6 +31,7 @@ pub use self::binding::Sources;
 #[cfg(feature = "radio")]
 pub use self::capture::Capture;
 pub use self::feed::Feed;
+pub use self::give_up::give_up;
 #[cfg(feature = "radio")]
 pub use self::map::{Map, follow_array_file};
 #[cfg(feature = "radio")]

@@ -1,0 +1,146 @@
+//! What the listeners have heard of a station, and what may be called a gap.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use futures_util::future::join_all;
+
+use super::Holder;
+use crate::block::FAR;
+use crate::message::Drafts;
+use crate::planted::{Bug, planted};
+use crate::{Block, Digest, Doubt, Epoch, Reply, Request, Station, World};
+
+/// A hole of fewer blocks is loss on the way, and no silence.
+const BRIEF: u64 = 10;
+
+/// One machine's answer.
+pub struct Voice {
+    pub address: SocketAddr,
+    pub drafts: Drafts,
+}
+
+/// The answers on the blocks from one on.
+pub struct Hearing {
+    pub from: Block,
+    /// The holders' come first.
+    pub voices: Vec<Voice>,
+    /// The listeners that did not answer.
+    pub absent: Vec<SocketAddr>,
+    /// Whether those are most of the listeners.
+    pub is_outnumbered: bool,
+    /// None of those that did was running before this block.
+    started: Block,
+}
+
+impl Hearing {
+    pub fn new(from: Block, voices: Vec<Voice>) -> Self {
+        Self { from, voices, absent: Vec::new(), is_outnumbered: false, started: 0 }
+    }
+
+    pub fn drafts(&self) -> impl Iterator<Item = &Drafts> + Clone {
+        self.voices.iter().map(|voice| &voice.drafts)
+    }
+
+    fn drafted(&self) -> impl Iterator<Item = Block> {
+        self.drafts().flat_map(|drafts| drafts.digests.keys().copied())
+    }
+
+    /// The time, if a listener knows it.
+    pub fn present(&self) -> Option<Block> {
+        self.drafts().filter(|drafts| drafts.over > Some(0)).map(|drafts| drafts.heard).min()
+    }
+
+    /// No listener that answered will hear more of the blocks before this one. One right clock is enough to hold a
+    /// gap back, but not one that keeps far behind both its date and a listener that agrees with its own.
+    pub fn over(&self) -> Block {
+        let dated = self.drafts().filter(|drafts| !drafts.is_astray).filter_map(|drafts| drafts.over).max();
+        let has_say = |drafts: &&Drafts| !drafts.is_astray || drafts.over.map(|over| over + FAR) >= dated;
+        let drafted =
+            || self.drafts().filter_map(|drafts| Some(drafts.digests.last_key_value()?.0 + 1)).min();
+        self.drafts().filter(has_say).filter_map(|drafts| drafts.over).min().or_else(drafted).unwrap_or(0)
+    }
+
+    /// The whole draft of a block that most listeners have, and who has it. Among equals the earlier holder's wins.
+    pub fn whole(&self, block: Block) -> Option<(SocketAddr, &Digest)> {
+        let wholes = || self.voices.iter().filter_map(|it| Some((it.address, it.drafts.whole(block)?)));
+        wholes().rev().max_by_key(|(_, digest)| wholes().filter(|(_, other)| other == digest).count())
+    }
+
+    /// The end of the blocks of which nobody who answered has or will have anything.
+    pub fn silent_until(&self) -> Block {
+        self.drafted().fold(self.over(), Block::min).max(self.from)
+    }
+
+    /// The first block after this one of which something was heard.
+    pub fn resumes_after(&self, block: Block) -> Option<Block> {
+        let is_past = |later: &Block| self.present().is_none_or(|present| *later < present + FAR);
+        self.drafted().filter(|&later| later > block).min().filter(is_past)
+    }
+
+    /// A listener that is out of reach, and without which a block must not get a gap. The block is of the last epoch
+    /// in `history`.
+    ///
+    /// Nobody can tell a dead listener from one that is cut off, so a hole in what the others go on hearing waits for
+    /// neither. A silence does wait, if it began as that listener was lost, if no other was running, or if most
+    /// listeners are out of reach.
+    pub fn awaited(&self, history: &[Epoch], block: Block) -> Option<SocketAddr> {
+        let ends = self.drafted().filter(|&it| it <= block).map(|it| it + 1);
+        let silent_from = ends.chain(self.drafts().map(|drafts| drafts.heard_before)).max().unwrap_or(0);
+        let was_unattended = block < self.started;
+        let is_brief = self.resumes_after(block).is_some_and(|next| next < silent_from + BRIEF);
+        if is_brief && !was_unattended || planted(Bug::CutOff) {
+            return None;
+        }
+        self.absent.iter().copied().find(|listener| {
+            let last_with = history.iter().rposition(|epoch| !epoch.absent.contains(listener));
+            let since = &history[last_with.map_or(0, |index| index + 1)..];
+            let Some(lost) = since.first() else { return !history[history.len() - 1].gives_up };
+            let began_then =
+                (lost.start.saturating_sub(BRIEF).max(1)..=lost.began + BRIEF).contains(&silent_from);
+            let is_set_aside =
+                |it: &Epoch| it.doubt.is_some() && (silent_from..=block).contains(&it.first_sealed);
+            !since.iter().any(|epoch| epoch.gives_up)
+                && (self.is_outnumbered || was_unattended || began_then && !since.iter().any(is_set_aside))
+        })
+    }
+
+    /// The epoch that a wrong clock began, if every listener that knows a time is now back at the `date`.
+    pub fn false_future(&self, history: &[Epoch], date: Block) -> Option<usize> {
+        let mut times = self.drafts().filter_map(|drafts| drafts.over).filter(|&over| over > 0).peekable();
+        let is_dated = times.peek().is_some() && times.all(|over| over.abs_diff(date) < FAR / 2);
+        let is_false = |epoch: &Epoch| epoch.doubt == Some(Doubt::Future) && epoch.first_sealed > date;
+        is_dated.then(|| history.iter().position(is_false))?
+    }
+}
+
+impl<W: World> Holder<W> {
+    /// Adds the answers of all who may have frames and have not been heard: listeners, and lately replaced holders.
+    /// A listener that knew no time is asked again, since it answered without waiting.
+    pub(super) async fn hear_all(&self, station: Station, history: &[Epoch], hearing: &mut Hearing) {
+        let (from, listeners) = (hearing.from, self.listeners(station));
+        let lately = history.windows(2).rev().take_while(|pair| from < pair[1].began + FAR);
+        let mut asked =
+            BTreeSet::from_iter(lately.flat_map(|pair| pair[0].addresses()).chain(listeners.clone()));
+        for Voice { address, drafts } in &hearing.voices {
+            if drafts.over.is_some() || !listeners.contains(address) {
+                asked.remove(address);
+            }
+        }
+        asked.retain(|_| !planted(Bug::AskHolders) && !planted(Bug::AskAll) && !planted(Bug::AllClocks));
+        let ask = |address| async move {
+            let request = Request::Drafts { station, term: None, from, until: from };
+            (address, if self.is_silent(address) { None } else { self.ask(address, request).await.ok() })
+        };
+        for (address, reply) in join_all(asked.into_iter().map(ask)).await {
+            match (reply, hearing.voices.iter_mut().find(|voice| voice.address == address)) {
+                (Some(Reply::Drafts(drafts)), Some(voice)) => voice.drafts = drafts,
+                (Some(Reply::Drafts(drafts)), None) => hearing.voices.push(Voice { address, drafts }),
+                _ => hearing.absent.extend(listeners.contains(&address).then_some(address)),
+            }
+        }
+        let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
+        hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
+        hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();
+    }
+}

@@ -1,0 +1,111 @@
+//! Knowing which machines answer, and which disk each has.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Holder;
+use crate::message::Hello;
+use crate::world::{SILENCE, announce, ask};
+use crate::{Epoch, Reply, Request, Station, World};
+
+const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
+const PROBE_EVERY: Duration = Duration::from_millis(200);
+/// A silent machine is no longer probed once nobody has asked after it for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(600);
+const CENSUS_AT_ONCE: usize = 64;
+const SHORTEST_CENSUS_REST: Duration = Duration::from_secs(1);
+const CENSUS_REST_PER_MACHINE: Duration = Duration::from_millis(25);
+
+/// The disk at each address of the map that answered. All of a machine's stations share one.
+#[derive(Default)]
+pub struct Census {
+    disks: BTreeMap<SocketAddr, Option<u64>>,
+    stale_at: Option<Instant>,
+}
+
+impl Census {
+    fn relocate(&self, history: &mut [Epoch]) {
+        let found = BTreeMap::from_iter(self.disks.iter().map(|(&address, &disk)| (disk, address)));
+        for holder in history.iter_mut().flat_map(|epoch| &mut epoch.holders) {
+            if holder.disk.is_some() && self.disks.get(&holder.address) != Some(&holder.disk) {
+                holder.address = found.get(&holder.disk).copied().unwrap_or(holder.address);
+            }
+        }
+    }
+}
+
+impl<W: World> Holder<W> {
+    /// The time for which this machine itself stands still is not the other's silence.
+    pub(super) async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        let asked = Instant::now();
+        let mut reply = ask(&self.world, to, request.clone()).await;
+        if reply.is_err() && self.lock().was_held_up_since(asked) {
+            reply = ask(&self.world, to, request).await;
+        }
+        if reply.is_err() && asked.elapsed() >= SILENCE {
+            self.lock().silent.insert(to, Instant::now());
+        }
+        reply
+    }
+
+    pub(super) async fn greet(&self, to: SocketAddr) -> Option<Hello> {
+        let asked = Instant::now();
+        let reply = timeout(GREETING_PATIENCE, self.world.call(to, Request::Hello)).await;
+        let mut state = self.lock();
+        match reply {
+            Ok(Ok(Reply::Hello(hello))) => {
+                state.silent.remove(&to);
+                return Some(hello);
+            }
+            Err(_) if !state.was_held_up_since(asked) => _ = state.silent.entry(to).or_insert(asked),
+            _ => {}
+        }
+        None
+    }
+
+    /// Whether asking a machine would only cost a wait. That ends as soon as it answers a probe.
+    pub(super) fn is_silent(&self, address: SocketAddr) -> bool {
+        self.lock().silent.get_mut(&address).map(|wanted_at| *wanted_at = Instant::now()).is_some()
+    }
+
+    pub(super) async fn probe_the_silent(&self) {
+        loop {
+            sleep(PROBE_EVERY).await;
+            self.lock().silent.retain(|_, wanted_at| wanted_at.elapsed() < FORGET_AFTER);
+            let silent = Vec::from_iter(self.lock().silent.keys().copied());
+            join_all(silent.into_iter().map(|address| self.greet(address))).await;
+        }
+    }
+
+    /// Has the log say where the disks of a station's holders are now, and returns whether that is final: none had
+    /// moved, and every machine of the map answered.
+    pub(super) async fn find_disks(&self, station: Station, history: &[Epoch]) -> Result<bool> {
+        let mut census = self.census.lock().await;
+        if census.stale_at.is_none_or(|at| at <= Instant::now()) {
+            let machines = self.lock().plan.machines.clone();
+            let rest = SHORTEST_CENSUS_REST.max(CENSUS_REST_PER_MACHINE * machines.len() as u32);
+            let greet = |address| async move { Some((address, self.greet(address).await?.member.disk)) };
+            let answers: Vec<_> =
+                stream::iter(machines).map(greet).buffer_unordered(CENSUS_AT_ONCE).collect().await;
+            *census = Census {
+                disks: answers.into_iter().flatten().collect(),
+                stale_at: Some(Instant::now() + rest),
+            };
+        }
+        let mut moved = history.to_vec();
+        census.relocate(&mut moved);
+        if moved == history {
+            return Ok(self.lock().plan.machines.iter().all(|it| census.disks.contains_key(it)));
+        }
+        let history = self.world.amend(station, |history| census.relocate(history)).await?;
+        drop(census);
+        announce(&self.world, station, &history).await;
+        Ok(false)
+    }
+}

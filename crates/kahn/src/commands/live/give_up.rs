@@ -1,0 +1,31 @@
+//! `give-up`: letting a job go on without samples whose machines are gone for good.
+
+use anyhow::Result;
+use kahn_client::Cursor;
+use kahn_ingest::Journal;
+
+use super::blame;
+use crate::commands::JobArgument;
+use crate::terminal::{confirm, counted};
+
+pub async fn give_up(JobArgument { name, store }: &JobArgument) -> Result<()> {
+    let client = store.open().await?;
+    let events = async |folder: &str| {
+        let mut events = Vec::new();
+        for job in client.ledger().jobs.values().filter(|job| job.submission.folder == folder) {
+            let keep = |event: &_| {
+                events.push(Clone::clone(event));
+                Ok(())
+            };
+            client.read_events(job, &mut Cursor::default(), keep).await?;
+        }
+        Ok(events)
+    };
+    let (journal, folder) = (Journal::new(client.store().clone()), &client.job(name)?.submission.folder);
+    let lost = journal.array().give_up(folder, events).await.map_err(blame)?;
+    confirm(format!(
+        "job `{name}` goes on without the workers that are out of reach; {} that only they had released are now gaps",
+        counted(lost, "byte")
+    ));
+    Ok(())
+}
