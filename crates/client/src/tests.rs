@@ -268,8 +268,11 @@ async fn export_writes_a_file_for_each_of_many_sinks() -> Result<()> {
 async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
     let (directory, mut client) = with_job(1).await?;
     let leader = Contact { id: 1, address: "127.0.0.1:1".parse()? };
-    commit(&mut client, JobChange::InRun(0, RunChange::Running { workers: vec![leader], origin: 0.0 }))
-        .await?;
+    commit(
+        &mut client,
+        JobChange::InRun(0, RunChange::Running { workers: vec![leader], origin: 0.0, memory: 0 }),
+    )
+    .await?;
     for (age, state, cause) in
         [(0.0, JobState::Running, None), (60.0, JobState::Paused, Some("no worker is up"))]
     {

@@ -55,6 +55,27 @@ impl GraphProcess {
     pub fn port_counts(&self) -> kahn_process::PortCounts {
         kahn_process::PortCounts { inputs: self.inputs.len(), outputs: self.outputs.len() }
     }
+
+    /// The memory that its parameters take as they are here, beyond what any process is allowed.
+    pub fn long_params_bytes(&self) -> u64 {
+        params_bytes(&self.params).saturating_sub(USUAL_PARAMS_BYTES) as u64
+    }
+}
+
+const USUAL_PARAMS_BYTES: usize = 2 << 10;
+
+fn params_bytes(params: &Params) -> usize {
+    params.iter().map(|(key, value)| 2 * size_of::<String>() + key.len() + value_bytes(value)).sum()
+}
+
+fn value_bytes(value: &serde_json::Value) -> usize {
+    size_of_val(value)
+        + match value {
+            serde_json::Value::String(text) => text.len(),
+            serde_json::Value::Array(values) => values.iter().map(value_bytes).sum(),
+            serde_json::Value::Object(params) => params_bytes(params),
+            _ => 0,
+        }
 }
 
 /// What a sink writes to the store.

@@ -1,7 +1,7 @@
 //! The stored form of a job's resolved graph, with which a leader needs none of the job's kinds.
 
 use bytes::Bytes;
-use kahn_network::Graph;
+use kahn_network::{Graph, GraphProcess};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Extent;
@@ -18,6 +18,15 @@ pub struct StoredGraph {
     pub processes: u64,
     /// How many channels it has.
     pub channels: u64,
+    /// The memory that its long parameters take.
+    #[serde(default)]
+    pub params_bytes: u64,
+}
+
+/// The memory for a graph's long parameters, and for the longest to double while it is read.
+pub fn params_bytes(graph: &Graph) -> u64 {
+    let each = graph.processes.iter().map(GraphProcess::long_params_bytes);
+    each.clone().sum::<u64>() + 2 * each.max().unwrap_or(0)
 }
 
 /// The version, and then the graph as MessagePack.

@@ -80,7 +80,8 @@ pub(super) fn transient_memory(graph: &Graph, shards: &[&mut ShardPlan]) -> u64 
 }
 
 fn own_bytes(process: &GraphProcess) -> u64 {
-    PROCESS_BYTES + process.state_bytes + process.table_bytes
+    // A kind keeps its parameters in a form of its own, which is smaller.
+    PROCESS_BYTES + process.state_bytes + process.table_bytes + process.long_params_bytes() / 2
 }
 
 pub(super) fn footprint(channel: &GraphChannel, writes: bool, reads: bool) -> Footprint {
@@ -121,7 +122,8 @@ pub(super) fn passing_bytes(
     let end = |&index: &u32| &ends[index as usize];
     let inbound = inputs.iter().map(end).filter(|end| !matches!(end.beyond, Beyond::Nothing));
     let largest_token = inputs.iter().chain(outputs).map(|index| end(index).footprint.sizes.heaviest()).max();
-    process.scratch_bytes
+    // Parameters are parsed before the first firing, and a list may double meanwhile.
+    process.scratch_bytes.max(3 * process.long_params_bytes())
         + inbound.map(|end| end.footprint.read_weight()).sum::<u64>()
         + process.state_bytes.max(largest_token.unwrap_or(0))
 }

@@ -187,6 +187,46 @@ fn a_standing_backlog_is_saved_once_and_restored_within_the_cap() {
     Worker::start(&scene, 64).finish(&scene, "job");
 }
 
+/// Branches hold the same blocks until `p0` is fed. Their worker is killed once it has written them all for a
+/// checkpoint, and one with these further flags must finish the job.
+fn outlives_its_worker(mib: u64, (branches, bytes): (usize, u64), flags: &str) {
+    let (mut draft, blocks) = (Draft::default(), bytes / 65_536);
+    let gate = draft.add("live", "size = 8", &[]);
+    let numbers = draft.add("count", &format!("tokens = {blocks}"), &[]);
+    let numbers = draft.through_loop(numbers);
+    let stream = draft.add("map", "size = 65536", &[numbers]);
+    let [verdict, held] = draft.delay(stream, blocks);
+    let counts = [vec![1, 1], vec![blocks; branches]].concat();
+    let last = draft.add(
+        "zip",
+        &format!("counts = {counts:?}"),
+        &[vec![verdict, gate], vec![held; branches]].concat(),
+    );
+    let scene = scene(&draft.saving(last));
+    let worker = Worker::start(&scene, mib);
+    scene.expect(0, "submit network.toml --workers 1");
+    eventually("a checkpoint", || (worker.counter("io", "wchar") > branches as u64 * bytes).then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    drop(worker);
+    let worker = Worker(scene.start(&format!("worker --threads 2 --memory {mib}MiB {flags}")), mib * MIB);
+    fs::write(scene.path("input"), [0; 8]).unwrap();
+    Running::start(scene.command("feed job p0").stdin(fs::File::open(scene.path("input")).unwrap()))
+        .expect(0);
+    scene.expect(0, "wait job");
+    assert_eq!(scene.status("job")["sinks"].as_object().unwrap().values().next().unwrap()["saved_bytes"], 8);
+    worker.assert_within_cap();
+}
+
+#[test]
+fn a_checkpoint_that_could_not_be_restored_is_not_committed() {
+    outlives_its_worker(128, (6, 19 * MIB), "");
+}
+
+#[test]
+fn a_checkpoint_that_fills_a_worker_is_restored_on_one_with_a_disk() {
+    outlives_its_worker(128, (1, 93 * MIB), "--disk disk");
+}
+
 #[test]
 fn jobs_that_do_not_fit_together_take_turns() {
     let network = standing(65_536, 32 * MIB, 5.0);

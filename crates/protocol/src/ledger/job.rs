@@ -41,6 +41,9 @@ pub struct Job {
     pub workers: Vec<Contact>,
     /// The most workers that it has had since it was last submitted.
     pub most_workers: u32,
+    /// The most budget that they have had together.
+    #[serde(default)]
+    pub most_memory: u64,
     /// When it first started, in Unix seconds.
     pub origin: Option<f64>,
     /// The least time that has passed since then, in seconds, whatever a leader's date says.
@@ -203,6 +206,7 @@ impl Job {
             archive: None,
             workers: vec![],
             most_workers: 0,
+            most_memory: 0,
             origin: None,
             least_age: 0.0,
             strays: BTreeMap::new(),
@@ -252,7 +256,7 @@ impl Job {
                 self.apply(&JobChange::Resubmit(*options), time);
             }
             JobChange::Resubmit(options) if !self.state.is_final() && self.archive.is_none() => {
-                (self.options, self.most_workers, self.deaths) = (*options, 0, 0);
+                (self.options, self.most_workers, self.most_memory, self.deaths) = (*options, 0, 0, 0);
                 if !is_live {
                     self.pause = None;
                     // One that was cancelled before it began has nothing to resume.
@@ -333,7 +337,8 @@ impl Job {
 
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
         match change {
-            RunChange::Running { workers, origin } => {
+            RunChange::Running { workers, origin, memory } => {
+                self.most_memory = self.most_memory.max(*memory);
                 (self.state, self.cause, self.origin) = (JobState::Running, None, Some(*origin));
                 self.most_workers = self.most_workers.max(workers.len() as u32);
                 (self.workers, self.started_run, self.paused_at) = (workers.clone(), self.run, None);

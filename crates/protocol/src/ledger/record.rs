@@ -106,6 +106,9 @@ pub enum RunChange {
         workers: Vec<Contact>,
         /// When the job first started, in Unix seconds.
         origin: f64,
+        /// The budget that its workers have together.
+        #[serde(default)]
+        memory: u64,
     },
     /// It cannot start yet, or cannot go on, for this reason.
     Hold(String),
@@ -227,7 +230,8 @@ impl Submission {
     pub fn attach_graph(&mut self, graph: &Graph) -> (String, Bytes) {
         let (name, bytes) = (format!("{}/graph", self.folder), graph::encode(graph));
         let (processes, channels) = (graph.processes.len() as u64, graph.channels.len() as u64);
-        self.graph = Some(StoredGraph { extent: Extent::whole(name.clone(), &bytes), processes, channels });
+        let (extent, params_bytes) = (Extent::whole(name.clone(), &bytes), graph::params_bytes(graph));
+        self.graph = Some(StoredGraph { extent, processes, channels, params_bytes });
         (name, bytes)
     }
 

@@ -220,7 +220,8 @@ impl Lifecycle {
     pub fn note_running(&mut self, scope: &mut Scope, workers: &[Contact]) {
         let now = scope.io.now;
         let origin = scope.job.origin.unwrap_or(scope.io.unix);
-        scope.commit(RunChange::Running { workers: workers.to_vec(), origin });
+        let memory = super::placement::memory_of(scope, workers);
+        scope.commit(RunChange::Running { workers: workers.to_vec(), origin, memory });
         if let Some((Wait::HeldUp(cause), since)) = self.wait.take() {
             let cause = format!("it is no longer held up: {cause}");
             scope.record(EventKind::Resume { paused_ms: milliseconds(now - since), cause });

@@ -52,7 +52,9 @@ impl Loader {
 
     fn needed_memory(&self, submission: &Submission) -> u64 {
         match submission.graph.as_ref().filter(|_| !self.must_resolve) {
-            Some(graph) => graph.processes * GRAPH_BYTES.0 + graph.channels * GRAPH_BYTES.1,
+            Some(graph) => {
+                graph.processes * GRAPH_BYTES.0 + graph.channels * GRAPH_BYTES.1 + graph.params_bytes
+            }
             None => (submission.network.range.end - submission.network.range.start) * RESOLVING_BYTES,
         }
     }

@@ -594,10 +594,11 @@ impl Job {
                 let cause = "its queues do not fit with every branch grown alike, so it tries another order";
                 self.restart(scope, Interruption::Failure(cause.into()));
             }
-            // It ran on more workers before a failure, so it waits for them instead of giving up.
-            Outcome::OutOfMemory(_) if run.roster.layout.workers.len() < scope.job.most_workers as usize => {
+            // It ran on more or larger workers before a failure, so it waits for them instead of giving up.
+            Outcome::OutOfMemory(_) if placement::has_had_more(scope, &run.roster.layout.workers) => {
                 let workers = run.roster.layout.workers.len();
-                placement.shortage = Shortage::Workers(workers);
+                placement.shortage =
+                    Shortage::Workers(workers, placement::memory_of(scope, &run.roster.layout.workers));
                 let cause = format!("its queues do not fit on the {workers} workers that are left");
                 self.restart(scope, Interruption::Failure(cause));
             }

@@ -48,8 +48,8 @@ pub(super) type Chosen<'a> = Vec<(Link, &'a Member)>;
 pub(super) enum Shortage {
     #[default]
     None,
-    /// It ran out of memory on this many workers, after losing some.
-    Workers(usize),
+    /// It ran out of memory on this many workers with this budget together, after losing some.
+    Workers(usize, u64),
     /// It ran out of memory on these workers, because other jobs held it. It waits for its turn on them.
     Turn(Vec<Contact>),
     /// Other jobs have taken more of these workers' memory than was set aside for them.
@@ -362,7 +362,7 @@ impl Placement {
         }
         self.tried_at = Some(now);
         // It has been submitted again, perhaps to larger workers.
-        if matches!(self.shortage, Shortage::Workers(_)) && scope.job.most_workers == 0 {
+        if matches!(self.shortage, Shortage::Workers(..)) && scope.job.most_workers == 0 {
             self.shortage = Shortage::None;
         }
         let (trusted, all) = (Self::candidates(scope, false), Self::candidates(scope, true));
@@ -406,11 +406,52 @@ impl Placement {
         {
             return Ok(plans);
         }
-        let chosen = self.choose(scope, candidates);
+        let (usual, roomiest) = (self.choose(scope, candidates.clone()), self.roomiest(scope, candidates));
+        let is_other = roomiest.iter().any(|(link, _)| !usual.iter().any(|(taken, _)| taken == link));
+        match self.plan_on(scope, usual, pieces, is_audit) {
+            Err(refusal) if is_other => self
+                .plan_on(scope, roomiest, pieces, is_audit)
+                .map_err(|other| if matches!(refusal, Refusal::Unfit(_)) { other } else { refusal }),
+            planned => planned,
+        }
+    }
+
+    /// Of these, the workers that a run would get if only their memory counted.
+    fn roomiest<'a>(&self, scope: &Scope, mut candidates: Chosen<'a>) -> Chosen<'a> {
+        let free = |member: &Member| {
+            member
+                .profile
+                .memory
+                .saturating_sub(member.other_runs(scope.run).map(|share| share.reserved).sum())
+        };
+        let wanted = scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize);
+        candidates.sort_by_cached_key(|(_, member)| Reverse(free(member)));
+        // Those that tie with the last stay, for the usual choice among them.
+        let least = candidates.get(wanted.saturating_sub(1)).map_or(0, |(_, member)| free(member));
+        let (mut larger, mut tied): (Chosen, Chosen) =
+            candidates.into_iter().partition(|(_, member)| free(member) > least);
+        tied.retain(|(_, member)| free(member) == least);
+        larger.extend(self.choose(scope, tied).into_iter().take(wanted - larger.len()));
+        self.choose(scope, larger)
+    }
+
+    /// Whether these have no more to offer than the workers on which the job ran out of memory.
+    fn is_known_short(&self, scope: &Scope, chosen: &Chosen) -> bool {
+        matches!(self.shortage, Shortage::Workers(workers, memory)
+            if chosen.len() <= workers && memory_of(scope, &contacts(chosen)) <= memory)
+    }
+
+    fn plan_on(
+        &self,
+        scope: &Scope,
+        chosen: Chosen,
+        pieces: &[PieceEntry],
+        is_audit: bool,
+    ) -> Result<Plans, Refusal> {
         let wait = |wait| Err(Refusal::Wait(wait));
         match &self.shortage {
             _ if chosen.is_empty() => return wait(Wait::NoWorker),
-            Shortage::Workers(too_few) if chosen.len() <= *too_few => {
+            _ if self.is_known_short(scope, &chosen) => {
                 return wait(Wait::TooFewWorkers(chosen.len(), "its queues need more memory".into()));
             }
             Shortage::Turn(workers) => {
@@ -450,9 +491,30 @@ impl Placement {
                 Ok(Plans::new(&chosen, planned))
             }
             Err(Unfit(why)) if is_short_handed => wait(Wait::TooFewWorkers(chosen.len(), why)),
-            Err(Unfit(why)) if is_shared => wait(Wait::Memory(why)),
-            Err(Unfit(why)) => Err(Refusal::Unfit(why)),
+            Err(Unfit(why)) => match is_shared.then(|| Self::plan_alone(scope, &chosen, planner)) {
+                Some(Ok(())) => wait(Wait::Memory(why)),
+                alone => {
+                    let why = alone.and_then(Result::err).map_or(why, |Unfit(why)| why);
+                    match has_had_more(scope, &workers) {
+                        true => wait(Wait::TooFewWorkers(chosen.len(), why)),
+                        false => Err(Refusal::Unfit(why)),
+                    }
+                }
+            },
         }
+    }
+
+    /// Whether the job would fit on these workers if they had no other.
+    fn plan_alone(scope: &Scope, chosen: &Chosen, planner: Planner) -> Result<(), Unfit> {
+        let whole = |(&(link, member), host): (&(Link, &Member), &Host)| {
+            let leading = scope.members.leading.get(scope.name).filter(|_| link == Link::Own);
+            Host {
+                memory: member.profile.memory.saturating_sub(leading.copied().unwrap_or(0)),
+                ..host.clone()
+            }
+        };
+        let hosts = Vec::from_iter(chosen.iter().zip(planner.hosts).map(whole));
+        Planner { hosts: &hosts, may_overdraw: true, ..planner }.plan(None).map(drop)
     }
 
     fn planner<'a>(
@@ -549,7 +611,7 @@ impl Placement {
         queued: impl Iterator<Item = u64>,
     ) -> Result<(), String> {
         let chosen = self.choose(scope, candidates);
-        if matches!(self.shortage, Shortage::Workers(too_few) if chosen.len() <= too_few) {
+        if self.is_known_short(scope, &chosen) {
             return Err("its queues need more memory".into());
         }
         let mut memory = reservations(self.graph(), false);
@@ -578,6 +640,20 @@ fn starved(window: &Window, machines: &[Machine]) -> Option<(usize, f64)> {
     let busy = window.machine(worker)?;
     let usual = speeds::median((0..machines.len()).filter_map(|other| window.machine(other)).collect());
     (usual < SLOW * busy).then_some((worker, usual / busy))
+}
+
+/// The budget of those of these workers that are up.
+pub(super) fn memory_of(scope: &Scope, workers: &[Contact]) -> u64 {
+    workers
+        .iter()
+        .filter_map(|worker| scope.members.find(worker.id))
+        .map(|(_, member)| member.profile.memory)
+        .sum()
+}
+
+/// Whether the job has run on more workers than these, or on more memory, since it was submitted.
+pub(super) fn has_had_more(scope: &Scope, workers: &[Contact]) -> bool {
+    workers.len() < scope.job.most_workers as usize || memory_of(scope, workers) < scope.job.most_memory
 }
 
 fn is_shared(scope: &Scope, chosen: &Chosen) -> bool {
