@@ -6,11 +6,11 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use kahn_network::{ProcessId, check_name};
+use kahn_network::{NamedFiles, ProcessId, check_name};
 use kahn_protocol::ledger::Job;
 
 use crate::destination::refuse_archive;
-use crate::{Client, Cursor, Damage, Durability, PartialFolder, Selection};
+use crate::{Client, Cursor, Damage, Durability, PartialFolder, Selection, bad_input};
 
 /// Small appends are gathered, since a file is open only while it is written.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -57,6 +57,13 @@ impl SinkFiles {
         Ok(Self { files, folder })
     }
 
+    /// Refuses to have a sink's file in this directory take the place of one of a network's own.
+    pub fn spare(own: &NamedFiles, directory: &Path, sink: &str) -> Result<()> {
+        let file = file_of(directory, sink);
+        let Some(process) = own.user_of(&file) else { return Ok(()) };
+        Err(bad_input(format!("{} is a file of process `{process}`; use another directory", file.display())))
+    }
+
     /// Adds bytes to a sink's file.
     pub fn append(&mut self, sink: ProcessId, bytes: &[u8]) -> Result<()> {
         let most = BUFFER_BYTES.min(ALL_BUFFER_BYTES / self.files.len().max(1));
@@ -84,6 +91,10 @@ impl SinkFiles {
     }
 }
 
+fn file_of(directory: &Path, sink: &str) -> PathBuf {
+    directory.join(format!("{sink}.bin"))
+}
+
 impl Client {
     /// Writes the selected bytes of each sink to `NAME.bin` in a directory, and syncs them. A damaged sink gets no
     /// file, and is an error once the others have theirs.
@@ -99,6 +110,7 @@ impl Client {
         directory: &Path,
         durability: Durability,
     ) -> Result<()> {
+        let selection = self.sparing_own_files(job, selection.clone(), directory).await?;
         let sinks = selection.sinks.iter().map(|id| (*id, job.sinks[id].name.as_str()));
         let mut files = SinkFiles::create(directory, sinks)?;
         let (tails, others) = selection.sinks.iter().partition(|&sink| job.sinks[sink].is_tail());
@@ -111,6 +123,30 @@ impl Client {
             true => Ok(()),
             false => Err(anyhow::Error::new(damage).context("only the undamaged sinks were exported")),
         }
+    }
+
+    /// Refuses an export that would write over a file of the job's own processes.
+    pub(crate) async fn sparing_own_files(
+        &self,
+        job: &Job,
+        mut selection: Selection,
+        directory: &Path,
+    ) -> Result<Selection> {
+        if selection.sinks.iter().any(|id| file_of(directory, &job.sinks[id].name).exists()) {
+            let network = self.network(job).await?;
+            let own =
+                NamedFiles::of(network.processes.iter().map(|process| (&*process.name, &process.params)));
+            // Such a sink has written that file itself, and has nothing in the store.
+            selection.sinks.retain(|id| {
+                let sink = &job.sinks[id];
+                sink.position.bytes > 0 || own.user_of(&file_of(directory, &sink.name)) != Some(&sink.name)
+            });
+            selection
+                .sinks
+                .iter()
+                .try_for_each(|id| SinkFiles::spare(&own, directory, &job.sinks[id].name))?;
+        }
+        Ok(selection)
     }
 
     async fn copy(&self, job: &Job, selection: &Selection, files: &mut SinkFiles) -> Result<Damage> {

@@ -35,7 +35,7 @@ impl Client {
     ) -> Result<Freed> {
         self.refresh().await?;
         let job = self.job(name)?.clone();
-        let mut selection = selection.kept(&job);
+        let mut selection = self.sparing_own_files(&job, selection, directory).await?.kept(&job);
         let mut archive = Archive::open(directory, &job, &mut selection)?;
         let add = |sink, bytes: &[u8]| archive.add(sink, bytes);
         let read = self.read_output(&job, &selection, &mut Cursor::default(), add).await;

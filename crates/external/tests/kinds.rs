@@ -104,3 +104,20 @@ fn a_command_that_fails_says_why() {
     }
     assert_refused(Trial::new(Command::new(&["sort -n"])).run(), "each word as a string");
 }
+
+#[test]
+fn a_written_file_goes_on_from_a_state_of_the_first_format() -> Result<()> {
+    let mut registry = kahn_process::Registry::default();
+    kahn_external::register(&mut registry);
+    // Two bytes written, with either value of its flag.
+    for (state, contents, left) in [([2, 0, 0], "abcd", 2), ([2, 1, 0], "ab", 0)] {
+        let (_directory, path) = file_of(contents);
+        let params = serde_json::from_value(serde_json::json!({ "path": path, "replace": true }))?;
+        let mut process = (registry.get("write_file").unwrap().instantiate)(&params)?;
+        process.open()?;
+        process.restore(&state)?;
+        process.start(kahn_process::Start::Restored)?;
+        assert_eq!((process.left_to_replay(), &*fs::read_to_string(path)?), (left, contents));
+    }
+    Ok(())
+}

@@ -48,6 +48,7 @@ pub use file::Format;
 pub use graph::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId, SavedOutput};
 pub use names::{check_name, did_you_mean, stage_of};
 pub use network::{ChannelSpec, Network, ProcessSpec};
+pub use paths::{NamedFiles, real_path};
 pub use size::ByteSize;
 pub use stages::{Stage, Stages};
 pub use trial::{Outcome, Trial};

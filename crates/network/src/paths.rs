@@ -1,7 +1,7 @@
 //! Making the paths among a network's parameters absolute, so that they mean the same on every worker.
 
 use std::collections::HashMap;
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use kahn_process::engine::guarded;
@@ -81,6 +81,44 @@ impl Network {
             }
         }
         Ok(network)
+    }
+}
+
+/// Without links or `..`, as far as this machine knows. The file need not exist.
+pub fn real_path(path: &Path) -> PathBuf {
+    let in_directory = || {
+        let directory = path::absolute(path).ok()?.parent()?.canonicalize().ok()?;
+        Some(directory.join(path.file_name()?))
+    };
+    path.canonicalize().ok().or_else(in_directory).unwrap_or_else(|| path.into())
+}
+
+/// The files that exist, and that any parameter of a network's processes names. It needs no kinds.
+pub struct NamedFiles<'a>(HashMap<PathBuf, &'a str>);
+
+impl<'a> NamedFiles<'a> {
+    /// Takes each process's name and parameters.
+    pub fn of(processes: impl Iterator<Item = (&'a str, &'a Params)>) -> Self {
+        let mut files = HashMap::new();
+        for (name, params) in processes {
+            let mut values = Vec::from_iter(params.values());
+            while let Some(value) = values.pop() {
+                match value {
+                    Value::Array(items) => values.extend(items),
+                    Value::Object(table) => values.extend(table.values()),
+                    Value::String(text) if text.contains(['/', '.']) => {
+                        files.extend(Path::new(text).canonicalize().map(|file| (file, name)))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Self(files)
+    }
+
+    /// A process that names this file.
+    pub fn user_of(&self, path: &Path) -> Option<&'a str> {
+        self.0.get(&path.canonicalize().ok()?).copied()
     }
 }
 

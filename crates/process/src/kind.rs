@@ -108,6 +108,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         true
     }
 
+    /// For a sink that writes outside the store: how much of what earlier runs have put there it has yet to write
+    /// again, in any unit. No `set`, `stop` or mend takes effect until this is 0, after which it is not asked again.
+    fn left_to_replay(&self, _state: &Self::State) -> u64 {
+        0
+    }
+
     /// For a sink that writes outside the store: makes all that it has written durable. It is called
     /// before the state is saved and before the process ends.
     fn sync(&mut self, _state: &Self::State) -> Result<()> {

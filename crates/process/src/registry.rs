@@ -144,6 +144,11 @@ impl Registry {
         self.environments.contains_key(kind)
     }
 
+    /// Whether a sink of this kind may put its output elsewhere than in the store.
+    pub fn may_write_outside(&self, kind: &str) -> bool {
+        self.has_environment(kind) || self.get(kind).is_some_and(|kind| !kind.is_trusted)
+    }
+
     /// Says what a kind needs of a worker.
     pub fn add_environment(&mut self, environment: Environment) -> &mut Self {
         self.environments.insert(environment.kind, environment);

@@ -120,6 +120,8 @@ pub struct Shard {
     closing: Vec<(ProcessIndex, Ending)>,
     /// Those that are away to be saved.
     closing_later: Vec<(ProcessIndex, Ending)>,
+    /// The sinks that are started once the run is.
+    fresh_sinks: Vec<ProcessIndex>,
     agenda: Agenda,
     channels: Channels,
     capacity: Capacity,
@@ -152,6 +154,7 @@ impl Shard {
             pausing: None,
             closing: vec![],
             closing_later: vec![],
+            fresh_sinks: vec![],
             agenda: Agenda::new(processes.len()),
             staging: Staging::new(budget.clone()),
             older: Older::new(&processes, &channels, budget.clone()),
@@ -404,7 +407,9 @@ impl Shard {
         self.outbox.notify(Notice::Surveyed(Survey {
             reached,
             settings_reached: if with_settings { self.setting_positions() } else { vec![] },
-            is_replaying: self.replaying_sink().is_some() || self.channels.is_input_replaying(),
+            is_replaying: self.replaying_sink().is_some()
+                || self.channels.is_input_replaying()
+                || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
         }));
     }
 
@@ -436,6 +441,10 @@ impl Shard {
             self.outbox
                 .notify(Notice::FailsAt(process.id, pausing::progress(process, self.channels.queues())));
         }
+        self.fail_outside_firing(process, error);
+    }
+
+    fn fail_outside_firing(&mut self, process: ProcessIndex, error: &anyhow::Error) {
         let notice = if error.is::<Temporary>() { Notice::FailedForNow } else { Notice::Failed };
         self.halt(notice(self.processes[process].id, format!("{error:#}")));
     }

@@ -60,6 +60,10 @@ impl Shard {
             self.flush(self.now, true);
             return Turn::Idle;
         }
+        if !self.fresh_sinks.is_empty() {
+            self.start_fresh_sinks(&entering);
+            return Turn::Busy;
+        }
         self.agenda.set_idle(self.now, false);
         if self.older.is_due(self.now) {
             self.take_older_snapshots(&entering);
@@ -139,7 +143,9 @@ impl Shard {
         for process in self.processes.indexes() {
             entering(self.processes[process].id);
             let start = if resumed.contains(&process) { Start::Restored } else { Start::Fresh };
-            if self.processes[process].is_open()
+            if start == Start::Fresh && self.processes[process].left_outside > 0 {
+                self.fresh_sinks.push(process);
+            } else if self.processes[process].is_open()
                 && let Err(error) = self.processes.start(process, start)
             {
                 return self.fail(process, &error);
@@ -151,6 +157,19 @@ impl Shard {
         }
         self.phase = Phase::Ready { over };
         self.outbox.reports.push(Report::Ready);
+    }
+
+    /// They may clear away what is outside the store, so they wait for the leader's go. A worker that wakes from a
+    /// pause may find the plan of a run that is long over, but that run never had one.
+    fn start_fresh_sinks(&mut self, entering: impl Fn(ProcessId)) {
+        for process in std::mem::take(&mut self.fresh_sinks) {
+            entering(self.processes[process].id);
+            if self.processes[process].is_open()
+                && let Err(error) = self.processes.start(process, Start::Fresh)
+            {
+                return self.fail_outside_firing(process, &error);
+            }
+        }
     }
 
     fn close_processes(&mut self, entering: impl Fn(ProcessId)) {

@@ -63,7 +63,10 @@ impl Shard {
                 .saturating_add(self.channels.input_to_replay(queue))
                 .saturating_add(self.channels.reader_ahead_by(queue))
         };
-        self.processes[index].outputs().map(left).fold(0, u64::saturating_add)
+        self.processes[index]
+            .outputs()
+            .map(left)
+            .fold(self.processes.left_outside(index), u64::saturating_add)
     }
 
     /// Whether any process has some left.

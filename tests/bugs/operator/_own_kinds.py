@@ -1,11 +1,14 @@
 """Builds a user's own binary against the repository at $KAHN_SOURCE (default: this one), or against a release in its history.
 
-A build takes minutes. If $KAHN_BUILDS names a folder, they are kept there for the next time."""
+A build takes minutes. If $KAHN_BUILDS names a folder, they are kept there for the next time. Run by itself, this
+file builds what they all need there, which takes the network."""
 
+import fcntl
 import os
 import shutil
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
 SOURCE = Path(os.environ.get("KAHN_SOURCE") or Path(__file__).resolve().parents[3]).resolve()
 MANIFEST = """
@@ -25,10 +28,10 @@ debug = false
 """
 
 
-def source_of(site, release):
+def source_of(builds, release):
     if not release:
         return SOURCE
-    folder = Path(os.environ.get("KAHN_BUILDS", site.dir)) / f"source-{release}"
+    folder = builds / f"source-{release}"
     if not folder.exists():
         files = subprocess.run(["git", "archive", release], cwd=SOURCE, capture_output=True, check=True)
         folder.mkdir(parents=True)
@@ -38,11 +41,22 @@ def source_of(site, release):
 
 def build(site, name, main, release=None):
     """`main` is the text of src/main.rs."""
-    source = source_of(site, release)
-    crate = Path(os.environ.get("KAHN_BUILDS", site.dir)) / f"crate-{release or 'now'}"
+    builds = Path(os.environ.get("KAHN_BUILDS", site.dir))
+    crate = builds / f"crate-{release or 'now'}"
     (crate / "src").mkdir(parents=True, exist_ok=True)
+    with open(crate / "turn", "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        return shutil.copy(compiled(crate, source_of(builds, release), main), site.dir / name)
+
+
+def compiled(crate, source, main):
     (crate / "src/main.rs").write_text(main)
     (crate / "Cargo.toml").write_text(MANIFEST.format(source=source))
     shutil.copy(source / "Cargo.lock", crate)
     subprocess.run(["cargo", "build", "--quiet", "--target-dir", "target"], cwd=crate, check=True)
-    return shutil.copy(crate / "target/debug/own", site.dir / name)
+    return crate / "target/debug/own"
+
+
+if __name__ == "__main__":
+    for release in [None, "82c55b8"]:
+        build(SimpleNamespace(dir=Path(os.environ["KAHN_BUILDS"])), "empty", "fn main() {}", release)

@@ -204,6 +204,7 @@ impl Planner<'_> {
     fn shards(&self, slots: &[Slot], restored: &Weights) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
         let empty = |slot| ShardPlan {
+            folder: self.job.submission.folder.clone(),
             slot,
             processes: vec![],
             ends: vec![],

@@ -1,6 +1,7 @@
 //! Kinds that read and write files.
 
 mod identity;
+mod label;
 mod read;
 mod write;
 

@@ -1,12 +1,19 @@
 //! The sink that writes a file.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use kahn_process::SAVED;
+use kahn_process::engine::{JobRun, Scope};
 use kahn_process::prelude::*;
+use kahn_process::{SAVED, Temporary};
+
+use super::label::Label;
+
+/// So much of the end of what was written is compared at a restore.
+const TAIL_BYTES: usize = 4096;
+const CUT: &str = "it has been deleted or cut short; put it back, or start the job again after `kahn rm`";
 
 /// Writes its tokens to a file outside the store, back to back, and each once whatever crashes.
 ///
@@ -20,19 +27,42 @@ pub struct WriteFile {
     pub replace: bool,
     /// There is none in a reference run.
     #[serde(skip)]
-    file: Option<File>,
-    /// How long the file was when this process started.
+    output: Option<Output>,
     #[serde(skip)]
-    found: u64,
+    run: JobRun,
 }
 
 /// How far the file has been written.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Progress {
     written: u64,
-    /// It has written past all that it found, so whatever follows is from a later run of this job.
-    owns_rest: bool,
+    tail: Tail,
     has_ended: bool,
+}
+
+/// The last bytes that were written. The first format had a flag in this place.
+#[derive(Default, Serialize, Deserialize)]
+enum Tail {
+    #[default]
+    Unknown,
+    UnknownOfFirstFormat,
+    Summed {
+        length: u32,
+        checksum: u32,
+    },
+}
+
+/// The open file. Nothing in it is ever cut off or changed, but for zeros that a power cut has left.
+#[derive(Debug)]
+struct Output {
+    file: File,
+    real_path: PathBuf,
+    /// A file that was there gets one only once all of it has proved to be what this job writes.
+    label: Option<Label>,
+    /// How far earlier runs have written it, or may be about to.
+    found: u64,
+    /// A byte that is not 0, and its offset. A write just after the file was emptied would leave a hole there.
+    witness: Option<(u8, u64)>,
 }
 
 impl WriteFile {
@@ -41,40 +71,109 @@ impl WriteFile {
 
     /// It replaces nothing.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), replace: false, file: None, found: 0 }
+        Self { path: path.into(), replace: false, output: None, run: JobRun::default() }
     }
 
-    fn create(&self) -> io::Result<File> {
-        // Not truncated, since a process that was thought dead may still be writing there.
-        if self.replace {
+    fn open_output(&self, progress: &Progress) -> Result<Output> {
+        let real_path = kahn_network::real_path(&self.path);
+        let earlier = Label::of(&real_path)?.filter(|label| label.run.job == self.run.job);
+        if let Some(later) = earlier.as_ref().filter(|label| label.run.number > self.run.number) {
+            let label = later.path().display();
+            let cause = "a later run of this job has written it; if the store has been put back from a backup, delete";
+            return Err(anyhow::anyhow!("{cause} {label}").context(Temporary));
+        }
+        let is_new = progress.written == 0 && earlier.is_none();
+        if is_new && self.replace {
+            // Not truncated, since a process that was thought dead may still be writing there.
             fs::remove_file(&self.path)
                 .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
         }
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&self.path)?;
-        // A new file's name is durable only once its directory is.
-        File::open(self.path.canonicalize()?.with_file_name(""))?.sync_all()?;
-        Ok(file)
-    }
-
-    /// Writing at an offset makes a replay harmless: it puts the same bytes in the same place.
-    fn write(&self, file: &File, offset: u64, token: &[u8], is_own: bool) -> Result<()> {
-        let mut old = vec![0; self.found.saturating_sub(offset).min(token.len() as u64) as usize];
-        file.read_exact_at(&mut old, offset)?;
-        // A power cut can leave zeros where bytes had not been synced.
-        if let Some(index) = old.iter().zip(token).position(|(old, new)| old != new && !(is_own && *old == 0))
-        {
-            bail!(self.other_contents(offset + index as u64));
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(progress.written == 0).open(&self.path)?;
+        let mut output =
+            Output { file, real_path: self.path.canonicalize()?, label: None, found: 0, witness: None };
+        let tail = output.checked_tail(progress)?;
+        output.note_witness(progress.written - tail.len() as u64, &tail);
+        if !is_new || output.file.metadata()?.len() == 0 {
+            output.label = Some(Label::put(&output.real_path, self.run.clone(), earlier.as_ref())?);
         }
-        Ok(file.write_all_at(token, offset)?)
+        let noted = output.label.as_ref().map_or(Ok(0), Label::end)?;
+        Ok(Output { found: noted.max(output.file.metadata()?.len()), ..output })
+    }
+}
+
+impl Output {
+    /// Compares a token with what is in its place, and adds the rest of it.
+    fn write(&mut self, run: &JobRun, offset: u64, token: &[u8]) -> Result<()> {
+        let (length, end) = (self.length_from(offset)?, offset + token.len() as u64);
+        let mut old = vec![0; (length.min(end) - offset) as usize];
+        self.file.read_exact_at(&mut old, offset)?;
+        if old == token {
+            self.note_witness(offset, token);
+            return Ok(());
+        }
+        let is_other = |(old, new): (&u8, &u8)| old != new && !(self.label.is_some() && *old == 0);
+        if let Some(index) = old.iter().zip(token).position(is_other) {
+            bail!(other_contents(offset + index as u64));
+        }
+        let label = match &mut self.label {
+            Some(label) => label,
+            none => none.insert(Label::put(&self.real_path, run.clone(), None)?),
+        };
+        label.note_end(end.max(self.found))?;
+        if !label.is_in_place()? {
+            return Err(self.displacement(run));
+        }
+        self.file.write_all_at(token, offset)?;
+        if let Some((expected, at)) = self.witness {
+            let mut byte = [0];
+            ensure!(self.file.read_at(&mut byte, at)? == 1 && byte == [expected], CUT);
+        }
+        self.note_witness(offset, token);
+        Ok(())
     }
 
-    fn other_contents(&self, offset: u64) -> String {
-        format!("from byte {offset} on it holds something else; move it away, or set `replace = true`")
+    fn note_witness(&mut self, offset: u64, bytes: &[u8]) {
+        let last = bytes.iter().rposition(|&byte| byte != 0);
+        self.witness = last.map(|index| (bytes[index], offset + index as u64)).or(self.witness);
     }
 
-    fn unwritable(&self) -> String {
-        format!("{} cannot be written", self.path.display())
+    fn displacement(&self, run: &JobRun) -> anyhow::Error {
+        match Label::of(&self.real_path) {
+            Ok(Some(other)) if other.run.job != run.job => {
+                anyhow::anyhow!("another job has taken it over; give each job a file of its own")
+            }
+            _ => anyhow::anyhow!("its label has been replaced or deleted").context(Temporary),
+        }
     }
+
+    /// Its length, if it has all the bytes before this offset.
+    fn length_from(&self, offset: u64) -> Result<u64> {
+        let metadata = self.file.metadata()?;
+        ensure!(metadata.nlink() > 0 && metadata.len() >= offset, CUT);
+        Ok(metadata.len())
+    }
+
+    /// Its last bytes, if it still ends as this job has written it.
+    fn checked_tail(&self, progress: &Progress) -> Result<Vec<u8>> {
+        self.length_from(progress.written)?;
+        let Tail::Summed { length, checksum } = progress.tail else { return Ok(vec![]) };
+        let mut tail = vec![0; length as usize];
+        self.file.read_exact_at(&mut tail, progress.written - u64::from(length))?;
+        ensure!(
+            crc32fast::hash(&tail) == checksum,
+            "it is not the file that this job has written; put that back, or start the job again after `kahn rm`"
+        );
+        Ok(tail)
+    }
+}
+
+fn other_contents(offset: u64) -> String {
+    format!("from byte {offset} on it holds something else; move it away, or set `replace = true`")
+}
+
+fn unwritable(path: &Path) -> String {
+    format!("{} cannot be written", path.display())
 }
 
 impl Kind for WriteFile {
@@ -89,19 +188,19 @@ impl Kind for WriteFile {
         Ok(())
     }
 
+    fn open(&mut self) -> Result<()> {
+        self.run = Scope::current().run();
+        Ok(())
+    }
+
     fn start(&mut self, progress: &Progress, start: Start) -> Result<()> {
         if start == Start::Reference {
             return Ok(());
         }
         let is_special = fs::metadata(&self.path).is_ok_and(|metadata| !metadata.is_file());
         ensure!(!is_special, "{} is no regular file; give `path` the name of one", self.path.display());
-        let file = match progress.written {
-            0 => self.create(),
-            _ => File::options().read(true).write(true).open(&self.path),
-        };
-        let file = file.with_context(|| self.unwritable())?;
-        (self.found, self.file) = (file.metadata()?.len(), Some(file));
-        self.sync(progress)
+        self.output = Some(self.open_output(progress).with_context(|| unwritable(&self.path))?);
+        Ok(())
     }
 
     fn read(&self, progress: &Progress, reads: &mut Reads) -> Read<Option<Token>> {
@@ -109,32 +208,37 @@ impl Kind for WriteFile {
     }
 
     fn fire(&mut self, progress: &mut Progress, token: Option<Token>, writes: &mut Writes) -> Result<()> {
-        let (offset, was_own) = (progress.written, progress.owns_rest);
-        progress.written += token.as_ref().map_or(0, |token| token.len() as u64);
-        progress.owns_rest |= progress.written >= self.found;
+        let offset = progress.written;
         progress.has_ended = token.is_none();
-        match (&self.file, token) {
-            (Some(file), Some(token)) => self.write(file, offset, &token, was_own),
-            // A job that is stopped while it replays can end before the place that it had reached.
-            (Some(file), None) if progress.owns_rest => Ok(file.set_len(offset)?),
-            (Some(_), None) => Err(anyhow::anyhow!(self.other_contents(offset))),
+        if let Some(token) = token.as_ref().filter(|token| !token.is_empty()) {
+            let tail = &token[token.len().saturating_sub(TAIL_BYTES)..];
+            progress.tail = Tail::Summed { length: tail.len() as u32, checksum: crc32fast::hash(tail) };
+            progress.written += token.len() as u64;
+        }
+        match (&mut self.output, token) {
+            (Some(output), Some(token)) => output.write(&self.run, offset, &token),
+            (Some(output), None) => output.length_from(offset).and_then(|length| {
+                ensure!(length == offset, other_contents(offset));
+                Ok(())
+            }),
             (None, token) => {
                 token.into_iter().for_each(|token| writes.write(SAVED, token));
                 Ok(())
             }
         }
-        .with_context(|| self.unwritable())
+        .with_context(|| unwritable(&self.path))
+    }
+
+    fn left_to_replay(&self, progress: &Progress) -> u64 {
+        self.output.as_ref().map_or(0, |output| output.found.saturating_sub(progress.written))
     }
 
     /// No checkpoint passes a token until this has returned.
     fn sync(&mut self, progress: &Progress) -> Result<()> {
-        let Some(file) = &self.file else { return Ok(()) };
-        let metadata = file.metadata()?;
-        ensure!(
-            metadata.nlink() > 0 && metadata.len() >= progress.written,
-            "{} has been deleted or cut short; put it back, or start the job again after `kahn rm`",
-            self.path.display()
-        );
-        file.sync_data().with_context(|| self.unwritable())
+        let Some(output) = &self.output else { return Ok(()) };
+        output
+            .checked_tail(progress)
+            .and_then(|_| Ok(output.file.sync_data()?))
+            .with_context(|| unwritable(&self.path))
     }
 }

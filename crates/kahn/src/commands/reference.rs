@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use kahn_client::{Durability, SinkFiles, bad_input};
 use kahn_network::changes::SettingChange;
-use kahn_network::{Graph, reference};
+use kahn_network::{Graph, NamedFiles, reference};
 use kahn_process::{Registry, Role};
 
 use super::NetworkFile;
@@ -72,6 +72,8 @@ pub fn export_meaning(
             "`{name}` is a live source; `kahn reference` takes it as --feed {name}=FILE"
         )));
     }
+    let own = NamedFiles::of(graph.processes.iter().map(|process| (&*process.name, &process.params)));
+    graph.sinks().try_for_each(|sink| SinkFiles::spare(&own, directory, &graph.process(sink).name))?;
     let mut files =
         SinkFiles::create(directory, graph.sinks().map(|id| (id, graph.process(id).name.as_str())))?;
     let meaning = reference::stream_changed(graph, registry, feeds, logged, None, |sink, bytes| {

@@ -106,6 +106,10 @@ impl Process for Checked {
         self.process.is_cheap_to_save()
     }
 
+    fn left_to_replay(&self) -> u64 {
+        self.process.left_to_replay()
+    }
+
     fn sync(&mut self) -> Result<()> {
         // A kind with a `sync` writes outside the store, where a trial would do harm.
         let writes_outside = self.heap.measure(|| is_defined(|| self.process.sync()))?;

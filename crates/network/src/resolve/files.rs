@@ -1,10 +1,10 @@
 //! Refusing a network that would write over its own input or output.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use super::Resolver;
-use crate::NetworkError;
+use crate::{NetworkError, real_path};
 
 impl Resolver<'_> {
     pub(super) fn check_files(&self) -> Result<(), NetworkError> {
@@ -31,13 +31,4 @@ impl Resolver<'_> {
         }
         Ok(())
     }
-}
-
-/// Without links or `..`, as far as this machine knows. The file need not exist.
-fn real_path(path: &Path) -> PathBuf {
-    let in_directory = || {
-        let directory = std::path::absolute(path).ok()?.parent()?.canonicalize().ok()?;
-        Some(directory.join(path.file_name()?))
-    };
-    path.canonicalize().ok().or_else(in_directory).unwrap_or_else(|| path.into())
 }

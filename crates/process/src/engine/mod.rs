@@ -16,6 +16,6 @@ pub use prefetch::prefetch;
 pub(crate) use process::Instance;
 pub use process::{Blocked, Burst, Oversized, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes, checksum};
-pub use scope::{Scope, ScopeOwner};
+pub use scope::{JobRun, Scope, ScopeOwner};
 
 pub use crate::buffer::renew_spares;

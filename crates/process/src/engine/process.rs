@@ -87,6 +87,9 @@ pub trait Process: Send {
     /// Calls [`Kind::is_cheap_to_save`].
     fn is_cheap_to_save(&self) -> bool;
 
+    /// Calls [`Kind::left_to_replay`].
+    fn left_to_replay(&self) -> u64;
+
     /// Calls [`Kind::sync`].
     fn sync(&mut self) -> Result<()>;
 
@@ -256,6 +259,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn is_cheap_to_save(&self) -> bool {
         self.kind.is_cheap_to_save(&self.state)
+    }
+
+    fn left_to_replay(&self) -> u64 {
+        self.kind.left_to_replay(&self.state)
     }
 
     fn sync(&mut self) -> Result<()> {

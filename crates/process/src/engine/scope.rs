@@ -4,26 +4,41 @@
 //! run stops it can be killed, which frees a thread that is stuck waiting for it.
 
 use std::cell::RefCell;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Weak};
 
 thread_local! {
     static CURRENT: RefCell<Scope> = RefCell::default();
 }
 
+/// One attempt at a job.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct JobRun {
+    /// No other job has it, in any store but a copy of this one.
+    pub job: String,
+    /// A later run of the job has a higher one.
+    pub number: u64,
+}
+
 /// Its [`Scope`] ends when this is dropped.
 #[derive(Default)]
-pub struct ScopeOwner(Arc<()>);
+pub struct ScopeOwner(Arc<()>, Option<Arc<JobRun>>);
 
 impl ScopeOwner {
+    /// For some of this run's processes.
+    pub fn new(run: JobRun) -> Self {
+        Self(Arc::default(), Some(Arc::new(run)))
+    }
+
     /// The scope.
     pub fn scope(&self) -> Scope {
-        Scope(Some(Arc::downgrade(&self.0)))
+        Scope(Some(Arc::downgrade(&self.0)), self.1.clone())
     }
 }
 
 /// Some processes that are opened together. The default is a process by itself, and never ends.
 #[derive(Clone, Debug, Default)]
-pub struct Scope(Option<Weak<()>>);
+pub struct Scope(Option<Weak<()>>, Option<Arc<JobRun>>);
 
 impl Scope {
     /// That of the processes which this thread is opening.
@@ -37,6 +52,12 @@ impl Scope {
         let opened = open();
         CURRENT.set(outer);
         opened
+    }
+
+    /// The run that its processes are in. Outside a worker, each call gives a job of its own.
+    pub fn run(&self) -> JobRun {
+        let alone = || JobRun { job: format!("{:016x}", RandomState::new().hash_one(())), number: 0 };
+        self.1.as_deref().cloned().unwrap_or_else(alone)
     }
 
     /// Whether their processes belong together.

@@ -108,6 +108,9 @@ impl<'a> Difference<'a> {
 
     fn check(&self, job: &Job, id: ProcessId) -> Result<()> {
         let new = self.new.graph.process(id);
+        if self.old_process(id).is_none() || self.afresh.contains(&id) {
+            self.check_written_file(new)?;
+        }
         let Some(old) = self.old_process(id) else {
             let is_taken = new.role == Role::Sink && job.sinks.values().any(|sink| sink.name == new.name);
             ensure!(!is_taken, "a sink that was removed still has its output under that name; use another");
@@ -157,6 +160,24 @@ impl<'a> Difference<'a> {
             );
         }
         Ok(())
+    }
+
+    /// A sink that starts from nothing would write from the start of its file.
+    fn check_written_file(&self, new: &GraphProcess) -> Result<()> {
+        let file = |process: &GraphProcess| {
+            let kind = self.registry.get(&process.kind).filter(|_| process.role == Role::Sink)?;
+            let declared = guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?;
+            declared.writes_file.map(|path| kahn_network::real_path(&path))
+        };
+        let Some(path) = file(new) else { return Ok(()) };
+        match self.old.graph.processes.iter().find(|old| file(old).as_ref() == Some(&path)) {
+            Some(old) => anyhow::bail!(
+                "{} has the output of `{}`; keep that process with its name and its state, or use another file",
+                path.display(),
+                old.name
+            ),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn old_process(&self, id: ProcessId) -> Option<&'a GraphProcess> {

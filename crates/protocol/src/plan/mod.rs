@@ -61,6 +61,8 @@ pub struct WorkerPlan {
 /// One thread's part of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardPlan {
+    /// The prefix of its job's objects, which no other job has.
+    pub folder: String,
     /// Which thread.
     pub slot: Slot,
     /// Its processes.

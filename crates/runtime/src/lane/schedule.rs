@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kahn_process::engine::ScopeOwner;
+use kahn_process::engine::{JobRun, ScopeOwner};
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
@@ -117,7 +117,7 @@ impl Schedule {
     pub fn post(&mut self, mail: Mail) -> Option<Mail> {
         match mail {
             Mail::Start(run, seed, workers) => {
-                let owner = ScopeOwner::default();
+                let owner = ScopeOwner::new(JobRun { job: seed.plan.folder.clone(), number: run });
                 let hosted = Box::new(Hosted::new(run, seed, workers, owner.scope()));
                 self.stopped.extend(self.entries.insert(run, Entry::new(hosted, owner)));
             }

@@ -174,7 +174,7 @@ impl Channels {
                     outbound.codec = codecs.find(&process.kind, port);
                 } else if let (Far::Store(sink), Beyond::Store { consumed, .. }) =
                     (&mut end.far, &plan.ends[output as usize].beyond)
-                    && registry.get(&process.kind).is_some_and(|kind| !kind.is_trusted)
+                    && registry.may_write_outside(&process.kind)
                 {
                     sink.input_sum =
                         Some(Box::new(InputSum::new(process.id, &process.inputs, consumed.clone())));

@@ -46,6 +46,8 @@ pub(crate) struct Process {
     pub is_sink: bool,
     /// Its kind is not checked as it runs. Known once it is open.
     pub is_trusted: bool,
+    /// What a sink last said that it has yet to write again outside the store. It is not 0 before the sink has started.
+    pub left_outside: u64,
     /// It reads the journal.
     is_live: bool,
     pub ports: Ports,
@@ -166,6 +168,7 @@ impl Processes {
                 id: plan.id,
                 is_sink: plan.outputs.iter().any(|index| matches!(end(index).1.beyond, Beyond::Store { .. })),
                 is_trusted: false,
+                left_outside: 0,
                 is_live: plan
                     .inputs
                     .iter()

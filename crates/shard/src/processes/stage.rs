@@ -65,6 +65,8 @@ impl Processes {
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);
         self.all[index].is_trusted = kind.is_trusted;
+        self.all[index].left_outside =
+            (self.all[index].is_sink && registry.may_write_outside(&plan.kind)).into();
         self.all[index].excess = (!kind.is_trusted).then(|| Box::new(Excess::new(budget, plan.heap_bytes)));
         self.review_heap(index, true)
     }
@@ -96,13 +98,24 @@ impl Processes {
     }
 
     pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<()> {
-        self.call(index, |instance, _| instance.start(start))
+        self.call(index, |instance, _| instance.start(start))?;
+        self.review_replay(index)
+    }
+
+    /// After a sink's firings.
+    #[inline]
+    fn review_replay(&mut self, index: ProcessIndex) -> Result<()> {
+        if self.all[index].left_outside > 0 {
+            self.all[index].left_outside = self.call(index, |instance, _| Ok(instance.left_to_replay()))?;
+        }
+        Ok(())
     }
 
     /// Fires a quick process repeatedly.
     #[inline]
     pub fn burst(&mut self, index: ProcessIndex, queues: &mut [Queue], quantum: Quantum) -> Result<Burst> {
-        self.call(index, |instance, ports| instance.run(queues, ports, quantum))
+        let burst = self.call(index, |instance, ports| instance.run(queues, ports, quantum))?;
+        self.review_replay(index).map(|()| burst)
     }
 
     /// Does a read phase. Unless that is blocked, the process leaves the shard for its fire phase.
@@ -142,6 +155,7 @@ impl Processes {
         firing.result?;
         process.ports.take_writes(queues, &mut firing.ports, &mut firing.queues);
         self.count_firings(firing.process, 1, took);
+        self.review_replay(firing.process)?;
         self.review_heap(firing.process, true)
     }
 
@@ -164,6 +178,11 @@ impl Processes {
             self.restore(index, &state)?;
         }
         Ok(is_sound)
+    }
+
+    /// What a sink has yet to write again outside the store.
+    pub fn left_outside(&self, index: ProcessIndex) -> u64 {
+        if matches!(self.all[index].wait, Wait::Over(_)) { 0 } else { self.all[index].left_outside }
     }
 
     pub fn is_paced(&mut self, index: ProcessIndex) -> bool {

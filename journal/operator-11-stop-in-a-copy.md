@@ -1,0 +1,10 @@
+# Stopping a job in a backup cut the original's file
+
+- **Found by:** An independent tester (a model), at df82f81.
+- **How it showed:** 24,000 bytes became 8,000.
+- **Cause:** At the end of its input, `write_file` cut off whatever followed.
+- **Fix:** It never cuts. A file that is longer than the job's output fails the job.
+- **Test:** `tests/bugs/operator/stop_on_copy_cuts_originals_output_file.py`.
+- **What failed, and what is left:** A store that is put back from a backup has lower run numbers than the label, so its job
+  waits, and names the label to delete.
+  In a copy whose live input never reaches the end of the file, `stop` waits for good; `cancel` ends the job.
