@@ -1,13 +1,15 @@
 """`kahn-products dawn` loses nothing, and stops no night whose products it cannot write."""
 
+import csv
 import shutil
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from conftest import wait_until
 
 import kahn
-from kahn.radio import Tap, observation_network
+from kahn.radio import CANDIDATE, Tap, observation_network
 from kahn.radio.dawn import end_night, write_all
 
 
@@ -62,3 +64,13 @@ def test_a_night_whose_products_cannot_be_written_is_not_stopped(running, tmp_pa
     saved = running.status().sinks["beam_0"].saved_bytes
     assert running.status().stopped_at is None
     wait_until(lambda: running.status().sinks["beam_0"].saved_bytes > saved)
+
+
+def test_a_candidate_in_uncalibrated_beams_is_marked(night, tmp_path):
+    observation = night.observation
+    candidates = np.zeros(4, CANDIDATE)
+    candidates["peak_block"] = [0, 23, 24, 50]
+    assert observation.were_calibrated(candidates).tolist() == [False, False, True, True]
+    with next(write_all(observation, tmp_path)).open() as file:
+        marks = [(int(row["peak_block"]), row["calibrated"]) for row in csv.DictReader(file)]
+    assert marks and all(mark == str(int(block >= 24)) for block, mark in marks)

@@ -30,7 +30,7 @@ mod writer;
 pub use faults::Faults;
 use kahn_process::{Environment, Kind, Registry};
 use kahn_vdif::packing;
-pub use kahn_vdif::{REAL_MARGIN, SAMPLE_RATE, Sample, Sideband, real_to_complex};
+pub use kahn_vdif::{Maker, REAL_MARGIN, SAMPLE_RATE, Sample, Sideband, real_to_complex};
 pub use player::{Player, Progress};
 pub use reader::{Description, Position, Reader, Selection, is_same_rate};
 pub use recording::Recording;

@@ -54,6 +54,15 @@ impl Player {
 
     /// Fills `samples`, and moves `progress` past them.
     pub fn play(&self, progress: &mut Progress, samples: &mut [Sample]) -> Result<()> {
+        self.play_with_holes(progress, samples).map(drop)
+    }
+
+    /// The same, and tells about where in `samples` the file has holes.
+    pub(crate) fn play_with_holes(
+        &self,
+        progress: &mut Progress,
+        samples: &mut [Sample],
+    ) -> Result<Vec<Range<usize>>> {
         let first = progress.played;
         progress.played += samples.len() as u64;
         if self.description().complex {
@@ -63,7 +72,7 @@ impl Player {
         let known = progress.margins.len();
         real.iter_mut().zip(&progress.margins).for_each(|(sample, &re)| sample.re = re);
         let from = 2 * first as i64 - REAL_MARGIN as i64 + known as i64;
-        self.read(&mut progress.position, from, &mut real[known..])?;
+        let holes = self.read(&mut progress.position, from, &mut real[known..])?;
         progress.margins = real[2 * samples.len()..].iter().map(|sample| sample.re).collect();
         real_to_complex(&real, self.description().bits, first, samples);
         // The filter rings on beyond the file's ends.
@@ -72,17 +81,19 @@ impl Player {
             [span.start, span.end].map(|at| (at.clamp(first, progress.played) - first) as usize);
         samples[..start].fill(Sample::default());
         samples[end..].fill(Sample::default());
-        Ok(())
+        let place = |real: usize| ((known + real).saturating_sub(REAL_MARGIN) / 2).min(samples.len());
+        Ok(holes.into_iter().map(|hole| place(hole.start)..place(hole.end)).collect())
     }
 
     /// Reads the file's samples from the one that is `from` after the chosen instant.
-    fn read(&self, position: &mut Position, from: i64, samples: &mut [Sample]) -> Result<()> {
+    fn read(&self, position: &mut Position, from: i64, samples: &mut [Sample]) -> Result<Vec<Range<usize>>> {
         let (early, rest) = samples.split_at_mut((self.lead - from).clamp(0, samples.len() as i64) as usize);
         early.fill(Sample::default());
         if rest.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         position.sample = (from - self.lead).max(0) as u64;
-        self.reader.read(position, rest)
+        let holes = self.reader.read_with_holes(position, rest)?;
+        Ok(holes.into_iter().map(|hole| early.len() + hole.start..early.len() + hole.end).collect())
     }
 }

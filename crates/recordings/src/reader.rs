@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::source_file::SourceFile;
-use crate::{Faults, SAMPLE_RATE, Sample, Sideband, dada, vdif};
+use crate::{Faults, Maker, SAMPLE_RATE, Sample, Sideband, dada, vdif};
 
 /// The most bytes that a reader takes from a file at once, and so the longest frame or header.
 pub(crate) const BUFFER_BYTES: usize = 1 << 20;
@@ -53,6 +53,8 @@ pub struct Description {
     pub centre_frequency: Option<f64>,
     /// Which way its spectrum runs, if the file tells.
     pub sideband: Option<Sideband>,
+    /// What a VDIF file says has made it.
+    pub maker: Option<Maker>,
     /// Why what the file says of its band or its time makes no sense. Those are then left out.
     pub objection: Option<String>,
     /// How the file was cut short, if it was. All that is whole is read.
@@ -150,16 +152,31 @@ impl Reader {
     /// Fills `samples` from `position`, and moves it past them. Samples that are missing, flagged invalid
     /// or beyond the end are zero.
     pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<()> {
+        self.read_with_holes(position, samples).map(drop)
+    }
+
+    /// The same, and tells which of `samples` the file lacks.
+    pub(crate) fn read_with_holes(
+        &self,
+        position: &mut Position,
+        samples: &mut [Sample],
+    ) -> Result<Vec<Range<usize>>> {
         bytemuck::fill_zeroes(samples);
-        let filled = match &self.stream {
+        let mut filled = match &self.stream {
             Stream::Vdif(stream) => stream.read(position, samples),
             Stream::Dada(stream) => stream.read(position.sample, samples),
         }
         .with_context(|| format!("cannot read {}", self.path.display()))?;
-        let expected = self.description.samples.saturating_sub(position.sample).min(samples.len() as u64);
-        position.faults.gap_samples += expected - filled;
+        let expected =
+            self.description.samples.saturating_sub(position.sample).min(samples.len() as u64) as usize;
+        filled.sort_by_key(|part| part.start);
+        let ends = [0].into_iter().chain(filled.iter().map(|part| part.end));
+        let starts = filled.iter().map(|part| part.start).chain([expected]);
+        let holes =
+            Vec::from_iter(ends.zip(starts).map(|(end, start)| end..start).filter(|hole| !hole.is_empty()));
+        position.faults.gap_samples += holes.iter().map(|hole| hole.len() as u64).sum::<u64>();
         position.sample += samples.len() as u64;
-        Ok(())
+        Ok(holes)
     }
 }
 

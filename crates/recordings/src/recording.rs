@@ -52,6 +52,9 @@ pub struct Recording {
     /// The fewest blocks to play, unless `blocks` is less. Zeros follow a file that is shorter.
     #[serde(default)]
     pub least_blocks: u64,
+    /// Makes every hole in the file at least this many zeros, so that later stages can tell it from samples.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub least_gap: Option<u16>,
     /// Releases blocks by the clock, at this many times real time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pace: Option<f64>,
@@ -148,7 +151,7 @@ impl Recording {
 
 impl Kind for Recording {
     const NAME: &str = "recording";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type State = Playing;
     type Input = ();
 
@@ -201,7 +204,13 @@ impl Kind for Recording {
         ensure!(self.is_same_file(state), "{} {REPLACED}", self.path.display());
         state.checksum = Some(self.player().description().checksum);
         let mut block = Token::zeroed(BLOCK_SAMPLES);
-        self.player().play(&mut state.progress, block.make_mut())?;
+        let holes = self.player().play_with_holes(&mut state.progress, block.make_mut())?;
+        if let Some(least) = self.least_gap.map(usize::from) {
+            for hole in holes {
+                let start = hole.start.min(BLOCK_SAMPLES - least);
+                block.make_mut()[start..hole.end.max(start + least)].fill(Sample::default());
+            }
+        }
         self.report_faults(state);
         // Blocks are no whole number of VDIF frames, so a file of whole blocks ends in a little padding.
         let is_short = state.progress.played() > self.length();

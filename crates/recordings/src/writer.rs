@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::{Sample, Sideband, dada, vdif};
+use crate::{Maker, Sample, Sideband, dada, vdif};
 
 /// What a new file says of its band. VDIF has room only for the rate.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,7 @@ enum Format {
     Dada { band: StatedBand, payload_bytes: u64 },
 }
 
-/// Writes 8+8-bit samples that a [`Reader`](crate::Reader) gives back exactly. The recording is dated
+/// Writes 8+8-bit samples that a [`Reader`](crate::Reader) gives back exactly. Unless told otherwise it is dated
 /// 2000-01-01, so that the same samples always make the same file.
 #[derive(Debug)]
 pub struct Writer {
@@ -58,6 +58,21 @@ impl Writer {
             Ok(Self { path: path.to_owned(), file, format })
         };
         create().with_context(|| failure(path))
+    }
+
+    /// Has a VDIF file say what made its samples.
+    pub fn made_by(mut self, maker: Maker) -> Self {
+        if let Format::Vdif(framer) = &mut self.format {
+            framer.name(maker);
+        }
+        self
+    }
+
+    /// Dates a VDIF file: its first sample is the one that is `sample` after a Unix second. Zeros fill that frame up to it.
+    pub fn starting_at(mut self, second: u64, sample: u64) -> Result<Self> {
+        let Format::Vdif(framer) = &mut self.format else { bail!("only VDIF files can be dated") };
+        framer.start_at(second, sample).with_context(|| failure(&self.path))?;
+        Ok(self)
     }
 
     /// Appends samples.

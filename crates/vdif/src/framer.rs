@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::header::HEADER_BYTES;
-use super::{FrameFormat, FrameHeader};
+use super::{FrameFormat, FrameHeader, Maker};
 use crate::Sample;
 use crate::packing::OFFSET_BINARY;
+use crate::time::header_time;
 
 /// A frame of this many samples still fits in a jumbo Ethernet packet.
 const MOST_FRAME_SAMPLES: u32 = 4096;
@@ -44,6 +45,20 @@ impl Framer {
             extended: FrameHeader::stating_rate(sample_rate / 1000),
         };
         Ok(Self { header, frames_per_second: sample_rate / samples, frame: Vec::with_capacity(frame_bytes) })
+    }
+
+    /// Says in every header what made the samples.
+    pub fn name(&mut self, maker: Maker) {
+        self.header.extended[2..].copy_from_slice(&maker.name());
+    }
+
+    /// Makes the first sample the one that is `sample` after a Unix second. Zeros fill its frame up to it.
+    pub fn start_at(&mut self, second: u64, sample: u64) -> Result<()> {
+        let (frames, rest) = (sample / self.frame_samples() as u64, sample as usize % self.frame_samples());
+        let time = header_time(second + frames / u64::from(self.frames_per_second));
+        (self.header.epoch, self.header.second) = time.context("VDIF's dates are from 2000 to 2063")?;
+        self.header.number = (frames % u64::from(self.frames_per_second)) as u32;
+        Ok(self.write(&vec![Sample::default(); rest], &mut io::sink())?)
     }
 
     /// The samples in each frame.

@@ -162,6 +162,12 @@ impl FrameHeader {
         (word >> 24 == 3 && sync == SYNC_WORD).then_some(sideband)
     }
 
+    /// What made the samples.
+    pub fn maker(&self) -> Maker {
+        let is_named = |maker: &Maker| self.extended[0] >> 24 == 1 && self.extended[2..] == maker.name();
+        [Maker::Generator, Maker::Antenna].into_iter().find(is_named).unwrap_or_default()
+    }
+
     /// Whether a channel's samples are marked as good. An EDV 4 header has a bit for each group of channels.
     pub fn is_valid(&self, channel: usize) -> bool {
         let [word, sync, low, high] = self.extended;
@@ -173,5 +179,27 @@ impl FrameHeader {
     /// The extended words of an EDV 1 header for complex samples at this many kHz.
     pub(crate) fn stating_rate(kilohertz: u32) -> [u32; 4] {
         [1 << 24 | kilohertz, SYNC_WORD, 0, 0]
+    }
+}
+
+/// What kahn says of the samples in its own files, where an EDV 1 header has room for the recorder's name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub enum Maker {
+    /// Nothing.
+    #[default]
+    Unnamed,
+    /// They have the same phases at every frequency, as generators' do.
+    Generator,
+    /// They came from the sky.
+    Antenna,
+}
+
+impl Maker {
+    pub(crate) fn name(self) -> [u32; 2] {
+        match self {
+            Self::Unnamed => [0; 2],
+            Self::Generator => [*b"kahn", *b" sim"].map(u32::from_le_bytes),
+            Self::Antenna => [*b"kahn", *b" sky"].map(u32::from_le_bytes),
+        }
     }
 }

@@ -24,6 +24,13 @@ pub fn counted_second_near(epoch: u8, second: u32, near: u64) -> u64 {
     if wrapped.abs_diff(near) <= 366 * DAY { wrapped } else { first }
 }
 
+/// The `epoch` and `second` of a header for this Unix second, from 2000 to 2063.
+pub(crate) fn header_time(unix_second: u64) -> Option<(u8, u32)> {
+    let epoch =
+        (0..=2 * EPOCHS).rfind(|&epoch| start_of(epoch) <= unix_second).filter(|&it| it < 2 * EPOCHS)?;
+    Some(((epoch % EPOCHS) as u8, (unix_second - start_of(epoch)) as u32))
+}
+
 fn counted_second(epoch: u32, second: u32) -> u64 {
     let leaps = AFTER_LEAP_SECONDS.into_iter().filter(|&after| after <= epoch).count();
     start_of(epoch) + leaps as u64 + u64::from(second)

@@ -158,10 +158,14 @@ def clips(block: NDArray[np.int8]) -> bool:
 def channelize(samples: NDArray[np.int8], block: int, filter_bank: FilterBank) -> NDArray[np.complex128]:
     channels = samples.shape[1] // SPECTRA
     kept = (TAPS - 1) * channels
-    if not samples[block].reshape(-1, 512).any(axis=1).all():
+    if np.diff(np.flatnonzero(np.r_[True, samples[block].view(np.int16)[:, 0] != 0, True])).max() > 32:
         return np.zeros((channels, SPECTRA), complex)
     history = samples[block - 1, -kept:] if block > 0 else np.zeros((kept, 2), np.int8)
-    return filter_bank(np.concatenate([history, samples[block]]))
+    voltages = filter_bank(np.concatenate([history, samples[block]]))
+    for row in (voltages[0], voltages[channels // 2]):
+        if abs(mean := row.mean()) ** 2 <= 2 * -(-channels // 256) * row.var():
+            row -= np.floor(mean.real + 0.5) + 1j * np.floor(mean.imag + 0.5)
+    return voltages
 
 
 def _aligned(samples: NDArray[np.int8], shift: int, length: int) -> NDArray[np.int8]:

@@ -63,7 +63,23 @@ def _is_sweep(channels: NDArray[np.intp], power: NDArray[np.float32]) -> bool:
     (slope, _), covariance = np.polyfit(
         channels, excess @ np.arange(BLOCK_VALUES) / excess.sum(axis=1), 1, cov=True
     )
-    return bool(-slope * np.ptp(channels) >= 2 and slope**2 >= 25 * covariance[0, 0])
+    is_line = -slope * np.ptp(channels) >= 2 and slope**2 >= 25 * covariance[0, 0]
+    return bool(is_line or _is_train(channels, excess))
+
+
+def _is_train(channels: NDArray[np.intp], excess: NDArray[np.float64]) -> bool:
+    profiles = excess - excess.mean(axis=1, keepdims=True)
+    profiles /= np.linalg.norm(profiles, axis=1, keepdims=True)
+    for distance in 4 ** np.arange(6):
+        lower, higher = (profiles[np.isin(channels + step, channels)] for step in (distance, -distance))
+        if len(lower) >= 8:
+            products = lower.T @ higher * BLOCK_VALUES / len(lower)
+            late, early = np.array(
+                [[products.diagonal(way * lag).mean() for lag in range(25)] for way in (-1, 1)]
+            )
+            if (late >= np.maximum(early, max(late[0], 0.25)) + 0.25)[2:].any():
+                return True
+    return False
 
 
 def _sum_in_order(values: NDArray[np.float32]) -> NDArray[np.float64]:

@@ -73,17 +73,17 @@ impl Input<'_> {
         Ok(())
     }
 
-    /// Recordings are played from their first samples, so all start at the same one.
+    /// All start at the same sample, and have its time if the night has a date.
     #[cfg(feature = "radio")]
     async fn write_vdif(&mut self, client: &Client, job: &Job, paths: &[PathBuf]) -> Result<()> {
-        let band = super::observe::band_of(&client.network(job).await?);
-        let band = band.ok_or_else(|| bad_input("the job is not an observation"))?;
+        let instrument = super::observe::instrument(&client.network(job).await?);
+        let instrument = instrument.ok_or_else(|| bad_input("the job is not an observation"))?;
         let first = self.held.values().map(|held| held.start).max().unwrap_or(0);
         let first = first.next_multiple_of(2);
         self.held.values_mut().for_each(|held| *held = first..(held.end & !1).max(first));
         for (source, path) in self.held.keys().zip(paths) {
-            let mut writer = kahn_recordings::Writer::create(path, band.sample_rate as u32)
-                .map_err(|why| bad_input(format!("{why:#}")))?;
+            let mut writer =
+                instrument.vdif_writer(path, first / 2).map_err(|why| bad_input(format!("{why:#}")))?;
             self.read(source, |bytes| writer.write(bytemuck::cast_slice(bytes))).await?;
             writer.finish()?;
         }

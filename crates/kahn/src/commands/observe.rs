@@ -7,7 +7,6 @@ use anyhow::Result;
 use bytemuck::Pod;
 use clap::Args;
 use kahn_client::{Client, Cursor, Selection, bad_input};
-use kahn_ingest::Journal;
 use kahn_network::Network;
 use kahn_process::Registry;
 use kahn_radio::elements::{Candidate, Quality, Sample};
@@ -83,9 +82,8 @@ impl Observe {
         if self.print {
             print(network.to_json())?;
         } else if self.submit {
-            let journal = Journal::new(self.cluster.store.open().await?.store().clone());
-            live::follow_array_file(&journal, &self.observation).await?;
-            self.cluster.hand_over(&network, &graph, registry).await?;
+            let submit = self.cluster.hand_over(&network, &graph, registry);
+            live::follow_array_file(&self.cluster.store.open().await?, &self.observation, submit).await?;
         } else if self.truth {
             print_json(&self.observation.truth()?)?;
         } else if self.survey {
@@ -120,9 +118,14 @@ impl Observe {
     }
 }
 
-/// What an observation's antennas sample, or `None` for any other network.
+/// An observation's array, band and sky, or `None` for any other network.
+pub fn instrument(network: &Network) -> Option<Instrument> {
+    Instrument::deserialize(&instrument_of(network)?.params).ok()
+}
+
+/// What an observation's antennas sample.
 pub fn band_of(network: &Network) -> Option<Band> {
-    Instrument::deserialize(&instrument_of(network)?.params).ok().map(|instrument| instrument.band)
+    instrument(network).map(|instrument| instrument.band)
 }
 
 /// A sink's records, from this byte on.

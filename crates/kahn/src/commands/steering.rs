@@ -16,12 +16,12 @@ pub struct Steering {
     /// Point a beam at a right ascension and a declination, in degrees
     #[arg(long, value_name = "BEAM=RA,DEC", value_delimiter = ' ', help_heading = OBSERVATION)]
     point: Vec<String>,
-    /// Give these antennas no weight
+    /// Give these antennas no weight. They go by the numbers or the names that the products have
     #[arg(long, value_name = "ANTENNAS", value_delimiter = ',', help_heading = OBSERVATION)]
-    flag: Vec<usize>,
+    flag: Vec<String>,
     /// Give these antennas their weight again
     #[arg(long, value_name = "ANTENNAS", value_delimiter = ',', help_heading = OBSERVATION)]
-    unflag: Vec<usize>,
+    unflag: Vec<String>,
     /// The least signal-to-noise ratio of a candidate
     #[arg(long, value_name = "SNR", help_heading = OBSERVATION)]
     threshold: Option<f64>,
@@ -45,7 +45,7 @@ impl Steering {
             changes.push(instrument()?.point(beam, place)?);
         }
         for (antennas, is_flagged) in [(&self.flag, true), (&self.unflag, false)] {
-            for &antenna in antennas {
+            for antenna in antennas {
                 changes.extend(instrument()?.flag(antenna, is_flagged)?);
             }
         }

@@ -8,8 +8,8 @@ use crate::spares::{self, SPARE_BYTES};
 /// The most whole samples by which an input can be delayed.
 pub const LONGEST_SHIFT: usize = 65_536;
 
-/// Cuts a source's blocks into those of the band, and delays them by whole samples. If the source ends within a block,
-/// zeros fill that up.
+/// Cuts a source's blocks into those of the band, and delays them by whole samples. If one of the source's blocks is
+/// short, zeros fill it up. If the source lacks some at its end, the band's block is left out, as it would be a gap.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Aligner {
@@ -26,6 +26,7 @@ pub const RAW: Out<Sample> = Out::new(0, "raw");
 
 impl Kind for Aligner {
     const NAME: &str = "aligner";
+    const VERSION: u32 = 2;
     /// The samples that are being delayed, or none at first.
     type State = Token<Sample>;
     type Input = Vec<Token<Sample>>;
@@ -44,12 +45,7 @@ impl Kind for Aligner {
     }
 
     fn read(&self, _: &Token<Sample>, reads: &mut Reads) -> Read<Self::Input> {
-        let mut pieces = vec![reads.read(SOURCE)?];
-        while pieces.len() < self.band.source_blocks(1) as usize {
-            let Some(piece) = reads.read_or_none(SOURCE)? else { break };
-            pieces.push(piece);
-        }
-        Ok(pieces)
+        (0..self.band.source_blocks(1)).map(|_| reads.read(SOURCE)).collect()
     }
 
     fn fire(&mut self, delayed: &mut Token<Sample>, pieces: Self::Input, writes: &mut Writes) -> Result<()> {

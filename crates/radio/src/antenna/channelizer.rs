@@ -9,7 +9,7 @@ use crate::spares::{self, SPARE_BYTES};
 use crate::units::ALIASED_CHANNEL;
 
 /// Splits each raw block into channels of ascending frequency, as `[channel][spectrum]`. A block with a
-/// gap, which is a run of 256 zero samples, gives only zeros. One that is saturated is marked by zeros in
+/// gap, which is a run of 32 zero samples, gives only zeros. One that is saturated is marked by zeros in
 /// the aliased channel, which is never used.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -22,7 +22,10 @@ pub struct Channelizer {
 pub const RAW: In<Sample> = In::new(0, "raw");
 pub const VOLTAGES: Out<Voltage> = Out::new(0, "voltages");
 
-/// Gaps and saturation are looked for in runs of this many samples.
+/// This many zero samples in a row are a gap.
+pub const LEAST_GAP: usize = 32;
+
+/// Saturation is looked for in runs of this many samples.
 const RUN: usize = 256;
 
 /// The last samples of the previous block, or none at first.
@@ -36,9 +39,19 @@ fn is_saturated(samples: &[Ci8]) -> bool {
     20 * runs.map(clipped).map(usize::from).sum::<usize>() > 2 * samples.len() / 64
 }
 
+/// Every gap holds an aligned run of half its length, and only those are looked around.
+fn has_gap(samples: &[Ci8]) -> bool {
+    const HALF: usize = LEAST_GAP / 2;
+    let runs = cast_slice::<_, u8>(samples).as_chunks::<{ HALF * size_of::<Ci8>() }>().0.iter();
+    runs.enumerate().filter(|(_, run)| **run == [0; _]).any(|(index, _)| {
+        let around = index.saturating_sub(1) * HALF..samples.len().min((index + 2) * HALF);
+        samples[around].windows(LEAST_GAP).any(crate::is_silent)
+    })
+}
+
 impl Kind for Channelizer {
     const NAME: &str = "channelizer";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type State = History;
     type Input = Token<Sample>;
 
@@ -80,7 +93,7 @@ impl Kind for Channelizer {
         let out = cast_slice_mut(voltages.make_mut());
         channelize(selected_isa()?, cast_slice(history), samples, out);
         super::offset::remove(out);
-        if samples.chunks(RUN).any(crate::is_silent) {
+        if has_gap(samples) {
             bytemuck::fill_zeroes(out);
         } else if is_saturated(samples) {
             bytemuck::fill_zeroes(&mut out[ALIASED_CHANNEL * SPECTRA..][..SPECTRA]);
@@ -88,5 +101,19 @@ impl Kind for Channelizer {
         history.make_mut().copy_from_slice(&raw[length - kept..]);
         writes.write(VOLTAGES, voltages);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_is_found_wherever_it_lies() {
+        for (start, length) in (0..=96).flat_map(|start| [(start, LEAST_GAP - 1), (start, LEAST_GAP)]) {
+            let mut samples = [Ci8 { re: 0, im: 1 }; 128];
+            samples[start..][..length].fill(Ci8::default());
+            assert_eq!(has_gap(&samples), length == LEAST_GAP, "{length} from {start}");
+        }
     }
 }

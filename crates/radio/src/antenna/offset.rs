@@ -1,10 +1,7 @@
 //! Removes a digitizer's small offset, such as the half step of 8-bit VDIF. All antennas have the same one, so it
-//! would correlate like a strong source.
+//! would correlate like a strong source, even if it is too small to show in one block. So a block's mean always goes.
 
 use kahn_dsp::{CHANNELS, Ci16, SPECTRA};
-
-/// The least power of an offset, over the variance of a channel's mean. Noise never reaches it.
-const SIGNIFICANCE: i64 = 40;
 
 /// The most power of an offset, over the noise of one of 256 channels. More is interference, which is left to be flagged.
 const STRONGEST: i64 = 2;
@@ -23,7 +20,7 @@ pub fn remove(voltages: &mut [Ci16]) {
         }
         let steady = (re * re + im * im) / COUNT;
         let noise = power - steady;
-        if steady * COUNT > SIGNIFICANCE * noise && steady <= strongest * noise {
+        if steady <= strongest * noise {
             let [re, im] = [re, im].map(|sum| (sum + COUNT / 2).div_euclid(COUNT) as i16);
             for voltage in row {
                 *voltage = Ci16 { re: voltage.re.saturating_sub(re), im: voltage.im.saturating_sub(im) };
@@ -45,7 +42,7 @@ mod tests {
     }
 
     #[test]
-    fn offsets_go_and_chance_means_and_tones_stay() {
-        assert_eq!([15, -40, 128, 450].map(left_of), [15, 0, 0, 450]);
+    fn offsets_of_any_size_go_and_tones_stay() {
+        assert_eq!([15, -40, 128, 450].map(left_of), [0, 0, 0, 450]);
     }
 }

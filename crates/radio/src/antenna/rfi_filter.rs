@@ -102,7 +102,7 @@ impl RfiFilter {
 
 impl Kind for RfiFilter {
     const NAME: &str = "rfi_filter";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     /// The band's remembered level.
     type State = Option<f32>;
     type Input = (Token<Voltage>, Option<Token>);

@@ -1,6 +1,8 @@
 //! Tells a pulse that is bright enough to be flagged from a burst of interference. Within one channel they look the
 //! same, but the pulse comes later in each lower channel.
 
+use std::ops::RangeInclusive;
+
 use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
 use kahn_dsp::{Ci16, SPECTRA};
 
@@ -14,16 +16,36 @@ const FEWEST_CHANNELS: usize = 5;
 const LEAST_DELAY: f64 = 2.0;
 const LEAST_SIGNIFICANCE: f64 = 5.0;
 
+/// Of a train's channels, this many pairs must be alike at some distance, and the lower one late by these beam values.
+const FEWEST_PAIRS: usize = 8;
+const LAGS: RangeInclusive<usize> = 2..=24;
+
+/// Their least correlation at that lag, and by how much it must beat that with no lag or the opposite one.
+const LEAST_LIKENESS: f64 = 0.5;
+const LEAST_ADVANTAGE: f64 = 0.25;
+
+/// The length to which a channel's profile is scaled.
+const UNIT: f64 = 1024.0;
+
 /// Those of the `flagged` channels, which ascend, that a sweep runs through.
 pub fn swept<'a>(voltages: &'a [Ci16], flagged: &'a [usize]) -> impl Iterator<Item = usize> + 'a {
     let runs = flagged.chunk_by(|lower, higher| higher - lower <= LONGEST_STEP);
-    runs.filter(|run| run.len() >= FEWEST_CHANNELS && is_sweep(voltages, run)).flatten().copied()
+    let is_swept = |run: &&[usize]| {
+        let bursts =
+            Vec::from_iter(run.iter().map(|&channel| bursts(&voltages[channel * SPECTRA..][..SPECTRA])));
+        is_sweep(run, &bursts) || is_train(run, &bursts)
+    };
+    runs.filter(|run| run.len() >= FEWEST_CHANNELS).filter(is_swept).flatten().copied()
 }
 
 /// Fits a straight line to the channels' times.
-fn is_sweep(voltages: &[Ci16], channels: &[usize]) -> bool {
-    let point = |&channel: &usize| [channel as f64, burst_time(&voltages[channel * SPECTRA..][..SPECTRA])];
-    let (points, count): (Vec<_>, _) = (channels.iter().map(point).collect(), channels.len() as f64);
+fn is_sweep(channels: &[usize], bursts: &[Bursts]) -> bool {
+    let point = |(&channel, bursts): (&usize, &Bursts)| {
+        let weighted: i64 = (0..).zip(bursts).map(|(time, excess)| time * excess).sum();
+        [channel as f64, weighted as f64 / bursts.iter().sum::<i64>().max(1) as f64]
+    };
+    let (points, count): (Vec<_>, _) =
+        (channels.iter().zip(bursts).map(point).collect(), channels.len() as f64);
     let mean = [0, 1].map(|axis| points.iter().map(|point| point[axis]).sum::<f64>() / count);
     let moment = |a: usize, b: usize| points.iter().map(|p| (p[a] - mean[a]) * (p[b] - mean[b])).sum::<f64>();
     let slope = moment(0, 1) / moment(0, 0);
@@ -33,15 +55,84 @@ fn is_sweep(voltages: &[Ci16], channels: &[usize]) -> bool {
         && explained >= LEAST_SIGNIFICANCE * LEAST_SIGNIFICANCE * scatter
 }
 
-/// The mean time, in beam values, of the power that is in the upper half of a channel's range.
-fn burst_time(voltages: &[Ci16]) -> f64 {
+/// Several pulses in one block lie on no one line. But each channel still repeats a higher one a little later.
+fn is_train(channels: &[usize], bursts: &[Bursts]) -> bool {
+    let profile = |bursts: &Bursts| {
+        let mean = bursts.iter().sum::<i64>() as f64 / POWERS as f64;
+        let length = bursts.iter().map(|&it| (it as f64 - mean) * (it as f64 - mean)).sum::<f64>().sqrt();
+        let scale = UNIT / length.max(1.0);
+        bursts.map(|excess| ((excess as f64 - mean) * scale) as i16)
+    };
+    let profiles = Vec::from_iter(bursts.iter().map(profile));
+    let mut distances = std::iter::successors(Some(1), |distance| Some(4 * distance)).take(6);
+    distances.any(|distance| {
+        let pair =
+            |(channel, lower)| Some((lower, &profiles[channels.binary_search(&(channel + distance)).ok()?]));
+        let pairs = Vec::from_iter(channels.iter().zip(&profiles).filter_map(pair));
+        // The correlation when the lower channel's values are taken from one time on, and the higher one's from another.
+        let likeness = |late: usize, early: usize| {
+            let product = |(lower, higher): &(&[i16; POWERS], &[i16; POWERS])| {
+                lower[late..]
+                    .iter()
+                    .zip(&higher[early..])
+                    .map(|(&a, &b)| i32::from(a) * i32::from(b))
+                    .sum::<i32>()
+            };
+            let overlap = (POWERS - late - early) as f64 / POWERS as f64;
+            pairs.iter().map(product).map(f64::from).sum::<f64>()
+                / (pairs.len() as f64 * overlap * UNIT * UNIT)
+        };
+        let least = LEAST_LIKENESS.max(likeness(0, 0) + LEAST_ADVANTAGE);
+        let is_late = |lag| {
+            let late = likeness(lag, 0);
+            late >= least && late >= likeness(0, lag) + LEAST_ADVANTAGE
+        };
+        pairs.len() >= FEWEST_PAIRS && least <= 1.0 && LAGS.into_iter().any(is_late)
+    })
+}
+
+/// For each beam value, the power that is in the upper half of a channel's range.
+type Bursts = [i64; POWERS];
+
+fn bursts(voltages: &[Ci16]) -> Bursts {
     // The shift keeps the sum of 32 squares within 31 bits.
     let square = |&part: &i16| (i32::from(part) * i32::from(part)) >> 6;
     let parts = bytemuck::cast_slice::<_, i16>(voltages).as_chunks::<{ 2 * SPECTRA_PER_POWER }>().0;
     let powers: [i64; POWERS] =
         std::array::from_fn(|time| parts[time].iter().map(square).sum::<i32>().into());
     let (least, most) = powers.iter().fold((i64::MAX, 0), |(least, most), &p| (p.min(least), p.max(most)));
-    let excess = powers.map(|power| (2 * power - least - most).max(0));
-    let weighted: i64 = (0..).zip(excess).map(|(time, excess)| time * excess).sum();
-    weighted as f64 / excess.iter().sum::<i64>().max(1) as f64
+    powers.map(|power| (2 * power - least - most).max(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 256 flagged channels are cleared, if `is_lit` tells where they have 30 times the noise's amplitude.
+    fn cleared(mut is_lit: impl FnMut(usize, usize) -> bool) -> usize {
+        let (mut random, mut voltages) = (fastrand::Rng::with_seed(1), Vec::new());
+        for (channel, time) in (0..256).flat_map(|channel| (0..POWERS).map(move |time| (channel, time))) {
+            let size = if is_lit(channel, time) { 3000 } else { 100 };
+            let voltage = |_| Ci16 { re: random.i16(-size..size), im: random.i16(-size..size) };
+            voltages.extend((0..SPECTRA_PER_POWER).map(voltage));
+        }
+        swept(&voltages, &Vec::from_iter(0..256)).count()
+    }
+
+    #[test]
+    fn a_train_of_pulses_is_cleared_and_one_of_bursts_is_not() {
+        for (period, slope) in
+            [20, 37, 54, 64].into_iter().flat_map(|it| [0.3, 1.0, 4.4].map(|slope| (it, slope)))
+        {
+            let delay = |channel| (slope * channel as f64) as usize;
+            assert_eq!(
+                cleared(|channel, time| (time + delay(channel)) % period < 3),
+                256,
+                "{period}, {slope}"
+            );
+            assert_eq!(cleared(|_, time| time % period < 3), 0);
+        }
+        let mut random = fastrand::Rng::with_seed(2);
+        assert_eq!(cleared(|_, _| random.u8(..20) == 0), 0);
+    }
 }

@@ -57,20 +57,29 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
     reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
     let (mut columns, mut antennas) = (None::<Vec<_>>, Vec::new());
     let decimal_mark = if delimiter == b',' { OnceCell::from('.') } else { OnceCell::new() };
-    for record in reader.from_reader(text.as_bytes()).records() {
-        let record = record?;
+    let (mut reader, mut record) = (reader.from_reader(text.as_bytes()), csv::StringRecord::new());
+    let (mut counted, mut number, line_end) = (0, 1, if text.contains('\n') { '\n' } else { '\r' });
+    while reader.read_record(&mut record)? {
+        // The reader's own count is of the line where the last record ended.
+        let after = record.position().map_or(0, |position| position.byte() as usize);
+        let start = text.len() - text[after..].trim_start_matches(['\r', '\n']).len();
+        number += text[std::mem::replace(&mut counted, start)..start].matches(line_end).count();
+        let line = format!("line {number}");
+        // A stray quote makes one cell of all the lines up to the next.
+        let is_antenna = |line: &str| {
+            let cells = line.split(char::from(delimiter));
+            cells.filter(|cell| cell.trim().ends_with(|it: char| it.is_ascii_digit())).count() >= 3
+        };
+        let lines = text[start..reader.position().byte() as usize].split(['\r', '\n']);
+        ensure!(
+            !lines.skip(1).any(is_antenna),
+            "{line}: a quotation mark makes one cell of this and the next antennas' lines; close it, or take it out"
+        );
         let is_remark =
             record[0].starts_with('#') && (columns.is_none() || record.iter().skip(1).all(str::is_empty));
         if is_remark || record.iter().all(str::is_empty) {
             continue;
         }
-        // The reader's own count is of the line where the last record ended.
-        let after = record.position().map_or(0, |position| position.byte() as usize);
-        let start = text.len() - text[after..].trim_start_matches(['\r', '\n']).len();
-        let line = format!(
-            "line {}",
-            1 + text[..start].matches(if text.contains('\n') { '\n' } else { '\r' }).count()
-        );
         match &columns {
             None => columns = Some(columns_of(&record).context(line)?),
             Some(columns) => {

@@ -40,7 +40,7 @@ pub struct ArrayFile {
     pub integration_seconds: Option<f64>,
     #[serde(alias = "phase_center")]
     phase_centre: Option<Pointing>,
-    wideband: Option<bool>,
+    pub wideband: Option<bool>,
     #[serde(default)]
     search: SearchRequest,
     #[serde(default)]
@@ -91,6 +91,17 @@ impl ArrayFile {
             file.antennas.listed =
                 antenna_table::read(&file.directory.join(table)).with_context(|| table.clone())?;
         }
+        if file.antennas.table.is_some() && file.input.is_none() {
+            let listed = &file.antennas.listed;
+            antennas::each(listed, |antenna| {
+                ensure!(
+                    antenna.input.is_some() || listed.iter().all(|other| other.input.is_none()),
+                    "it has no recording or sender, though others have. Fill that in, or delete the line. To simulate \
+                     such antennas, give the array file `input = {{ kind = \"generator\" }}`"
+                );
+                Ok(())
+            })?;
+        }
         check_size(file.antennas.listed.len(), file.beams.len())?;
         Ok(file)
     }
@@ -102,6 +113,12 @@ impl ArrayFile {
             antenna.inputs(band, self.input.as_ref(), &self.directory)
         })?;
         Ok(inputs.into_iter().flatten().collect())
+    }
+
+    /// The number of each input's antenna, or none if the file gives no names or numbers.
+    pub fn numbers(&self, band: Band) -> Result<Vec<u32>> {
+        let numbers = antennas::labels(&self.antennas.listed, band)?.numbers;
+        Ok(numbers.into_iter().flat_map(|number| vec![number; band.polarisations]).collect())
     }
 
     pub fn changes(self) -> Changes {
@@ -124,7 +141,6 @@ impl ArrayFile {
         text.map(|text| text.parse().context("`start` must be like 2027-01-05T14:00:00Z")).transpose()
     }
 
-    /// `is_wideband` holds unless the file says otherwise.
     pub fn instrument(
         &self,
         band: Band,
@@ -140,7 +156,7 @@ impl ArrayFile {
             band,
             integration: integration.unwrap_or(steady_blocks(band, &positions).min(usual_integration(band))),
             layout: Layout::Listed(positions),
-            field: Field::Listed(self.catalogue(site, self.wideband.unwrap_or(is_wideband))?),
+            field: Field::Listed(self.catalogue(site, is_wideband)?),
             search: self.search.settle(band).context("in `search`")?,
             flagging: self.flagging.clone(),
             site: Some(site),

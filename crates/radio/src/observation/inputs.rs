@@ -11,6 +11,7 @@ use kahn_recordings::Recording;
 
 use super::live::Sending;
 use super::{Plan, RecordingFormat};
+use crate::antenna::channelizer::LEAST_GAP;
 use crate::antenna::generator::Generator;
 use crate::elements::BLOCK_BYTES;
 
@@ -85,6 +86,7 @@ impl Input {
                 let recording = Recording {
                     path: given.path.clone(),
                     blocks: plan.blocks.into_iter().chain(given.blocks).min(),
+                    least_gap: given.least_gap.max(Some(LEAST_GAP as u16)),
                     pace: plan.pace.or(given.pace),
                     checkpoint_blocks: NonZeroU64::new(integration),
                     player: None,

@@ -54,9 +54,13 @@ pub struct HeardAntenna {
     pub sending: Sending,
 }
 
-/// The antennas that the workers listen to. With `is_played`, those are the generators.
-pub(super) fn heard(inputs: &[Input], is_played: bool) -> Result<Vec<HeardAntenna>> {
+/// The antennas that the workers listen to. With `is_played`, those are the generators. `labels` are the inputs'
+/// antennas' own numbers, if they have any.
+pub(super) fn heard(inputs: &[Input], labels: &[u32], is_played: bool) -> Result<Vec<HeardAntenna>> {
     let (mut heard, mut numbers) = (Vec::new(), BTreeMap::new());
+    // The numbers are the places if they rise from 0 with no hole, whatever the polarisations.
+    let antennas = labels.chunk_by(|one, next| one == next).map(|inputs| inputs[0]);
+    let is_renumbered = antennas.zip(0..).any(|(number, place)| number != place);
     for (number, input) in inputs.iter().enumerate() {
         let (station, sending) = match input {
             Input::Generator {} if is_played => (Some(number as u16), Sending::default()),
@@ -70,6 +74,11 @@ pub(super) fn heard(inputs: &[Input], is_played: bool) -> Result<Vec<HeardAntenn
             _ => continue,
         };
         let Some(station) = station else { continue };
+        ensure!(
+            !is_renumbered || is_played || sending.station.is_some(),
+            "the antenna numbered {} needs a `station`, since the antennas' numbers are not their places in the list",
+            labels[number]
+        );
         if let Some(other) = numbers.insert(station, number) {
             bail!("antennas {other} and {number} are both station {station}");
         }

@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use jiff::Timestamp;
 use kahn_network::Network;
 use kahn_process::prelude::*;
-use kahn_recordings::{Faults, StatedBand, Writer};
+use kahn_recordings::{Faults, Maker, StatedBand, Writer};
 
 use self::array_file::ArrayFile;
 pub use self::changes::Changes;
@@ -218,8 +218,10 @@ impl Observation {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         for antennas in plan.simulated.chunks(OPEN_FILES) {
-            let create =
-                |antenna: &SimulatedAntenna| Writer::create(&format.path(directory, antenna.number), band);
+            let create = |antenna: &SimulatedAntenna| {
+                Writer::create(&format.path(directory, antenna.number), band)
+                    .map(|it| it.made_by(Maker::Generator))
+            };
             let mut writers = antennas.iter().map(create).collect::<Result<Vec<_>>>()?;
             for block in 0..plan.simulated_blocks() {
                 for (writer, antenna) in writers.iter_mut().zip(antennas) {
@@ -246,11 +248,14 @@ impl Observation {
         let (antennas, mut doubts) = (inputs.len() / division.polarisations, Vec::new());
 
         let start = self.start.or(self.in_array_file(file.as_ref().map_or(Ok(None), ArrayFile::start))?);
-        let heard = live::heard(&inputs, self.live)?;
+        let numbers =
+            self.in_array_file(file.as_ref().map_or(Ok(Vec::new()), |file| file.numbers(division)))?;
+        let heard = live::heard(&inputs, &numbers, self.live)?;
         let start = if self.live || heard.is_empty() { start } else { Some(live::start_of_night(start)?) };
         let mut recordings = Recordings::open(&mut inputs, start.unwrap_or_else(Timestamp::now))?;
         let mut statements = vec![("the command line".to_owned(), self.tuning)];
         statements.extend(file.iter().map(|file| ("the array file".to_owned(), file.tuning())));
+        recordings.mend_counted_rates(Tuning::agreed(&statements)?.sample_rate);
         statements.extend(recordings.tunings());
         let tuning = Tuning::agreed(&statements)?;
         ensure!(
@@ -258,6 +263,13 @@ impl Observation {
             "the sample rate is not the seeded sky's, and nothing tells the centre frequency; give \
              --centre-frequency and --sideband, or the array file's `centre_frequency` and `sideband`"
         );
+        if let Some(path) = recordings.first_foreign().filter(|_| tuning.centre_frequency.is_none()) {
+            bail!(
+                "{} does not tell its centre frequency; give --centre-frequency and --sideband, or the array file's \
+                 `centre_frequency` and `sideband`",
+                path.display()
+            );
+        }
         let band =
             Band { channels: division.channels, polarisations: division.polarisations, ..tuning.band()? };
         ensure!(
@@ -266,11 +278,15 @@ impl Observation {
             band.sample_rate
         );
         recordings.set_sample_rate(tuning.sample_rate)?;
-        let is_simulated = has_generator || self.input.is_some() && recordings.are_simulated();
+        let is_wideband = match file.as_ref().map(|file| file.wideband) {
+            None => false,
+            Some(Some(stated)) => stated,
+            Some(None) => !(has_generator || self.input.is_some() && recordings.are_simulated()?),
+        };
         let start = recordings.line_up(start, band, has_live, &mut doubts)?;
         let integration = self.integration(file.as_ref(), band)?;
         let instrument = match &file {
-            Some(file) => self.in_array_file(file.instrument(band, start, integration, !is_simulated))?,
+            Some(file) => self.in_array_file(file.instrument(band, start, integration, is_wideband))?,
             None => self.seeded(band, antennas, integration)?,
         };
         ensure!(

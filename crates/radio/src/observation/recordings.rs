@@ -1,13 +1,14 @@
 //! Makes separate recordings into one observation: the same band, the same start and the same length.
 
 use std::ops::Range;
+use std::path::Path;
 
 use jiff::{SignedDuration, Timestamp};
 use kahn_process::prelude::*;
-use kahn_recordings::{Description, Recording};
+use kahn_recordings::{Description, Maker, Recording, Writer, is_same_rate};
 
-use super::Tuning;
 use super::inputs::Input;
+use super::{Instrument, Tuning};
 use crate::band::Band;
 
 /// When simulated recordings start, in Unix seconds: the first minute of 2000, or of 2032, when VDIF's epochs
@@ -43,6 +44,25 @@ impl<'a> Recordings<'a> {
         inputs.iter_mut().filter_map(Input::recording_mut).map(open).collect::<Result<_>>().map(Self)
     }
 
+    /// A rate that was counted from a short file's frames is too low if it lacks a second's last one. So each file
+    /// takes the `given` complex rate, or else the highest of them all, if its frames allow that.
+    pub fn mend_counted_rates(&mut self, given: Option<f64>) {
+        let rates = self.0.iter().filter_map(|(_, found)| found.sample_rate.map(|_| found.complex_rate()));
+        let Some(rate) = given.or(rates.reduce(f64::max)) else { return };
+        for (recording, found) in &mut self.0 {
+            let stored = rate * found.samples_per_complex();
+            if recording.sample_rate.is_none()
+                && found.sample_rate.is_some_and(|own| !is_same_rate(own, stored))
+            {
+                recording.sample_rate = Some(stored);
+                match recording.open_player() {
+                    Ok(player) => *found = player.description().clone(),
+                    Err(_) => recording.sample_rate = None,
+                }
+            }
+        }
+    }
+
     /// What each says of the band.
     pub fn tunings(&self) -> impl Iterator<Item = (String, Tuning)> {
         self.0.iter().map(|(recording, found)| {
@@ -70,8 +90,24 @@ impl<'a> Recordings<'a> {
     }
 
     /// Whether generators made them.
-    pub fn are_simulated(&self) -> bool {
-        self.times().first().is_some_and(|(_, time)| is_undated(time.start))
+    pub fn are_simulated(&self) -> Result<bool> {
+        if let Some((recording, _)) = self.0.iter().find(|(_, found)| is_of_unknown_origin(found)) {
+            bail!(
+                "{} does not tell whether antennas or generators made it. Give the array file `wideband = true` if it is \
+                 from `export --input`, or `wideband = false` if it is from `--record`",
+                recording.path.display()
+            );
+        }
+        Ok(self
+            .0
+            .iter()
+            .any(|(_, found)| found.maker.map_or(has_no_date(found), |it| it == Maker::Generator)))
+    }
+
+    /// The first VDIF file that another program has written, and that may thus be of any band.
+    pub fn first_foreign(&self) -> Option<&Path> {
+        let is_foreign = |found: &Description| found.maker == Some(Maker::Unnamed) && !has_no_date(found);
+        self.0.iter().find(|(_, found)| is_foreign(found)).map(|(recording, _)| &*recording.path)
     }
 
     /// Makes them all play from one instant to the end of the last. It is `start`, or else that of the first, and
@@ -121,6 +157,12 @@ impl<'a> Recordings<'a> {
         let lead = earliest.duration_since(start);
         let fits = start < end && (lead <= LONGEST_LEAD || has_live);
         if is_undated(earliest) && !is_undated(start) {
+            if self.0.iter().any(|(_, found)| is_of_unknown_origin(found)) {
+                doubts.push(format!(
+                    "{first} has no date, and is taken to begin at {start}. If `export --input` wrote it from a later \
+                     byte than 0, give --start the time of that byte"
+                ));
+            }
             return Ok(Some(earliest));
         }
         ensure!(
@@ -154,4 +196,28 @@ impl<'a> Recordings<'a> {
 
 fn is_undated(time: Timestamp) -> bool {
     UNDATED.iter().any(|minute| minute.contains(&time.as_second()))
+}
+
+fn has_no_date(found: &Description) -> bool {
+    found.start.and_then(|start| Timestamp::from_nanosecond(start.into()).ok()).is_some_and(is_undated)
+}
+
+/// Earlier versions wrote real antennas' samples just as they did generators'.
+fn is_of_unknown_origin(found: &Description) -> bool {
+    found.maker == Some(Maker::Unnamed) && has_no_date(found)
+}
+
+impl Instrument {
+    /// A new VDIF file for an input's samples from this one on, which is played as this observation heard them.
+    pub fn vdif_writer(&self, path: &Path, first_sample: u64) -> Result<Writer> {
+        let maker = if self.field.catalogue().wideband { Maker::Antenna } else { Maker::Generator };
+        let writer = Writer::create(path, self.band.sample_rate as u32)?.made_by(maker);
+        let Some(site) = self.site else { return Ok(writer) };
+        // An `f64` keeps a date only to a quarter of a microsecond.
+        let microseconds = (site.start.fract() * 1e6).round();
+        writer.starting_at(
+            site.start as u64,
+            (microseconds * self.band.sample_rate / 1e6).round() as u64 + first_sample,
+        )
+    }
 }

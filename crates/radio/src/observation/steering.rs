@@ -4,7 +4,7 @@ use kahn_network::changes::SettingChange;
 use kahn_process::prelude::*;
 use serde_json::{Value, json};
 
-use super::manifest::Instrument;
+use super::manifest::{Instrument, Labels};
 use crate::sky::Direction;
 
 fn change(processes: impl Into<String>, key: impl Into<String>, value: Value) -> SettingChange {
@@ -43,10 +43,22 @@ impl Instrument {
         Ok(change("beamformer_*", format!("pointings.{beam}"), json!(direction)))
     }
 
-    /// Gives an antenna no weight, or its weight again, in each polarisation.
-    pub fn flag(&self, antenna: usize, is_flagged: bool) -> Result<Vec<SettingChange>> {
-        let antennas = self.layout.antennas();
-        ensure!(antenna < antennas, "there is no antenna {antenna}: they are 0 to {}", antennas - 1);
+    /// Gives an antenna no weight, or its weight again, in each polarisation. It goes by the number that the products
+    /// have for it, or else by its name.
+    pub fn flag(&self, given: &str, is_flagged: bool) -> Result<Vec<SettingChange>> {
+        let (Labels { names, numbers, .. }, antennas) = (&self.labels, self.layout.antennas());
+        let number_of = |place: usize| numbers.get(place).map_or(place, |&number| number as usize);
+        let numbered = (0..antennas).find(|&place| given.parse() == Ok(number_of(place)));
+        let antenna = match (numbered, names.iter().position(|name| name == given)) {
+            (Some(one), Some(other)) if one != other => bail!(
+                "{given} is one antenna's number and another's name; write `{}` for the first, or {} for the second",
+                names[one],
+                numbers[other]
+            ),
+            (Some(place), _) | (_, Some(place)) => place,
+            _ if numbers.is_empty() => bail!("there is no antenna {given}: they are 0 to {}", antennas - 1),
+            _ => bail!("no antenna of the array file has the number or the name `{given}`"),
+        };
         let inputs = antenna * self.band.polarisations..(antenna + 1) * self.band.polarisations;
         Ok(inputs.map(|input| change(format!("weigher_{input}"), "flagged", json!(is_flagged))).collect())
     }

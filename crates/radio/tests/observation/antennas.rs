@@ -31,6 +31,7 @@ fn a_table_means_the_same_however_it_was_saved() {
         &format!("\u{feff}{}", TABLE.replace('\n', "\r\n")),
         &TABLE.replace('\n', "\r"),
         &format!("# From the survey, 2024\n\n{},,,,\n\n", TABLE.replace('\n', ",,\n")),
+        &TABLE.replace("delay_ns", "delay_ns,notes").replace("10.5", "10.5,\"A note\nof 2, or 3 lines\""),
         "Antenna Name;Number;East (m);North [m];Up;Cable delay (ns);Notes\nÅs 1;11;0;0;0;10,5;new\nB, 2;7;90,5;−4;0,25;;",
         "E\tN\tU\tname\tnumber\tdelay_ns\n0\t0\t0\t Ås 1 \t11\t1.05E+01\n90.5\t-4\t.25\tB, 2\t7",
     ] {
@@ -68,6 +69,10 @@ fn a_bad_table_is_refused_by_line_and_cause() {
         ("east,north,up", "x,y,z", "a.csv line 2: ITRF coordinates"),
         ("east,north,up", "lat,lon,height", "a.csv line 2: it is over 100 km from the site"),
         ("10.5", "1e8", "`delay_ns` is in nanoseconds"),
+        (TABLE, "e,n,u,notes\n0,0,0,\"\n9,0,0,\"\n", "line 2: a quotation mark"),
+        (TABLE, "e,n,u,notes\n0,0,0,\n5,0,0,\"old\n9,0,0,\n", "line 3: a quotation mark"),
+        (TABLE, "e,n,u,recording\n0,0,0,a.vdif\n9,0,0,\n", "a.csv line 3: it has no recording or sender"),
+        (TABLE, "number,e,n,u,sender\n1,0,0,0,a\n2,9,0,0,a\n", "numbered 1 needs a `station`"),
         ("Å", "\0", "save it as \"CSV UTF-8\""),
         (TABLE, "name,x,y,z\n", "a line for each antenna"),
     ] {
@@ -85,4 +90,27 @@ fn a_bad_table_is_refused_by_line_and_cause() {
         let message = format!("{:#}", manifest(site, &format!("[{{ {antenna} }}]"), b"").unwrap_err());
         assert!(message.contains(cause), "{message}");
     }
+}
+
+#[test]
+fn an_antenna_is_flagged_by_its_number_or_its_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let text =
+        format!("{SITE}start = 2025-01-05T14:00:00Z\nbeams = [{{ ra = 1, dec = 2 }}]\nantennas = 'a.csv'");
+    std::fs::write(directory.path().join("array.toml"), text).unwrap();
+    std::fs::write(
+        directory.path().join("a.csv"),
+        "name,number,e,n,u\nA,2,0,0,0\nB,0,9,0,0\n7,5,0,9,0\nD,7,9,9,0",
+    )
+    .unwrap();
+    let instrument = crate::instrument(&Observation {
+        array: Some(directory.path().join("array.toml")),
+        ..Observation::default()
+    });
+    let flagged = |given| instrument.flag(given, true).map(|changes| changes[0].processes.clone()).ok();
+    assert_eq!(
+        ["2", "0", "B", "D"].map(|given| flagged(given).unwrap()),
+        ["weigher_0", "weigher_1", "weigher_1", "weigher_3"]
+    );
+    assert_eq!(["1", "C", "7"].map(flagged), [None, None, None]);
 }

@@ -16,7 +16,7 @@ use kahn_network::{Graph, reference};
 use kahn_process::Registry;
 use kahn_radio::Band;
 use kahn_radio::units::STATION_ANTENNAS;
-use kahn_radio::{Observation, Truth};
+use kahn_radio::{Instrument, Observation, Truth};
 use num_complex::{Complex32, Complex64};
 
 const BLOCK_SECONDS: f64 = Band::SEEDED.block_seconds();
@@ -30,6 +30,11 @@ fn registry() -> Registry {
 
 fn graph(observation: &Observation) -> Graph {
     observation.network().unwrap().resolve(&registry()).unwrap()
+}
+
+fn instrument(observation: &Observation) -> Instrument {
+    let process = observation.network().unwrap().processes.into_iter().find(|it| it.name == "instrument");
+    serde_json::from_value(process.unwrap().params.into()).unwrap()
 }
 
 fn seconds(blocks: u64) -> Option<f64> {

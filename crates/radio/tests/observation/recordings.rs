@@ -6,6 +6,8 @@ use kahn_dsp::CHANNELS;
 use kahn_network::Network;
 use kahn_radio::elements::BLOCK_BYTES;
 use kahn_radio::{Observation, RecordingFormat, Sideband, Tuning};
+use kahn_recordings::vdif::FrameHeader;
+use kahn_recordings::{Sample, Writer};
 use num_complex::Complex32;
 
 use crate::{Night, registry, seconds};
@@ -122,4 +124,113 @@ fn a_file_that_is_replaced_after_its_job_was_submitted_is_refused() {
         let message = network.resolve(&registry()).map(drop).unwrap_err().to_string();
         assert!(message.contains("antenna_1.dada has been changed or replaced"), "{message}");
     }
+}
+
+const LIVE: &str = "start = 2025-01-05T14:00:00.25Z\ninput = { kind = 'live' }";
+
+fn noise(samples: usize) -> Vec<Sample> {
+    let mut random = fastrand::Rng::with_seed(1);
+    (0..samples).map(|_| Sample { re: random.i8(-32..32), im: random.i8(-32..32) }).collect()
+}
+
+fn write_both(directory: &Path, samples: &[Sample], create: impl Fn(&Path) -> Writer) {
+    for antenna in 0..2 {
+        let mut writer = create(&directory.join(format!("antenna_{antenna}.vdif")));
+        writer.write(samples).unwrap();
+        writer.finish().unwrap();
+    }
+}
+
+#[test]
+fn exported_input_is_played_as_real_and_at_its_time() {
+    let (directory, samples) = (tempfile::tempdir().unwrap(), noise(BLOCK_BYTES));
+    let live = Observation { input: None, ..array(directory.path(), LIVE) };
+    let instrument = crate::instrument(&live);
+    let feeds = (0..2).map(|antenna| (format!("antenna_{antenna}"), bytemuck::cast_slice(&samples).to_vec()));
+    let night = Night::fed(&live, &feeds.collect());
+    write_both(directory.path(), &samples, |path| instrument.vdif_writer(path, 0).unwrap());
+    Night::of(&array(directory.path(), LIVE)).assert_saved(&night.sinks);
+
+    let later = tempfile::tempdir().unwrap();
+    write_both(later.path(), &samples, |path| instrument.vdif_writer(path, 250_003_000).unwrap());
+    let refusal = array(later.path(), LIVE).network().unwrap_err().to_string();
+    assert!(refusal.contains("--start 2025-01-05T14:01:40.2512Z"), "{refusal}");
+}
+
+#[test]
+fn vdif_that_may_be_real_or_simulated_needs_wideband() {
+    let directory = tempfile::tempdir().unwrap();
+    write_both(directory.path(), &noise(40_000), |path| Writer::create(path, 2_500_000).unwrap());
+    assert!(array(directory.path(), LIVE).network().unwrap_err().to_string().contains("`wideband = true`"));
+    assert!(
+        array(directory.path(), &format!("{LIVE}\nwideband = true"))
+            .doubts()
+            .unwrap()
+            .concat()
+            .contains("no date")
+    );
+}
+
+/// Another recorder's file, which states no rate, with all of these frames of this many samples.
+fn foreign_vdif(path: &Path, samples: usize, frames: impl Iterator<Item = usize>) {
+    let (mut bytes, per_second) = (Vec::new(), 2_500_000 / samples);
+    kahn_recordings::vdif::Framer::new(1000).unwrap().write(&noise(1000), &mut bytes).unwrap();
+    let mut header = FrameHeader { epoch: 50, extended: [0; 4], ..FrameHeader::parse(&bytes).unwrap() };
+    header.format.frame_bytes = 32 + 2 * samples;
+    bytes.clear();
+    let mut random = fastrand::Rng::with_seed(1);
+    for frame in frames {
+        FrameHeader { second: (frame / per_second) as u32, number: (frame % per_second) as u32, ..header }
+            .encode(&mut bytes);
+        bytes.extend((0..2 * samples).map(|_| random.u8(96..160)));
+    }
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_lost_frame_of_any_length_takes_its_blocks_weight() {
+    for samples in [4, 40, 200] {
+        let directory = tempfile::tempdir().unwrap();
+        for (antenna, lost) in [(0, 300_000 / samples), (1, 600_000 / samples)] {
+            let frames = (0..800_000 / samples).filter(|&frame| frame != lost);
+            foreign_vdif(&directory.path().join(format!("antenna_{antenna}.vdif")), samples, frames);
+        }
+        let night = Night::of(&array(directory.path(), "sample_rate = 2.5e6\ncentre_frequency = 150e6"));
+        let weights = [0, 1].map(|antenna| [0, 1, 2].map(|block| night.weight(block, antenna, 9)));
+        assert_eq!(weights, [[1, 0, 1], [1, 1, 0]], "{samples}");
+    }
+}
+
+#[test]
+fn a_seconds_last_frame_changes_no_rate_and_no_frequency_is_assumed() {
+    let directory = tempfile::tempdir().unwrap();
+    foreign_vdif(&directory.path().join("antenna_0.vdif"), 4000, (500..700).filter(|&frame| frame != 624));
+    foreign_vdif(&directory.path().join("antenna_1.vdif"), 4000, 500..700);
+    for keys in ["centre_frequency = 74e6", "centre_frequency = 74e6\nsample_rate = 2.5e6"] {
+        assert_eq!(array(directory.path(), keys).truth().unwrap().manifest.sample_rate, 2.5e6);
+    }
+    assert!(array(directory.path(), "").network().unwrap_err().to_string().contains("`centre_frequency`"));
+}
+
+#[test]
+fn input_that_ends_within_a_wide_block_makes_no_gap_of_it() {
+    let (directory, bytes) =
+        (tempfile::tempdir().unwrap(), bytemuck::cast_slice(&noise(2 * BLOCK_BYTES)).to_vec());
+    let live = Observation { input: None, channels: Some(512), ..array(directory.path(), LIVE) };
+    let fed = |blocks: usize| {
+        let feeds =
+            (0..2).map(|antenna| (format!("antenna_{antenna}"), bytes[..blocks * BLOCK_BYTES].to_vec()));
+        Night::fed(&live, &feeds.collect())
+    };
+    fed(3).assert_saved(&fed(2).sinks);
+    assert!(fed(1).sinks["verdicts"].is_empty());
+}
+
+#[test]
+fn a_short_recording_costs_the_others_no_block() {
+    let directory = tempfile::tempdir().unwrap();
+    (0..2).for_each(|antenna| record(directory.path(), antenna, AT_408, 1 + antenna));
+    let longer = std::fs::File::options().write(true).open(directory.path().join("antenna_1.dada")).unwrap();
+    longer.set_len(4096 + 7 * BLOCK_BYTES as u64 / 4).unwrap();
+    assert!(Night::of(&array(directory.path(), "channels = 64")).sinks["verdicts"].len() >= 7);
 }

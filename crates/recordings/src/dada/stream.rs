@@ -84,6 +84,7 @@ impl Stream {
                 .and_then(|start| instant(start, earlier, sample_rate.or(selection.sample_rate), complex)),
             centre_frequency: tuning.centre_of(channel, &layout),
             sideband: tuning.sideband(),
+            maker: None,
             objection: this.first.tuning.clone().err(),
             truncation: this.truncation.take(),
             checksum,
@@ -168,10 +169,10 @@ impl Stream {
         Ok(sample)
     }
 
-    /// Unpacks the segments that overlap `samples`, and gives how many samples they held. Where two hold the same
+    /// Unpacks the segments that overlap `samples`, and gives the parts that they filled. Where two hold the same
     /// time, the later one counts.
-    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<u64> {
-        let (mut filled, mut reached) = (0, from);
+    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<Vec<std::ops::Range<usize>>> {
+        let mut filled = Vec::new();
         let (to, step) = (from + samples.len() as u64, self.step_bytes() as usize);
         let run_samples = (RUN_BYTES / step).max(1);
         let mut buffer = vec![0; run_samples * step];
@@ -179,7 +180,7 @@ impl Stream {
         for segment in unread.iter().take_while(|segment| segment.first_sample < to) {
             let file = segment.file.open().with_context(|| segment.file.path.display().to_string())?;
             let (low, high) = (segment.first_sample.max(from), segment.end().min(to));
-            (filled, reached) = (filled + high - low.max(reached), high);
+            filled.push((low - from) as usize..(high - from) as usize);
             let mut offset = segment.file_offset + (low - segment.first_sample) * step as u64;
             for part in samples[(low - from) as usize..(high - from) as usize].chunks_mut(run_samples) {
                 let run = &mut buffer[..part.len() * step];

@@ -71,6 +71,7 @@ impl Stream {
             start: thread.start_of(extent.start, format.complex),
             centre_frequency: None,
             sideband: thread.sideband(),
+            maker: Some(thread.maker),
             objection: None,
             truncation,
             checksum: file.checksum,
@@ -78,8 +79,8 @@ impl Stream {
         Ok((Self { file, format, thread, channel: selection.channel, extent, first_offset }, description))
     }
 
-    /// Unpacks the frames that overlap `samples`, and gives how many samples they held.
-    pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<u64> {
+    /// Unpacks the frames that overlap `samples`, and gives the parts that they filled.
+    pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<Vec<Range<usize>>> {
         let Position { sample: from, cursor, faults } = position;
         let (from, to, frame_samples) = (*from, *from + samples.len() as u64, self.thread.frame_samples);
         let slots = self.extent.end - self.extent.start;
@@ -88,14 +89,23 @@ impl Stream {
                 .map(|slot| slots.min(slot as i64));
         let file = self.file.open()?;
         let frames = &mut Frames::in_runs(&file, self.file.bytes, self.format);
-        let (mut filled, mut begun) = (0, 0);
+        let (mut filled, mut begun) = (Vec::<Range<usize>>::new(), 0);
         let mut unpack = |frames: &mut Frames, (slot, frame): Placed| {
             let begins = slot as u64 * frame_samples;
             let (low, high) = (begins.max(from), (begins + frame_samples).min(to));
             if low < high && frame.header.is_valid(self.channel) {
-                let part = &mut samples[(low - from) as usize..(high - from) as usize];
-                self.format.unpack(frames.contents(&frame)?, self.channel, (low - begins) as usize, part);
-                (filled, begun) = (filled + high - low, begun + i64::from(slot >= first_whole));
+                let part = (low - from) as usize..(high - from) as usize;
+                let skipped = (low - begins) as usize;
+                self.format.unpack(
+                    frames.contents(&frame)?,
+                    self.channel,
+                    skipped,
+                    &mut samples[part.clone()],
+                );
+                let start =
+                    filled.pop_if(|last| last.end == part.start).map_or(part.start, |last| last.start);
+                filled.push(start..part.end);
+                begun += i64::from(slot >= first_whole);
             }
             anyhow::Ok(())
         };

@@ -8,7 +8,7 @@ use super::FrameHeader;
 use super::file::{Frame, Frames, commonest};
 use super::time::{counted_second_near, to_unix};
 use crate::reader::instant;
-use crate::{Selection, Sideband};
+use crate::{Maker, Selection, Sideband};
 
 /// How many of a thread's frames a frame may be from its place, and still be put there.
 pub(super) const REORDER_FRAMES: i64 = 128;
@@ -41,6 +41,7 @@ impl Origin {
 pub(super) struct Thread {
     pub id: u16,
     origin: Origin,
+    pub maker: Maker,
     /// How many threads take turns in the file.
     pub threads: u64,
     /// The bytes that one turn of them all takes.
@@ -56,10 +57,12 @@ pub(super) struct Thread {
 
 impl Thread {
     pub fn find(frames: &mut Frames, selection: &Selection) -> Result<Self> {
-        let met = survey(frames, selection.thread)?;
+        let met = survey(frames, 0, selection.thread)?;
         // A thread with few frames is a damaged header, unless it is asked for.
         let most = met.values().map(Vec::len).max().context("it has no valid frame")?;
-        let threads: BTreeSet<u16> = met.keys().copied().filter(|id| 4 * met[id].len() >= most).collect();
+        let mut threads: BTreeSet<u16> = met.keys().copied().filter(|id| 4 * met[id].len() >= most).collect();
+        let later = running_threads(frames, threads.len())?;
+        threads.extend(later.keys());
         ensure!(
             selection.polarization == 0
                 || (selection.polarization, selection.thread, threads.len()) == (1, None, 2),
@@ -69,7 +72,20 @@ impl Thread {
             .thread
             .or(threads.iter().nth(selection.polarization).copied())
             .expect("one has the most frames");
-        let Some(own) = met.get(&id) else { bail!("it has no thread {id}; its threads are {threads:?}") };
+        let mut own = met.get(&id).cloned().unwrap_or_default();
+        for &from in later.get(&id).into_iter().flat_map(|first| [&0, first]) {
+            if own.len() < VOTES {
+                own = survey(frames, from, Some(id))?
+                    .remove(&id)
+                    .filter(|it| it.len() > own.len())
+                    .unwrap_or(own);
+            }
+        }
+        ensure!(
+            threads.contains(&id) || !own.is_empty(),
+            "it has no thread {id}; its threads are {threads:?}"
+        );
+        ensure!(!own.is_empty(), "its thread {id} has no valid frame; give another `thread`, of {threads:?}");
 
         // The start of a file may be unlike the rest.
         let (turn_bytes, mut voters) = ((threads.len() * frames.format.frame_bytes) as u64, vec![own[0]]);
@@ -77,7 +93,7 @@ impl Thread {
             let is_own = |frame: &Frame| frame.header.thread == id && !frame.header.invalid;
             voters.extend(frames.first(from, from + turn_bytes, |frame| is_own(frame).then_some(*frame))?);
         }
-        let voters = if voters.len() > own.len() { &voters } else { own };
+        let voters = if voters.len() > own.len() { &voters } else { &own };
         let origins: Vec<_> = voters.iter().map(|frame| Origin::of(&frame.header)).collect();
         let origin = commonest(&origins).expect("it has a frame");
         let others: Vec<_> = origins.iter().map(|it| it.station).filter(|&it| it != origin.station).collect();
@@ -95,6 +111,8 @@ impl Thread {
         let mut this = Self {
             id,
             origin,
+            maker: commonest(&Vec::from_iter(voters.iter().map(|frame| frame.header.maker())))
+                .unwrap_or_default(),
             threads: threads.len() as u64,
             turn_bytes,
             frame_samples: frames.format.samples()? as u64,
@@ -195,10 +213,30 @@ impl Thread {
     }
 }
 
-/// The first valid frames of each thread, until all seem to have had their turns, and the wanted one too.
-fn survey(frames: &mut Frames, wanted: Option<u16>) -> Result<BTreeMap<u16, Vec<Frame>>> {
+/// The threads that are seen to count their frames anywhere in the file, each with the first such place at which it is
+/// valid, or else the file's end. One may start late, or come in long runs.
+fn running_threads(frames: &mut Frames, known: usize) -> Result<BTreeMap<u16, u64>> {
+    let (mut threads, end) = (BTreeMap::new(), frames.file_bytes());
+    let bytes = (4 * (known + 1) * frames.format.frame_bytes) as u64;
+    for from in frames.places(2 * VOTES as u64).chain([0, end.saturating_sub(bytes)]) {
+        let mut latest = BTreeMap::new();
+        for Frame { offset, header } in frames.all(from, from + bytes, |frame| Some(*frame))? {
+            let (second, number, run) = latest.entry(header.thread).or_insert((0, 0, 0));
+            let follows = (header.second, header.number) == (*second, *number + 1);
+            (*second, *number, *run) = (header.second, header.number, if follows { *run + 1 } else { 1 });
+            if *run >= 3 {
+                let first = threads.entry(header.thread).or_insert(end);
+                *first = if header.invalid { *first } else { offset.min(*first) };
+            }
+        }
+    }
+    Ok(threads)
+}
+
+/// The first valid frames of each thread from a byte on, until all seem to have had their turns, and the wanted one too.
+fn survey(frames: &mut Frames, from: u64, wanted: Option<u16>) -> Result<BTreeMap<u16, Vec<Frame>>> {
     let (mut met, mut valid) = (BTreeMap::<_, Vec<_>>::new(), 0);
-    frames.first(0, u64::MAX, |frame| {
+    frames.first(from, u64::MAX, |frame| {
         let thread = met.entry((!frame.header.invalid).then_some(frame.header.thread)?).or_default();
         thread.extend((thread.len() < VOTES).then_some(*frame));
         valid += 1;

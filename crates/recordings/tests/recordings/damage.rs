@@ -196,3 +196,34 @@ fn a_file_that_is_mostly_corrupt_is_refused() {
     let bytes = Night::new(1).with(0..FRAMES, shared).bytes();
     assert_refused(&folder.file("a", &bytes), &Selection::default(), "mixes the frames of stations 0 and 1");
 }
+
+#[test]
+fn a_thread_that_starts_late_or_comes_in_runs_is_still_the_first() {
+    for lost in [20, 300, 2000] {
+        Night::new(2).with(0..lost, |_| Vec::new()).assert_loses(0..lost, "a late start");
+        let invalid = |slot| frame(FrameHeader { invalid: true, ..timed(0, slot) }, slot);
+        Night::new(2).with(0..lost, invalid).assert_loses(0..lost, "a late start");
+    }
+    for (run, first) in [20, 100, 250].into_iter().flat_map(|run| [(run, 0), (run, 1)]) {
+        let of_thread = |thread, start: i64| {
+            (start..start + run)
+                .flat_map(move |slot| frame(timed(thread, slot), slot + 5000 * i64::from(thread)))
+        };
+        let bytes = (0..FRAMES / run)
+            .flat_map(|turn| of_thread(first, turn * run).chain(of_thread(1 - first, turn * run)));
+        let folder = Folder::new();
+        let path = folder.file("a.vdif", &Vec::from_iter(bytes));
+        for polarization in [0, 1] {
+            let played =
+                crate::read_in_pieces(&path, &Selection { polarization, ..Selection::default() }, 1001)
+                    .unwrap();
+            let slots = played
+                .chunks(4)
+                .map(|frame| i64::from(bytemuck::cast::<_, u16>(frame[0])) - 1 - 5000 * polarization as i64);
+            assert!(slots.eq(0..FRAMES), "thread {polarization} in runs of {run}, from thread {first}");
+        }
+    }
+    let invalid = |slot| frame(FrameHeader { invalid: true, ..timed(0, slot) }, slot);
+    let (folder, bytes) = (Folder::new(), Night::new(2).with(0..FRAMES, invalid).bytes());
+    assert_refused(&folder.file("a", &bytes), &Selection::default(), "thread 0 has no valid frame");
+}

@@ -130,5 +130,7 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
 def _write_candidates(observation: Observation, path: Path) -> Path:
     candidates = observation.candidates()
     with replacing(path) as partial, partial.open("w", newline="") as file:
-        csv.writer(file).writerows([candidates.dtype.names or (), *map(tuple, candidates)])
+        rows = zip(map(tuple, candidates), observation.were_calibrated(candidates), strict=True)
+        csv.writer(file).writerow([*(candidates.dtype.names or ()), "calibrated"])
+        csv.writer(file).writerows([*row, int(is_calibrated)] for row, is_calibrated in rows)
     return path

@@ -241,6 +241,21 @@ class Observation:
     def candidates(self) -> NDArray[np.void]:
         return self._read("candidates", CANDIDATE)
 
+    def were_calibrated(self, candidates: NDArray[np.void]) -> NDArray[np.bool_]:
+        """For each candidate, whether most channels had calibrated beams. If not, its `beam` tells no direction."""
+        manifest = self.manifest
+        integrations, result = (
+            candidates["peak_block"] // manifest.integration_blocks,
+            np.zeros(len(candidates), bool),
+        )
+        for integration in np.unique(integrations[integrations < self.integrations]).tolist():
+            # In a channel that has any good gain, the antennas with none are left out of the beams.
+            channels = (
+                self.calibrated(integration, integration + 1)[0].sum(axis=0) >= 3 * manifest.polarisations
+            )
+            result[integrations == integration] = np.delete(channels, manifest.masked).mean() >= 0.5
+        return result
+
     def rfi_events(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
         return self._read("rfi_log", RFI_EVENT, start, stop)
 

@@ -205,12 +205,18 @@ pub(super) fn complete(
     }
 }
 
-/// Brings the cluster's map into line with what an array file says. Its other antennas and listeners stay.
-pub async fn follow_array_file(journal: &Journal, observation: &Observation) -> Result<()> {
+/// Brings the cluster's map into line with what an array file says, and submits its job. The map's other antennas and
+/// listeners stay, and so does all that another night reads.
+pub async fn follow_array_file(
+    client: &Client,
+    observation: &Observation,
+    submit: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let (antennas, band) = observation.heard().map_err(bad_input)?;
     if observation.live || antennas.is_empty() {
-        return Ok(());
+        return submit.await;
     }
+    let journal = &Journal::new(client.store().clone());
     let (stated, present) = (stated(&antennas, band)?, journal.array().map().await?);
     let mut map = present.as_deref().unwrap_or(&stated).clone();
     (map.sample_rate, map.sideband) = (stated.sample_rate, stated.sideband);
@@ -226,9 +232,46 @@ pub async fn follow_array_file(journal: &Journal, observation: &Observation) -> 
         }
         map.routes.insert(station, route);
     }
-    if present.as_deref() != Some(&map) {
+    if present.as_deref() == Some(&map) {
+        return submit.await;
+    }
+    if let Some(present) = &present {
+        check_other_nights(client, journal, &observation.name, [present, &map]).await?;
+    }
+    let follow = async {
         apply(journal, &map).await?;
         note("the cluster's map now follows the array file");
+        Ok(())
+    };
+    // A new job needs its stations in the map. One that exists has them, and may refuse this network.
+    if client.ledger().jobs.contains_key(&observation.name) {
+        submit.await?;
+        follow.await
+    } else {
+        follow.await?;
+        submit.await
+    }
+}
+
+async fn check_other_nights(
+    client: &Client,
+    journal: &Journal,
+    own: &str,
+    [old, new]: [&AntennaMap; 2],
+) -> Result<()> {
+    for (name, job) in
+        client.ledger().jobs.iter().filter(|(name, job)| *name != own && !job.state.has_stopped())
+    {
+        let Some(binding) = journal.array().binding(&job.submission.folder).await? else { continue };
+        let is_changed = |station: &&u16| {
+            old.sideband != new.sideband || old.routes.get(station) != new.routes.get(station)
+        };
+        if let Some(&station) = binding.stations.values().find(is_changed) {
+            return Err(bad_input(format!(
+                "the array file would change station {}, which job `{name}` reads; `kahn map --array FILE` does that",
+                station_name(station)
+            )));
+        }
     }
     Ok(())
 }
