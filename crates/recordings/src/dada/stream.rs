@@ -1,11 +1,12 @@
 //! One channel of one polarization, across the files of an observation.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::header::{Header, Layout};
 use crate::packing::Packing;
@@ -15,6 +16,12 @@ use crate::{Description, SAMPLE_RATE, Sample, Selection};
 
 /// The most headers in a stream: a night of files of three seconds.
 const MOST_SEGMENTS: usize = 16_384;
+
+/// Headers of one sequence start with the same bytes.
+const OPENING_BYTES: usize = 16;
+
+/// How far the next header is searched for, if `FILE_SIZE` does not tell where it is at the latest.
+const MOST_SEARCHED: u64 = 64 << 20;
 
 /// The samples that follow one header.
 #[derive(Debug)]
@@ -34,6 +41,7 @@ impl Segment {
 #[derive(Debug)]
 pub(crate) struct Stream {
     first: Header,
+    opening: [u8; OPENING_BYTES],
     packing: Packing,
     stream: usize,
     /// Both their starts and their ends rise.
@@ -52,8 +60,11 @@ impl Stream {
         ensure!(thread.is_none(), "DADA has no `thread`; choose a `polarization` or a `channel`");
         check_choice("channel", channel, channels)?;
         check_choice("polarization", polarization, polarizations)?;
+        let mut opening = [0; OPENING_BYTES];
+        file.open()?.read_exact_at(&mut opening, 0)?;
         let mut this = Self {
             first,
+            opening,
             packing: Packing { bits: 8, complex, streams: channels * polarizations, sign_flip },
             stream: if polarization_fastest {
                 channel * polarizations + polarization
@@ -125,15 +136,22 @@ impl Stream {
         ensure!(header.tuning == self.first.tuning, "its FREQ, BW or UTC_START is not that of the first");
         let file_offset = offset + header.header_bytes;
         let mut bytes = file.metadata()?.len().saturating_sub(file_offset);
-        if let Some(stated) = header.stated_bytes {
-            let is_whole = bytes >= stated || bytes + header.header_bytes == stated;
-            if !is_whole {
+        let stated = header.stated_bytes;
+        let mut sizes =
+            stated.into_iter().flat_map(|stated| [stated, stated.saturating_sub(header.header_bytes)]);
+        let whole =
+            sizes.find(|&size| size == bytes || size < bytes && has_header_at(file, file_offset + size));
+        if let Some(whole) = whole {
+            bytes = whole;
+        } else {
+            let reach = stated.filter(|&stated| stated < bytes).unwrap_or(0).max(MOST_SEARCHED).min(bytes);
+            bytes = self
+                .find_header(file, file_offset..file_offset + reach)?
+                .map_or(bytes, |at| at - file_offset);
+            if let Some(stated) = stated.filter(|&stated| bytes < stated) {
                 self.truncation =
                     Some(format!("FILE_SIZE is {stated}, but the samples are truncated after {bytes} bytes"));
             }
-            let mut sizes = [stated, stated.saturating_sub(header.header_bytes)].into_iter();
-            let is_before_header = |&size: &u64| size < bytes && has_header_at(file, file_offset + size);
-            bytes = sizes.find(is_before_header).unwrap_or(bytes);
         }
         let step = self.step_bytes();
         if bytes % step != 0 {
@@ -146,6 +164,25 @@ impl Stream {
             self.segments.push(segment);
         }
         Ok(file_offset + bytes)
+    }
+
+    /// The first header that starts among these bytes.
+    fn find_header(&self, file: &File, within: Range<u64>) -> Result<Option<u64>> {
+        let (mut buffer, length) = (vec![0; RUN_BYTES + OPENING_BYTES - 1], file.metadata()?.len());
+        for offset in within.step_by(RUN_BYTES) {
+            let count = (length - offset).min(buffer.len() as u64) as usize;
+            file.read_exact_at(&mut buffer[..count], offset)?;
+            if let found @ Some(_) = self.header_in(file, &buffer[..count], offset) {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first header that starts in bytes that were read from `offset`.
+    fn header_in(&self, file: &File, bytes: &[u8], offset: u64) -> Option<u64> {
+        let mut places = memchr::memmem::find_iter(bytes, &self.opening).map(|at| offset + at as u64);
+        places.find(|&at| Header::read(file, at, true).is_ok())
     }
 
     /// The sample at which the next segment starts.
@@ -171,11 +208,11 @@ impl Stream {
 
     /// Unpacks the segments that overlap `samples`, and gives the parts that they filled. Where two hold the same
     /// time, the later one counts.
-    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<Vec<std::ops::Range<usize>>> {
+    pub fn read(&self, from: u64, samples: &mut [Sample]) -> Result<Vec<Range<usize>>> {
         let mut filled = Vec::new();
         let (to, step) = (from + samples.len() as u64, self.step_bytes() as usize);
         let run_samples = (RUN_BYTES / step).max(1);
-        let mut buffer = vec![0; run_samples * step];
+        let mut buffer = vec![0; run_samples * step + OPENING_BYTES - 1];
         let unread = &self.segments[self.segments.partition_point(|segment| segment.end() <= from)..];
         for segment in unread.iter().take_while(|segment| segment.first_sample < to) {
             let file = segment.file.open().with_context(|| segment.file.path.display().to_string())?;
@@ -183,11 +220,18 @@ impl Stream {
             filled.push((low - from) as usize..(high - from) as usize);
             let mut offset = segment.file_offset + (low - segment.first_sample) * step as u64;
             for part in samples[(low - from) as usize..(high - from) as usize].chunks_mut(run_samples) {
-                let run = &mut buffer[..part.len() * step];
-                file.read_exact_at(run, offset)
-                    .with_context(|| format!("byte {offset} of {}", segment.file.path.display()))?;
-                self.packing.unpack(run, self.stream, 0, part);
-                offset += run.len() as u64;
+                let (length, left) =
+                    (part.len() * step, segment.file_offset + segment.samples * step as u64 - offset);
+                let run = &mut buffer[..left.min((length + OPENING_BYTES - 1) as u64) as usize];
+                let path = segment.file.path.display();
+                file.read_exact_at(run, offset).with_context(|| format!("byte {offset} of {path}"))?;
+                if let Some(at) = self.header_in(&file, run, offset) {
+                    bail!(
+                        "{path} has a header at byte {at}, where no FILE_SIZE puts one; play its parts as separate files"
+                    );
+                }
+                self.packing.unpack(&run[..length], self.stream, 0, part);
+                offset += length as u64;
             }
         }
         Ok(filled)
@@ -197,7 +241,7 @@ impl Stream {
 /// Whether the bytes at `offset` repeat the start of the file, as the next header of a sequence does.
 fn has_header_at(file: &File, offset: u64) -> bool {
     let start_at = |offset| {
-        let mut start = [0; 16];
+        let mut start = [0; OPENING_BYTES];
         file.read_exact_at(&mut start, offset).ok().map(|()| start)
     };
     start_at(offset).is_some_and(|start| Some(start) == start_at(0))

@@ -30,6 +30,9 @@ pub(crate) struct Cursor {
     misplaced_end: u64,
 }
 
+/// How far beyond the frames that are wanted junk is searched at once, if time is seen to go on within it.
+const JUNK_BYTES: u64 = 4 << 20;
+
 /// A frame and its slot, counted from the start of the recording.
 type Placed = (i64, Frame);
 
@@ -140,7 +143,7 @@ impl Stream {
         cursor.next_slot + self.thread.frames_in(frame.offset - cursor.last_end)
     }
 
-    /// Moves the cursor up to the next frame that is in order, and counts what it passes. It gives up among invalid
+    /// Moves the cursor up to the next frame that is in order, and counts what it passes. It gives up among junk and invalid
     /// frames that are well beyond slot `end`, since those can go on for hours.
     fn next_in_order(
         &self,
@@ -150,8 +153,13 @@ impl Stream {
         end: i64,
     ) -> Result<Option<Placed>> {
         loop {
-            let frame = frames.next(cursor.offset, u64::MAX)?;
-            let skipped = frame.map_or(self.file.bytes, |frame| frame.offset) - cursor.offset;
+            let wanted = self.thread.bytes_for((end - cursor.next_slot).max(0) + 2 * REORDER_FRAMES);
+            let mut until = (cursor.last_end + wanted + JUNK_BYTES).max(cursor.offset).min(self.file.bytes);
+            let mut frame = frames.next(cursor.offset, until)?;
+            if frame.is_none() && !self.holds_only_later_frames(&mut frames.headers(), cursor, until)? {
+                (frame, until) = (frames.next(cursor.offset, u64::MAX)?, self.file.bytes);
+            }
+            let skipped = frame.map_or(until, |frame| frame.offset) - cursor.offset;
             faults.junk_bytes += if skipped == VTP_BYTES as u64 { 0 } else { skipped };
             cursor.offset += skipped;
             let Some(frame) = frame else { return Ok(None) };
@@ -181,6 +189,24 @@ impl Stream {
             }
             cursor.offset = frame.end();
         }
+    }
+
+    /// Whether the rest of the file can wait, because no slot is left or because the first frames that show at doubling
+    /// distances are in step. Junk has then taken the place of frames, and has not pushed them back.
+    fn holds_only_later_frames(&self, frames: &mut Frames, cursor: &Cursor, from: u64) -> Result<bool> {
+        if cursor.next_slot >= self.extent.end - self.extent.start {
+            return Ok(true);
+        }
+        let reach = self.thread.bytes_for(4);
+        let places =
+            std::iter::successors(Some(reach), |distance| Some(2 * distance)).map(|it| from + it - reach);
+        let last = self.file.bytes.saturating_sub(reach).max(from);
+        for place in places.take_while(|&place| place < last).chain([last]) {
+            if let Some((slot, frame)) = frames.first(place, place + reach, |frame| self.place(frame))? {
+                return Ok((slot - self.slot_in_step(cursor, &frame)).abs() <= REORDER_FRAMES);
+            }
+        }
+        Ok(false)
     }
 
     /// For a frame that comes first, or skips some slots: whether later frames go back and carry on as if it had not.

@@ -155,3 +155,17 @@ fn a_start_counts_to_a_fraction_of_a_second() {
         assert_eq!(reader.unwrap().description().start, Some(1_772_402_400_250_000_000), "{keys}");
     }
 }
+
+#[test]
+fn joined_parts_are_found_whatever_their_sizes() {
+    let folder = Folder::new();
+    for size in ["FILE_SIZE 4\n", "FILE_SIZE 999\n", ""] {
+        let part = |offset, payload| dada(&format!("{size}OBS_OFFSET {offset}"), payload);
+        let joined = [part(0, &[1, 2, 3, 4]), part(4, &[5, 6]), part(8, &[7, 8, 9, 10])].concat();
+        let played = real_parts(&folder.file("a", &joined), &Selection::default());
+        assert_eq!(played, [1, 2, 3, 4, 5, 6, 0, 0, 7, 8, 9, 10], "{size}");
+    }
+    let far = [dada("OBS_OFFSET 0", &vec![0; 65 << 20]), dada("OBS_OFFSET 70000000", &[1])].concat();
+    let refusal = crate::read_in_pieces(&folder.file("a", &far), &Selection::default(), 1 << 20).map(drop);
+    assert!(format!("{:#}", refusal.unwrap_err()).contains("has a header at byte"));
+}

@@ -227,3 +227,25 @@ fn a_thread_that_starts_late_or_comes_in_runs_is_still_the_first() {
     let (folder, bytes) = (Folder::new(), Night::new(2).with(0..FRAMES, invalid).bytes());
     assert_refused(&folder.file("a", &bytes), &Selection::default(), "thread 0 has no valid frame");
 }
+
+#[test]
+fn a_long_run_of_junk_is_searched_only_as_its_time_is_played() {
+    const FRAME_BYTES: usize = 8032;
+    let (folder, samples) = (Folder::new(), crate::noise(4000 * 4000));
+    let whole = std::fs::read(folder.recording("a.vdif", &samples)).unwrap();
+    let (before, after) = whole.split_at(500 * FRAME_BYTES);
+    let junk = 0x1122_3344_u32.to_le_bytes().repeat(1500 * FRAME_BYTES / 4);
+    for replaced in [1500, 0] {
+        let path = folder.file("b.vdif", &[before, &junk, &after[replaced * FRAME_BYTES..]].concat());
+        let (reader, mut position) =
+            (Reader::open(&path, &Selection::default()).unwrap(), Position::default());
+        let (mut played, mut expected) = (samples.clone(), samples.clone());
+        expected[500 * 4000..][..replaced * 4000].fill(Sample::default());
+        for block in played.chunks_mut(250_000) {
+            let earlier = position.faults().junk_bytes;
+            reader.read(&mut position, block).unwrap();
+            assert!(replaced == 0 || position.faults().junk_bytes - earlier < 7 << 20);
+        }
+        assert!(played == expected && position.faults().junk_bytes == junk.len() as u64);
+    }
+}
