@@ -17,7 +17,7 @@ beams = [{ ra = 69.32, dec = -47.25 }]
 antennas = [{ position = [0, 0, 0] }, { position = [190, 4, 0] }, { position = [-70, 250, 0] }, { position = [30, -150, 0] }]
 """
 
-with Cluster(1, ["--memory", "1GiB"]) as cluster:
+with Cluster(1, ["--memory", "1GiB", "--allow-programs"]) as cluster:
     # With no worker the journal keeps all of the input.
     cluster.kill_workers()
     for name, text in [("array.toml", ARRAY), ("stated.toml", "wideband = true\n" + ARRAY)]:
