@@ -54,6 +54,25 @@ def big_endian_columns(state):
     state.a, state.b = state.table.T
 
 
+def masked(state):
+    state.table = np.zeros((2, 4), np.int64)
+    state.a, state.b = np.ma.array(state.table, mask=[[0, 1, 0, 0], [0] * 4], copy=False)
+
+
+def objects(state):
+    state.counts = np.zeros((2, 4), object)
+    state.a, state.b = state.counts[::-1]
+    state.table = Converted(state.counts)
+
+
+class Converted:
+    def __init__(self, counts):
+        self.counts = counts
+
+    def __array__(self, dtype=None, copy=None):
+        return self.counts.astype(np.int64)
+
+
 class Sharing(kahn.Stage):
     values, out = kahn.In(np.uint8), kahn.Out(np.uint8, most=1000)
 
@@ -78,7 +97,17 @@ def step(state, value):
 
 @pytest.mark.parametrize(
     "make",
-    [views, views_before_their_base, overlapping_views, fields, a_record, a_bytearray, big_endian_columns],
+    [
+        views,
+        views_before_their_base,
+        overlapping_views,
+        fields,
+        a_record,
+        a_bytearray,
+        big_endian_columns,
+        masked,
+        objects,
+    ],
 )
 def test_arrays_go_on_sharing_memory(make):
     make(plain := types.SimpleNamespace())
@@ -96,17 +125,9 @@ def labelled(state):
     state.extra.unit = "Jy"
 
 
-def masked(state):
-    views(state)
-    state.extra = np.ma.masked_equal(state.table, 7, copy=False)
-
-
-@pytest.mark.parametrize(
-    ("make", "said"), [(labelled, "`state.extra` would be different"), (masked, "share memory")]
-)
-def test_a_state_that_would_not_come_back_is_refused(make, said):
-    with pytest.raises(kahn.StageError, match=said):
-        kahn.Trial(Sharing(make)).feed(values=[[1]]).check()
+def test_a_state_that_would_not_come_back_is_refused():
+    with pytest.raises(kahn.StageError, match="`state.extra` would be different"):
+        kahn.Trial(Sharing(labelled)).feed(values=[[1]]).check()
 
 
 def measuring(factor, has_meter=True):
@@ -217,7 +238,7 @@ def test_parameters_in_another_order_than_the_inputs_are_refused():
         ("i8", [1.5], False),
         ("i8", [2.0, True], True),
         ("f4", [0.1, float("nan"), float("inf")], True),
-        ("f4", [np.float64(0.1)], False),
+        ("f2", [np.float32(0.1)], False),
         ("f4", [2**24 + 1], False),
         ("S2", [b"abc"], False),
         (RECORD, [(1.5, 1.0)], False),

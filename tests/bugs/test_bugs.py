@@ -4,6 +4,7 @@ A script ends with `RIGHT` and exit 0, or `WRONG` and exit 1. Those in `open.txt
 """
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -15,6 +16,9 @@ import pytest
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SERVICES = Path(os.environ.get("KAHN_SERVICES_DIR", ROOT / "target/services")).resolve()
+# `operator/_own_kinds.py` fills it, with an earlier release too.
+BUILDS = Path(os.environ.get("KAHN_BUILDS", ROOT / "target/own-builds")).resolve()
+RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
@@ -35,12 +39,19 @@ def run(name):
     with tempfile.TemporaryDirectory(prefix="bug", ignore_cleanup_errors=True) as folder:
         # Some scripts act as another user.
         os.chmod(folder, 0o1777)
-        environment = os.environ | {
-            "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
-            "KAHN_SOURCE": str(ROOT),
-            "PATH": f"{os.environ['PATH']}:{SERVICES}/programs/bin",
-            "TMPDIR": folder,
-        }
+        earlier = {"OLD": str(RELEASE / "target/quick/kahn"), "OLD_PYTHON": str(RELEASE / "python/src")}
+        environment = (
+            earlier
+            | os.environ
+            | {
+                "KAHN_BUILDS": str(BUILDS),
+                "CARGO_NET_OFFLINE": "true",
+                "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
+                "KAHN_SOURCE": str(ROOT),
+                "PATH": f"{os.environ['PATH']}:{SERVICES}/programs/bin",
+                "TMPDIR": folder,
+            }
+        )
         line = [*ISOLATE, *START, sys.executable, f"{name}.py"]
         return subprocess.run(
             line,
@@ -52,6 +63,11 @@ def run(name):
             text=True,
             errors="replace",
         )
+
+
+def needs_missing_history(name):
+    shallow = subprocess.check_output(["git", "rev-parse", "--is-shallow-repository"], cwd=ROOT)
+    return shallow.strip() == b"true" and re.search(r'"OLD"|"82c55b8"', (HERE / f"{name}.py").read_text())
 
 
 @pytest.fixture(scope="module")
@@ -69,6 +85,8 @@ def outcomes(request):
 def test_script(name, outcomes):
     done = outcomes[name].result()
     print(done.stdout, done.stderr)
+    if done.returncode and needs_missing_history(name):
+        pytest.xfail("it builds an earlier release, which a shallow clone lacks")
     assert done.returncode == 0
     assert done.stdout.splitlines()[-1].startswith("RIGHT")
 

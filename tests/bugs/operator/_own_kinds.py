@@ -7,6 +7,7 @@ import fcntl
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -57,6 +58,19 @@ def compiled(crate, source, main):
     return crate / "target/debug/own"
 
 
+def build_release(builds, release):
+    """The binary of a release is then in `source-RELEASE/target/quick`."""
+    line = ["cargo", "build", "--quiet", "--profile", "quick", "--bin", "kahn", "--target-dir", "target"]
+    subprocess.run(line, cwd=source_of(builds, release), check=True)
+
+
 if __name__ == "__main__":
-    for release in [None, "82c55b8"]:
-        build(SimpleNamespace(dir=Path(os.environ["KAHN_BUILDS"])), "empty", "fn main() {}", release)
+    site = SimpleNamespace(dir=Path(os.environ["KAHN_BUILDS"]))
+    shallow = subprocess.check_output(["git", "rev-parse", "--is-shallow-repository"], cwd=SOURCE)
+    with ThreadPoolExecutor() as pool:
+        builds = [pool.submit(build, site, "now", "fn main() {}")]
+        if shallow.strip() == b"false":
+            builds.append(pool.submit(build, site, "earlier", "fn main() {}", "82c55b8"))
+            builds.append(pool.submit(build_release, site.dir, "df82f81"))
+    for done in builds:
+        done.result()

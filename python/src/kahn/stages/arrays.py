@@ -1,55 +1,89 @@
 """Pickling arrays as they are: NumPy's own way parts a view from its base, and may change its byte order."""
 
 import array
+import itertools
 import pickle
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
+from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
 
 
 class Arrays:
-    """Reduces the arrays of one pickle. Those that share memory do so again, with the same strides."""
+    """Reduces the arrays of one pickle. Which of them share memory is known only at its end, so if any do, it is
+    made again with `again`. They then share it after a restore too, with the same strides."""
 
-    def __init__(self) -> None:
-        # By the `id` of an array that owns memory: it, and what stands for that memory in the pickle. That is the
-        # array if it is there whole, and None if an array in that memory had to be left to NumPy.
-        self._owners: dict[int, tuple[Array, Array | _Blank | None]] = {}
-        self.is_needed = False
-        """Whether NumPy's way would have changed what any of them holds, or shares."""
+    def __init__(self, shared: dict[int, Array] | None = None) -> None:
+        # All are by the `id` of an array that owns memory.
+        self._shared = shared or {}
+        self._spans: dict[int, tuple[Array, list[tuple[int, int]]]] = {}
+        # What stands for that memory in the pickle: the owner, if it is there whole.
+        self._memories: dict[int, Array | _Blank] = {}
+
+    def again(self) -> "Arrays | None":
+        shared = {key: owner for key, (owner, spans) in self._spans.items() if _overlap(spans)}
+        return Arrays(shared) if shared else None
 
     def reduce(self, value: Array | np.void) -> Any:
         view = np.asarray(value)
         if view.nbytes == 0:
             return NotImplemented
-        owner, buffer = _owner_of(view)
-        is_plain = type(value) in (np.ndarray, np.void) and not view.dtype.hasobject
-        is_new = id(owner) not in self._owners
-        if is_new:
-            is_whole = value is owner and owner.flags.c_contiguous and buffer is None
-            memory = owner if is_whole else _Blank(owner)
-            self._owners[id(owner)] = owner, memory if is_plain else None
-        _, known = self._owners[id(owner)]
-        if known is None or not is_plain:
-            if not is_new:
-                kind = "Python objects" if view.dtype.hasobject else "a subclass of `np.ndarray`"
-                raise pickle.PicklingError(f"two of its arrays share memory, and one is of {kind}")
+        owner, buffer = (value, None) if type(value) is np.ndarray and value.base is None else _owner_of(view)
+        if id(owner) in self._shared or buffer is not None:
+            return self._as_view(value, owner, buffer)
+        self._spans.setdefault(id(owner), (owner, []))[1].append(
+            (0, 1 << 64) if value is owner else byte_bounds(view)
+        )
+        if type(value) is not np.ndarray or view.dtype.hasobject or (view.dtype.isnative and view.flags.forc):
             return NotImplemented
-        self.is_needed |= not is_new or not (view.dtype.isnative or view.flags.forc)
-        if known is value:
-            return _whole, (_bytes_of(view), view.dtype, view.shape, view.flags.writeable)
+        return _alone(view)
+
+    def _as_view(self, value: Array | np.void, owner: Array, buffer: Any) -> Any:
+        view = np.asarray(value)
         start = byte_bounds(owner if buffer is None else np.frombuffer(buffer, np.uint8))[0]
-        place = view.ctypes.data - start, view.shape, view.strides, view.dtype
-        values = _bytes_of(view) if buffer is None and isinstance(known, _Blank) else None
-        whole = known if buffer is None else buffer
-        return _view, (whole, *place, values, view.flags.writeable, isinstance(value, np.void))
+        place = view.ctypes.data - start, view.shape, view.strides
+        if view.dtype.hasobject:
+            if value is owner:
+                return NotImplemented
+            if type(value) is not np.ndarray or owner.dtype != object or not owner.flags.forc:
+                raise pickle.PicklingError(f"two of its arrays of {view.dtype} share memory")
+            return _view_of_objects, (owner, *place)
+        is_whole = (
+            value is owner and type(value) is np.ndarray and owner.flags.c_contiguous and buffer is None
+        )
+        memory = self._memories.setdefault(id(owner), owner if is_whole else _Blank(owner))
+        if memory is value:
+            return _alone(view)
+        values = _bytes_of(view) if buffer is None and isinstance(memory, _Blank) else None
+        arguments = memory if buffer is None else buffer, *place, view.dtype, values, view.flags.writeable
+        kind = np.void if isinstance(value, np.void) else type(value)
+        return (
+            _view,
+            (*arguments, kind),
+            getattr(value, "__dict__", None) or None,
+            None,
+            None,
+            _set_attributes,
+        )
+
+
+def _overlap(spans: list[tuple[int, int]]) -> bool:
+    return any(end > start for (_, end), (start, _) in itertools.pairwise(sorted(spans)))
+
+
+def _alone(view: Array) -> tuple[Any, ...]:
+    """Without its gaps, but with its axes in the same order in memory."""
+    axes = sorted(range(view.ndim), key=lambda axis: -abs(view.strides[axis]) * (not view.flags.c_contiguous))
+    return _whole, (_bytes_of(view.transpose(axes)), view.dtype, view.shape, axes, view.flags.writeable)
 
 
 class _Blank:
-    """Memory of which only the views' values are kept. Pages that none of them touches cost nothing."""
+    """Memory of which only the views' values are kept."""
 
     def __init__(self, owner: Array) -> None:
         start, end = byte_bounds(owner)
@@ -76,11 +110,27 @@ def _bytes_of(view: Array) -> pickle.PickleBuffer:
     return pickle.PickleBuffer(np.ascontiguousarray(_raw(view)).reshape(-1).view(np.uint8).data)
 
 
-def _whole(values: bytes, dtype: np.dtype[Any], shape: tuple[int, ...], is_writeable: bool) -> Array:
-    whole = np.empty(shape, dtype)
+def _whole(
+    values: bytes, dtype: np.dtype[Any], shape: tuple[int, ...], axes: list[int], is_writeable: bool
+) -> Array:
+    whole = np.empty([shape[axis] for axis in axes], dtype)
     _fill(whole, values)
     whole.flags.writeable = is_writeable
-    return whole
+    return whole if axes == sorted(axes) else whole.transpose(np.argsort(axes))
+
+
+def owning(make: Callable[..., Array], *arguments: object) -> Array:
+    """For NumPy's own pickles, whose arrays would lie in a `bytearray` that the state seems to have."""
+    made = make(*arguments)
+    return made.copy("K") if made.flags.writeable else made
+
+
+def _view_of_objects(owner: Array, offset: int, shape: tuple[int, ...], strides: tuple[int, ...]) -> Array:
+    return as_strided(owner.ravel("K")[offset // owner.itemsize :], shape, strides)
+
+
+def _set_attributes(view: Array, attributes: dict[str, object]) -> None:
+    vars(view).update(attributes)
 
 
 def _fill(view: Array, values: bytes) -> None:
@@ -95,7 +145,7 @@ def _view(
     dtype: np.dtype[Any],
     values: bytes | None,
     is_writeable: bool,
-    is_record: bool,
+    kind: type,
 ) -> Any:
     # A view that was cut before its base was made read-only can still be written.
     is_locked = isinstance(memory, np.ndarray) and not memory.flags.writeable
@@ -108,4 +158,4 @@ def _view(
         _fill(view, values)
     if not is_writeable:
         view.flags.writeable = False
-    return view[()] if is_record else view
+    return view[()] if kind is np.void else view if kind is np.ndarray else view.view(kind)

@@ -7,14 +7,16 @@ import hashlib
 import io
 import pickle
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Hashable, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+import cloudpickle
+
 from .stage import Stage
 
-Name = tuple[object, ...]
-"""What sort of part it is and what it is called, and then which of how many that are called so."""
+Name = tuple[Any, ...]
+"""What sort of part it is and what it is called, and then whatever tells it from others of that name."""
 
 CLASS_MAKERS = {"_make_skeleton_class", "_make_skeleton_enum"}
 """cloudpickle's. The last argument but one is an id under which it shares the class within an interpreter."""
@@ -31,35 +33,83 @@ class Code:
         """The installed modules that it takes something from."""
         self.classes = unpacker.classes
         """By the id with which each was packed."""
-        namesakes: dict[Name, dict[int, Any]] = collections.defaultdict(dict)
-        namesakes["stage", "self"][0] = self.stage
-        for made in unpacker.made:
-            if isinstance(made, ModuleType):
-                namesakes["module object", made.__name__][id(made)] = made
-                continue
-            if not isinstance(made, FunctionType):
-                namesakes["class", made.__qualname__, made.__module__][id(made)] = made
-                continue
-            module = made.__globals__.get("__name__")
-            namesakes["function", made.__qualname__, module][id(made)] = made
-            namesakes["module", module][id(made.__globals__)] = made.__globals__
-            for code in _with_inner(made.__code__):
-                namesakes["code", code.co_qualname, module, code.co_freevars][id(code)] = code
-        self.parts: dict[Name, Any] = {
-            (*name, index, len(parts)): part
-            for name, parts in namesakes.items()
-            for index, part in enumerate(parts.values())
-        }
-        self.names = {id(part): name for name, part in self.parts.items()}
+        self._parts: dict[Name, Any] = {}
+        # No `id` among the names may pass to another object.
+        self._kept: list[object] = []
+        self.names: dict[int, Name] = {}
         """By the part's `id`."""
+        self.add(("stage", "self"), self.stage)
+        namesakes: dict[Name, dict[int, Any]] = collections.defaultdict(dict)
+        for made in unpacker.made:
+            for name, part in _parts_of(made):
+                namesakes[name][id(part)] = part
+        for name, parts in namesakes.items():
+            self._add_namesakes(name, list(parts.values()))
 
     def add(self, name: Name, part: object) -> None:
-        self.parts[name], self.names[id(part)] = part, name
+        self._parts[name], self.names[id(part)] = part, name
+        self._kept.append(part)
+
+    def _add_namesakes(self, name: Name, parts: list[Any]) -> None:
+        if name[0] == "code":
+            digests = list(map(_digest, parts))
+            for digest, part in zip(digests, parts, strict=True):
+                self.add((*name, digest, frozenset(digests)), part)
+        elif name[0] == "function":
+            # Any other is saved with its own data, and only its code is named.
+            if len(parts) == 1 and _has_no_data(parts[0]):
+                self.add(name, parts[0])
+        elif len(parts) == 1:
+            self.add(name, parts[0])
+        else:
+            # Only their order tells them apart, which other code need not keep.
+            for index, part in enumerate(parts):
+                self.add((*name, index, self.identity), part)
+
+    def find(self, name: Name) -> object:
+        """Lambdas share a name. One is the one that is unchanged, or else the only one that has changed."""
+        if name in self._parts or name[0] != "code":
+            return self._parts.get(name)
+        *called, digest, earlier = name
+        now = {it[-2]: part for it, part in self._parts.items() if it[:-2] == tuple(called)}
+        new = [part for other, part in now.items() if other not in earlier]
+        return now.get(digest) or (new[0] if len(new) == len(earlier - now.keys()) == 1 else None)
+
+
+def _parts_of(made: Any) -> Iterator[tuple[Name, object]]:
+    if isinstance(made, ModuleType):
+        yield ("module object", made.__name__), made
+    elif isinstance(made, FunctionType):
+        module = made.__globals__.get("__name__")
+        yield ("function", made.__qualname__, module), made
+        yield ("module", module), made.__globals__
+        for code in _with_inner(made.__code__):
+            yield ("code", code.co_qualname, module, code.co_freevars), code
+    else:
+        yield ("class", made.__qualname__, made.__module__), made
 
 
 def _with_inner(code: CodeType) -> list[CodeType]:
     inner = [constant for constant in code.co_consts if isinstance(constant, CodeType)]
     return [code, *(it for constant in inner for it in _with_inner(constant))]
+
+
+def _digest(code: CodeType) -> bytes:
+    """Of what it does, and not of where it stands."""
+
+    def text(constant: object) -> object:
+        if isinstance(constant, CodeType):
+            return _digest(constant)
+        return sorted(map(repr, constant)) if isinstance(constant, frozenset) else constant
+
+    what = code.co_code, code.co_names, code.co_varnames, list(map(text, code.co_consts))
+    return hashlib.sha256(repr(what).encode()).digest()[:6]
+
+
+def _has_no_data(function: FunctionType) -> bool:
+    defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+    has_cells = set(function.__code__.co_freevars) - {"__class__"}
+    return not (has_cells or vars(function)) and all(isinstance(it, Hashable) for it in defaults)
 
 
 class _Unpacker(pickle.Unpickler):
@@ -89,6 +139,7 @@ class _Unpacker(pickle.Unpickler):
 
     def _class(self, make: Callable[..., type], *arguments: object) -> type:
         made = self.classes[arguments[-2]] = make(*arguments[:-2], None, arguments[-1])
+        cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS[made] = arguments[-2]
         return made
 
     def _function(

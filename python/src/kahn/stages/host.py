@@ -38,6 +38,10 @@ TRIED_BYTES = 8 << 20
 TRIED_SECONDS = 0.2
 # Comparing two states takes up to this many times their pickle.
 COMPARING_FACTOR = 64
+# An error so soon after a SIGTERM is put down to that.
+TERMINATION_SECONDS = 30
+
+_terminated_at = float("-inf")
 
 Span = tuple[int, int, int]
 """A token's port, and its start and length in the shared memory."""
@@ -96,7 +100,7 @@ class Hosted:
             twin = self._opened()
             twin.restore(saved)
             is_same = twin.fire_apart(tokens) == self._copies(writes) and twin.reads == self.instance.reads
-            if not is_same or (self._can_compare(saved) and not twin.has_state_of(self.instance)):
+            if not is_same:
                 raise self.instance.unrepeatable(self._firings)
         return writes
 
@@ -225,12 +229,21 @@ def serve(host: Host, requests: BinaryIO, replies: BinaryIO) -> None:
                 replies.write(last_reply)
             del answer
         except BaseException as error:  # noqa: BLE001
+            if time.monotonic() < _terminated_at + TERMINATION_SECONDS:
+                # The same signal has probably ended a child of the stage's. The worker forgives this death.
+                _end_at_sigterm()
+                signal.raise_signal(signal.SIGTERM)
             replies.write(encode({"Err": explain(error)}))
         replies.flush()
 
 
 def encode(answer: object, state_bytes: int = 0) -> bytes:
     return json.dumps({"answer": answer, "bytes": state_bytes}).encode() + b"\n"
+
+
+def _note_sigterm(*_: object) -> None:
+    global _terminated_at
+    _terminated_at = time.monotonic()
 
 
 def _end_at_sigterm() -> None:
@@ -247,7 +260,7 @@ def main() -> None:
     faulthandler.register(signal.SIGUSR1, shared, all_threads=False, chain=True)
     # A service manager sends this to a worker's children too, while the worker still needs them to drain.
     # Were it ignored, the stage's own children would ignore it too.
-    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.signal(signal.SIGTERM, _note_sigterm)
     signal.siginterrupt(signal.SIGTERM, False)
     os.register_at_fork(after_in_child=_end_at_sigterm)
     with open(link, "rb") as requests, open(link, "wb", closefd=False) as replies:

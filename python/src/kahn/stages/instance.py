@@ -6,6 +6,7 @@ import inspect
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import cloudpickle
 import numpy as np
 from numpy.typing import NDArray
 
@@ -204,6 +205,11 @@ class Instance:
             fix = "keep only data in it, and make files and the like in `open`"
             raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
 
+    def first_bytes(self) -> int:
+        """The measure of the state for the default `state_bytes`, with any code that it refers to. A job resumes
+        only if this stays the same."""
+        return max(len(self.save()) // 2, len(cloudpickle.dumps((vars(self.state), 0, self.reads))))
+
     def check_size(self, size: int, declared: int) -> None:
         if size > declared:
             fix = "set `state_bytes` in the class to the most that it can reach"
@@ -212,7 +218,7 @@ class Instance:
     def check_saved(self, saved: bytes) -> None:
         """That the state, which has just been saved so, would come back as it is."""
         restored, *_ = self._load(saved)
-        if place := saving.difference((self.state, restored), (self._code, self._code)):
+        if place := saving.difference(self.state, restored, self._code):
             fix = "keep it in plain arrays, containers and classes"
             raise self.mistake(f"`{place}` would be different after a recovery; {fix}")
 
@@ -234,7 +240,7 @@ class Instance:
             reads = None
         # A `reads` that changes the state has had its say for this firing.
         before, *_ = self._load(saved)
-        if saving.difference((self.state, before), (self._code, self._code)):
+        if saving.difference(self.state, before, self._code):
             self.state = before
         else:
             self.reads = reads
@@ -248,10 +254,6 @@ class Instance:
                 f"its state holds {gone}, which its code no longer has as it was; {fix}"
             ) from None
         return State(**attributes), *rest
-
-    def has_state_of(self, other: "Instance") -> bool:
-        is_same = not saving.difference((self.state, other.state), (self._code, other._code))
-        return is_same and self.reads == other.reads
 
     def unrepeatable(self, firing: int) -> StageError:
         return self.mistake(

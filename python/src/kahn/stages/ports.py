@@ -131,7 +131,9 @@ class Out(Port):
 
 
 def _changed(given: Any, made: Any) -> object:
-    """The first value that a conversion has changed, if any. Python's floats may be rounded to narrower ones."""
+    """The first value that a conversion has changed, if any. Python's floats, of which `np.float64` is one, may be rounded to narrower ones."""
+    if hasattr(given, "__array__") and not isinstance(given, np.generic):
+        given = np.asarray(given)
     if isinstance(given, np.ndarray | np.generic) and given.dtype == made.dtype:
         return None
     if made.ndim or made.dtype.names:
@@ -139,7 +141,7 @@ def _changed(given: Any, made: Any) -> object:
         is_row = isinstance(given, np.void) or np.iterable(given) and not isinstance(given, str | bytes)
         changes = map(_changed, given if is_row else [given] * len(parts), parts)
         return next((value for value in changes if value is not None), None)
-    if type(given) in (float, complex) and made.dtype.kind in "fc":
+    if isinstance(given, float | complex) and made.dtype.kind in "fc":
         is_kept = cmath.isfinite(made.item()) or not cmath.isfinite(given)
     elif made.dtype.kind in "mM":
         is_kept = not isinstance(given, np.datetime64 | np.timedelta64) or made == given or np.isnat(given)

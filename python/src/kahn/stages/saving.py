@@ -10,7 +10,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from .arrays import Arrays
+from .arrays import Arrays, owning
 from .code import CLASS_MAKERS, Code, Name
 from .stage import State
 
@@ -22,8 +22,9 @@ class Gone(Exception):
 
 
 def dumps(value: object, code: Code) -> bytes:
-    file = io.BytesIO()
-    _Saver(file, code).dump(value)
+    _Saver(file := io.BytesIO(), code, arrays := Arrays()).dump(value)
+    if shared := arrays.again():
+        _Saver(file := io.BytesIO(), code, shared).dump(value)
     return file.getvalue()
 
 
@@ -42,9 +43,9 @@ class _Part:
 
 
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO, code: Code) -> None:
+    def __init__(self, file: io.BytesIO, code: Code, arrays: Arrays) -> None:
         super().__init__(file)
-        self._names, self._arrays = code.names, Arrays()
+        self._names, self._arrays = code.names, arrays
 
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
@@ -96,6 +97,8 @@ class _Restorer(pickle.Unpickler):
         found = super().find_class(module, name)
         if found is _Part:
             return self._part
+        if module.startswith("numpy") and name == "_frombuffer":
+            return functools.partial(owning, found)
         if module.startswith("cloudpickle") and name in CLASS_MAKERS:
             return functools.partial(self._class, found)
         if module.startswith("cloudpickle") and name == "_class_setstate":
@@ -103,9 +106,9 @@ class _Restorer(pickle.Unpickler):
         return found
 
     def _part(self, name: Name) -> object:
-        if name not in self._code.parts:
+        if (part := self._code.find(name)) is None:
             raise Gone(f"`{name[1]}`")
-        return self._code.parts[name]
+        return part
 
     def _class(self, make: Callable[..., type], *arguments: Any) -> object:
         """Only the classes that came with the code have a hyphen in their id."""
@@ -115,21 +118,21 @@ class _Restorer(pickle.Unpickler):
         if "-" not in identity:
             return make(*arguments)
         made = make(*arguments[:-2], None, arguments[-1])
-        return self._part(("class", made.__qualname__, made.__module__, 0, 1))
+        return self._part(("class", made.__qualname__, made.__module__))
 
 
-def difference(states: tuple[State, State], codes: tuple[Code, Code]) -> str | None:
+def difference(state: State, restored: State, code: Code) -> str | None:
     """Where two states differ, like `state.table[2]`. What says itself how it is pickled is taken at its word."""
-    waiting: list[tuple[str, object, object]] = [("state", *states)]
+    waiting: list[tuple[str, object, object]] = [("state", state, restored)]
     seen = {}
     while waiting:
         place, one, other = waiting.pop()
-        if id(one) in seen or id(one) in codes[0].names:
+        if id(one) in seen or id(one) in code.names:
             continue
         seen[id(one)] = one
         if type(one).__name__ != type(other).__name__ or _value(one) != _value(other):
             return place
-        parts, others = _members(one, codes[0]), _members(other, codes[1])
+        parts, others = _members(one, code), _members(other, code)
         if len(parts) != len(others):
             return place
         waiting += [(place + step, part, it) for (step, part), (_, it) in zip(parts, others, strict=True)]

@@ -26,7 +26,7 @@ from ..errors import StageError
 from . import environment
 from .arrays import Arrays
 from .instance import Instance
-from .ports import Port
+from .ports import In, Out
 from .stage import Stage
 
 SPARE_STATE_BYTES = 4096
@@ -43,7 +43,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
     code, modules = pack(stage)
     instance = Instance(code)
     needs, settings = environment.needed(modules | instance.imports, stage.avx512)
-    usual_state_bytes = 2 * len(instance.save()) + SPARE_STATE_BYTES
+    usual_state_bytes = 2 * instance.first_bytes() + SPARE_STATE_BYTES
     program = {
         "code": code,
         "inputs": [
@@ -103,9 +103,8 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
 
 def pack(stage: Stage) -> tuple[str, set[str]]:
     """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
-    survey = _Packer("", keeps_views=False)
-    first, _ = survey.pack(stage)
-    pickled, modules = _Packer(hashlib.sha256(first).hexdigest(), survey.arrays.is_needed).pack(stage)
+    first, _ = _Packer("", arrays := Arrays()).pack(stage)
+    pickled, modules = _Packer(hashlib.sha256(first).hexdigest(), arrays.again() or Arrays()).pack(stage)
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
@@ -148,11 +147,11 @@ def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles the user's own code by value, and notes the packages that it refers to."""
 
-    def __init__(self, identity: str, keeps_views: bool) -> None:
+    def __init__(self, identity: str, arrays: Arrays) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._identity, self._classes = identity, 0
-        self.arrays, self._keeps_views = Arrays(), keeps_views
+        self._arrays = arrays
         self._modules: set[str] = set()
         self._own: list[ModuleType] = []
         self._sets: dict[int, _SortedSet] = {}
@@ -178,9 +177,8 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         return self._sets.setdefault(id(value), _SortedSet(value))
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) in (np.ndarray, np.void) and not value.dtype.hasobject:
-            reduced = self.arrays.reduce(value)
-            return reduced if self._keeps_views else NotImplemented
+        if isinstance(value, np.ndarray | np.void):
+            return self._arrays.reduce(value)
         if isinstance(value, TypeVar):
             make, arguments = self.dispatch_table[TypeVar](value)
             return make, arguments if make is getattr else (*arguments[:-1], None)
@@ -256,13 +254,14 @@ class _SortedSet:
 def _ports_as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any]:
     """cloudpickle sorts a class's attributes by name, but ports are numbered in their order."""
 
-    def is_port(name: str) -> bool:
+    def side(name: str) -> type[In | Out] | None:
         value = attributes.get(name)
-        return isinstance(value[0] if isinstance(value, list | tuple) and value else value, Port)
+        first = value[0] if isinstance(value, list | tuple) and value else value
+        return next((side for side in (In, Out) if isinstance(first, side)), None)
 
     own = {name: name for name in attributes}
-    declared = (own[name] for name in vars(owner) if is_port(name))
-    names = [next(declared) if is_port(name) else name for name in attributes]
+    declared = {it: iter([own[name] for name in vars(owner) if side(name) is it]) for it in (In, Out)}
+    names = [next(declared[it]) if (it := side(name)) else name for name in attributes]
     return {name: attributes[name] for name in names}
 
 
