@@ -246,5 +246,5 @@ def choose_phase(polarisations: list[Estimates]) -> None:
         own.gain, own.trend = own.gain * turn, own.trend * turn
 
 
-def _divide(dividend: Any, divisor: Real) -> NDArray[Any]:
+def _divide(dividend: Any, divisor: NDArray[Any]) -> NDArray[Any]:
     return np.where(divisor > 0, dividend / np.where(divisor > 0, divisor, 1), 0)

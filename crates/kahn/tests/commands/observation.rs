@@ -50,3 +50,16 @@ fn a_paced_night_restarts_from_memory_in_mid_integration() {
     run.expect(0).complains_of(&["is restored from a light checkpoint"]);
     scene.assert_right("observation");
 }
+
+#[test]
+fn no_stage_that_keeps_the_time_starts_afresh_in_mid_night() {
+    const NIGHT: &str = "observe --antennas 3 --seconds 3000 --integration 4 --pace 1";
+    let scene = crate::scene("");
+    let run = scene.start(&format!("{NIGHT} --workers 1"));
+    scene.await_saved("observation", "gains", 0);
+    for stage in ["solver_*", "beamformer_3", "weigher_*", "correlator_*", "sifter", "antenna_0"] {
+        scene.expect(2, &format!("{NIGHT} --submit --mend --afresh {stage}")).complains_of(&["wrong time"]);
+    }
+    scene.expect(0, "stop observation");
+    run.expect(0);
+}

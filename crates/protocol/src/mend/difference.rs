@@ -110,6 +110,11 @@ impl<'a> Difference<'a> {
         let new = self.new.graph.process(id);
         if self.old_process(id).is_none() || self.afresh.contains(&id) {
             self.check_written_file(new)?;
+            ensure!(
+                job.checkpoint.is_none() || !self.is_tied_to_time(id),
+                "it cannot start afresh in the middle of a job, since all that follows would be for the wrong time; \
+                 stop this job, and start another"
+            );
         }
         let Some(old) = self.old_process(id) else {
             let is_taken = new.role == Role::Sink && job.sinks.values().any(|sink| sink.name == new.name);
@@ -140,6 +145,14 @@ impl<'a> Difference<'a> {
             ensure!(old == new, "`kahn set` has changed its `{key}`, and overrides the file; use that again");
         }
         Ok(())
+    }
+
+    /// Whether a process counts the time by its tokens, or is a source of one that does.
+    fn is_tied_to_time(&self, id: ProcessId) -> bool {
+        let graph = self.new.graph;
+        let keeps_time = |id| self.registry.get(&graph.process(id).kind).is_some_and(|kind| kind.keeps_time);
+        keeps_time(id)
+            || graph.process(id).inputs.is_empty() && graph.downstream_of([id]).into_iter().any(keeps_time)
     }
 
     /// Channels are known by their ports' numbers, and so may a state be.
