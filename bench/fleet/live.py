@@ -51,7 +51,7 @@ def unplaced_bytes(status: Json, events: list[Json]) -> int:
 def report_gaps(status: Json, events: list[Json]) -> None:
     known, unplaced = gaps(events), unplaced_bytes(status, events)
     lost = unplaced + sum(end - start for ranges in known.values() for start, end in ranges)
-    taken = max(1, sum(source["durable"] for source in status["live_sources"].values()))
+    taken = max(1, sum(source["durable"] or 0 for source in status["live_sources"].values()))
     print(
         f"gaps: {lost / FRAME_BYTES:.0f} of {taken // FRAME_BYTES} frames ({1e6 * lost / taken:.2f} in a million), "
         f"in {len(known)} antennas; events give no place for {unplaced} bytes"

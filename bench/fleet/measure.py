@@ -78,7 +78,7 @@ def sample(job: str) -> tuple[Json, Json]:
         "up": len(listing["workers"]),
         "used": len(status["workers"]),
         "leader": next((worker["address"] for worker in listing["workers"] if worker["is_leader"]), None),
-        "journalled": min((source["durable"] for source in live), default=None),
+        "journalled": min((it["durable"] for it in live if it["durable"] is not None), default=None),
         "gap_bytes": sum(source["gap_bytes"] for source in live),
         "disks_last": status.get("disks", {}).get("seconds_left"),
     }

@@ -18,6 +18,7 @@ mod adoption;
 mod archive;
 mod client;
 mod damage;
+mod demand;
 mod destination;
 mod export;
 mod freeing;
@@ -34,6 +35,7 @@ mod tests;
 
 pub use client::Client;
 pub use damage::Damage;
+pub use demand::JobDemand;
 pub use destination::{Durability, PartialFolder};
 pub use export::SinkFiles;
 pub use freeing::Freed;

@@ -63,8 +63,11 @@ pub enum Request {
     /// Answered by [`Reply::Tokens`] once there are `least` bytes, or the stream has ended, and by
     /// [`Reply::Quiet`] if neither is so after [`QUIET_AFTER`].
     ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64 },
-    /// Frees what it can of each live source's bytes below an offset. Answered by [`Reply::Done`].
-    TrimJournal { folder: String, needed: BTreeMap<String, u64> },
+    /// Frees what it can of each live source's bytes below an offset. Antennas are kept together, and those
+    /// that are `over` have no say in that. Answered by [`Reply::Done`].
+    TrimJournal { folder: String, needed: BTreeMap<String, u64>, over: Vec<String> },
+    /// Answered by [`Reply::Lengths`]. It fails while any of them is unknown.
+    MeasureJournal { folder: String },
 }
 
 /// How a small object may be put together with other workers'.
@@ -100,13 +103,15 @@ impl Request {
         matches!(self, Self::Put { .. } | Self::PutUnique { .. })
     }
 
-    /// What the store is asked to do, in words.
+    /// What it waits for, in words. Live input may be on workers' disks.
     pub(crate) fn task(&self) -> String {
         match self {
-            Self::Put { name, .. } | Self::PutUnique { name, .. } => format!("take {name}"),
-            Self::Get { name, .. } => format!("deliver {name}"),
-            Self::ReadJournal { source, .. } => format!("deliver the journal of `{source}`"),
-            _ => "answer".into(),
+            Self::Put { name, .. } | Self::PutUnique { name, .. } => format!("the store to take {name}"),
+            Self::Get { name, .. } => format!("the store to deliver {name}"),
+            Self::ReadJournal { source, .. } => {
+                format!("the holders or the store to deliver the journal of `{source}`")
+            }
+            _ => "the store to answer".into(),
         }
     }
 }
@@ -132,6 +137,8 @@ pub enum Reply {
     Tokens(Batch, bool),
     /// The journal answers, and does not have the bytes yet.
     Quiet,
+    /// How many bytes each live source that was ever written to has acknowledged.
+    Lengths(BTreeMap<String, u64>),
 }
 
 impl Reply {

@@ -1,10 +1,10 @@
 //! The handle to every job's journal in a store.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_store::Store;
@@ -93,10 +93,8 @@ impl Journal {
         if binding.is_none() && !self.catalog(folder).await?.view().state.seats.contains_key(source) {
             binding = self.array.binding(folder).await?;
         }
-        if let Some((binding, &station)) =
-            binding.as_ref().and_then(|it| Some((it, it.stations.get(source)?)))
-        {
-            let read = self.array.read(binding, station, offset, (least, most), patience).await;
+        if let Some(&station) = binding.as_ref().and_then(|it| it.stations.get(source)) {
+            let read = self.array.read(folder, station, offset, (least, most), patience).await;
             return read.with_context(|| format!("cannot read the journal of `{source}`"));
         }
         if !self.reaches_within(folder, source, offset + least, patience).await? {
@@ -157,9 +155,32 @@ impl Journal {
     /// How far each source that was ever written to has come.
     pub async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
         let mut progress = self.array.progress(folder).await?;
+        progress.extend(self.stored_progress(folder).await?);
+        Ok(progress)
+    }
+
+    /// Like [`Journal::progress`], and slower. What it knows is at least what anybody was told before.
+    pub async fn exact_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        let mut progress = self.array.exact_progress(folder).await?;
+        progress.extend(self.stored_progress(folder).await?);
+        Ok(progress)
+    }
+
+    /// That of the sources that are fed or captured.
+    pub async fn stored_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        let mut progress = BTreeMap::new();
         for (lane, names) in self.all_lanes(folder).await? {
             lane.contents.refresh().await?;
             progress.extend(names.into_iter().map(|(source, name)| (name, lane.progress(source))));
+        }
+        Ok(progress)
+    }
+
+    /// Like [`Journal::exact_progress`], but fails if any is unknown.
+    pub async fn known_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        let progress = self.exact_progress(folder).await?;
+        if let Some((source, _)) = progress.iter().find(|(_, progress)| progress.is_unknown) {
+            bail!("it is unknown how far `{source}` has come, until three workers with a disk hold it again");
         }
         Ok(progress)
     }
@@ -179,9 +200,7 @@ impl Journal {
             (self.troubles.persist(|| self.array.binding(folder)).await?, lengths.clone());
         let bound = lengths
             .extract_if(.., |source, _| binding.as_ref().is_some_and(|it| it.stations.contains_key(source)));
-        if let Some(length @ 1..) = bound.map(|(_, length)| length).max() {
-            self.troubles.persist(|| self.array.end(folder, length)).await?;
-        }
+        self.array.end_streams(folder, bound.collect(), &self.troubles).await?;
         let names: Vec<_> = lengths.keys().cloned().collect();
         let mut lanes = BTreeMap::<usize, BTreeMap<usize, u64>>::new();
         for (seat, &length) in
@@ -214,7 +233,20 @@ impl Journal {
     /// Frees the space of bytes below the offset from which each source is `needed`. Only a committed
     /// checkpoint can tell that. It is cheap when there is nothing to free.
     pub async fn trim(&self, folder: &str, needed: impl Fn(&str) -> u64) -> Result<()> {
-        self.array.trim(folder, &needed).await?;
+        self.trim_without(folder, needed, &[]).await
+    }
+
+    /// Like [`Journal::trim`]. A job's antennas are kept together, so those that are `over` would keep all the others.
+    pub async fn trim_without(
+        &self,
+        folder: &str,
+        needed: impl Fn(&str) -> u64,
+        over: &[String],
+    ) -> Result<()> {
+        let over = BTreeSet::from_iter(over.iter().map(String::as_str));
+        self.array
+            .trim(folder, |source| if over.contains(source) { u64::MAX } else { needed(source) })
+            .await?;
         let (lanes, needed) = (self.all_lanes(folder).await?, &needed);
         let trim = |(lane, names): (Arc<Lane>, BTreeMap<usize, String>)| async move {
             lane.trim(|source| needed(&names[&source])).await

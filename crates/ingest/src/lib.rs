@@ -39,7 +39,7 @@ pub use array::{
     is_missing_frames,
 };
 pub use capture::Capture;
-pub use feed::Feed;
+pub use feed::{Demand, Feed, Unwanted};
 pub use journal::Journal;
 pub use lane::Progress;
 pub use losses::{LossTally, Losses};

@@ -7,14 +7,14 @@ use kahn_client::Client;
 use kahn_client::ledger::Job;
 use kahn_ingest::{DiskStatus, Journal, Progress};
 use kahn_network::{ByteSize, stage_of};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::terminal::table;
 
 /// A job's live sources, and the workers' disks behind them.
 #[derive(Default, Serialize)]
 pub struct JournalStatus {
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", serialize_with = "without_unknowns")]
     live_sources: BTreeMap<String, Progress>,
     #[serde(skip_serializing_if = "Option::is_none")]
     disks: Option<DiskStatus>,
@@ -23,6 +23,22 @@ pub struct JournalStatus {
     antennas_start: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     disk_trouble: Option<String>,
+}
+
+/// A length that may be more is `null`.
+fn without_unknowns<S: Serializer>(sources: &BTreeMap<String, Progress>, to: S) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct Known {
+        durable: Option<u64>,
+        ended: bool,
+        gap_bytes: u64,
+        trimmed: u64,
+    }
+    to.collect_map(sources.iter().map(
+        |(name, &Progress { durable, ended, gap_bytes, trimmed, is_unknown })| {
+            (name, Known { durable: (!is_unknown).then_some(durable), ended, gap_bytes, trimmed })
+        },
+    ))
 }
 
 impl JournalStatus {
@@ -82,12 +98,14 @@ impl fmt::Display for JournalStatus {
             let total = |bytes: fn(&Progress) -> u64| {
                 ByteSize(sources.iter().map(|(_, progress)| bytes(progress)).sum()).to_string()
             };
+            let if_known =
+                |text| if sources.iter().any(|(_, it)| it.is_unknown) { "unknown".into() } else { text };
             let ended = sources.iter().filter(|(_, progress)| progress.ended).count();
             [
                 if let [(name, _)] = sources[..] { name.clone() } else { stage },
-                total(|progress| progress.durable),
+                if_known(total(|progress| progress.durable)),
                 total(|progress| progress.gap_bytes),
-                total(|progress| progress.durable - progress.trimmed),
+                if_known(total(|progress| progress.durable - progress.trimmed)),
                 format!("{ended} of {}", sources.len()),
             ]
         });

@@ -53,10 +53,14 @@ impl Storage {
                     }
                 }
             }
-            Request::TrimJournal { folder, needed } => {
+            Request::MeasureJournal { folder } => {
+                let progress = self.journal.known_progress(&folder).await?;
+                Reply::Lengths(progress.into_iter().map(|(source, it)| (source, it.durable)).collect())
+            }
+            Request::TrimJournal { folder, needed, over } => {
                 // The next checkpoint tries again, and a job's end need not wait for it.
-                let trimmed =
-                    self.journal.trim(&folder, |source| needed.get(source).copied().unwrap_or(0)).await;
+                let needed = |source: &str| needed.get(source).copied().unwrap_or(0);
+                let trimmed = self.journal.trim_without(&folder, needed, &over).await;
                 trimmed.unwrap_or_else(|error| tracing::warn!("cannot trim the journal: {error:#}"));
                 Reply::Done
             }

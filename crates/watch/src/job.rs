@@ -314,6 +314,7 @@ impl Drop for JobWatch {
 fn total<'a>(sources: impl Iterator<Item = &'a Progress>) -> Progress {
     let add = |sum: Progress, source: Progress| Progress {
         durable: sum.durable + source.durable,
+        is_unknown: sum.is_unknown || source.is_unknown,
         ended: sum.ended && source.ended,
         gap_bytes: sum.gap_bytes + source.gap_bytes,
         trimmed: sum.trimmed + source.trimmed,

@@ -106,6 +106,8 @@ class Job:
             # The command's refusal suggests a name.
             self._call("feed", source, keep_open=True)
             raise KahnError(f"the journal of `{source}` cannot be read")
+        if sources[source]["durable"] is None:
+            raise KahnError(f"the workers that hold `{source}` don't answer")
         return int(sources[source]["durable"])
 
     def read(

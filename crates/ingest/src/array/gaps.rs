@@ -13,7 +13,7 @@ use kahn_journal::{Drops, Gaps, Reply, Request, Station};
 use kahn_protocol::ledger::{Event, EventKind};
 
 use super::jobs::Jobs;
-use super::map::{Change, Logged};
+use super::map::{Change, Cut, Logged, Rest};
 use super::survey::CALLS_AT_ONCE;
 use super::{Array, Binding};
 
@@ -38,9 +38,9 @@ impl Array {
         gives_up: bool,
     ) -> Result<()> {
         let log = self.log().await?;
-        let (map, job) = {
+        let (map, job, cuts) = {
             let array = &log.view().state;
-            (array.map.clone(), array.jobs.get(folder).cloned())
+            (array.map.clone(), array.jobs.get(folder).cloned(), array.cuts.get(folder).cloned())
         };
         let Some((map, job)) = map.zip(job).filter(|(_, job)| job.has_unlogged()) else { return Ok(()) };
         let (binding, mut within) = (&job.binding, job.unlogged());
@@ -55,23 +55,37 @@ impl Array {
         }
         let used_up = job.needed.map_or(within.end, |needed| binding.origin() + needed).max(within.start);
         let unknown_to = if gives_up { used_up } else { within.start };
-        let reach = |station| best.get(station).map_or(unknown_to, |&(known_to, ..)| known_to);
+        let cut = |station: &Station| {
+            cuts.as_ref()?.get(station).map(|cut| Cut { at: binding.origin() + cut.at, ..*cut })
+        };
+        let reach = |station| match (best.get(station).map_or(unknown_to, |it| it.0), cut(station)) {
+            (known_to, Some(Cut { at, rest })) if known_to >= at && rest != Rest::Undecided => u64::MAX,
+            (known_to, cut) => cut.map_or(known_to, |cut| cut.at.min(known_to)),
+        };
         within.end = binding.stations.values().map(reach).fold(within.end, u64::min);
         best.retain(|station, _| binding.stations.values().any(|read| read == station));
 
-        let lossy = Vec::from_iter(
-            best.iter()
-                .filter(|(_, it)| it.1 > 0 && !within.is_empty())
-                .map(|(&station, it)| (station, it.2)),
-        );
+        let uncut =
+            |station: &Station| within.start..cut(station).map_or(within.end, |it| it.at.min(within.end));
+        let lossy = best.iter().filter(|(station, it)| it.1 > 0 && !uncut(station).is_empty());
+        let lossy = Vec::from_iter(lossy.map(|(&station, it)| (station, it.2)));
         let lists =
-            stream::iter(lossy).map(|(station, holder)| self.list_gaps(holder, station, within.clone()));
-        let found: BTreeMap<_, _> = lists.buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
+            stream::iter(lossy).map(|(station, holder)| self.list_gaps(holder, station, uncut(&station)));
+        let mut found: BTreeMap<_, _> = lists.buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
+        for station in binding.stations.values() {
+            let filled = uncut(station).end.max(within.start)..within.end;
+            if cut(station).is_some_and(|cut| cut.rest == Rest::Gap) && !filled.is_empty() {
+                let (gaps, _) = found.entry(*station).or_default();
+                gaps.bytes += filled.end - filled.start;
+                gaps.ranges.push(filled);
+            }
+        }
         if found.values().any(|(gaps, _)| gaps.bytes > 0) {
             jobs.report(folder, |earlier| event(binding, &found, earlier)).await?;
         }
-        let mut unknown = binding.stations.iter().filter(|(_, station)| !best.contains_key(station));
-        if let Some((source, _)) = unknown.next().filter(|_| !within.is_empty()) {
+        let mut unknown =
+            binding.stations.iter().filter(|(_, it)| !best.contains_key(it) && !uncut(it).is_empty());
+        if let Some((source, _)) = unknown.next() {
             let ([from, to], more) =
                 ([within.start, within.end].map(|at| at - binding.origin()), unknown.count());
             let cause = format!(
@@ -86,7 +100,8 @@ impl Array {
         let logged =
             Logged { to: within.end - binding.origin(), bytes: bytes.collect(), by, turns: 1, spell };
         log.change(|array| {
-            let is_next = array.jobs.get(folder).is_some_and(|now| now.logged.to == job.logged.to);
+            let is_next = array.jobs.get(folder).is_some_and(|now| now.logged.to == job.logged.to)
+                && array.cuts.get(folder) == cuts.as_ref();
             Ok(is_next.then(|| Change::Logged(folder.into(), logged.clone())))
         })
         .await

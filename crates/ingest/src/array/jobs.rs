@@ -48,15 +48,17 @@ impl Jobs {
     pub async fn mark(&self, array: &Array, station: Station) -> Result<Block> {
         let (ledger, log) = (self.ledger().await?, array.log().await?);
         log.refresh().await?;
+        let array = &log.view().state;
         let mark = |(folder, Bound { binding, logged, .. }): (&String, &Bound)| {
             let (_, job) = in_folder(&ledger, folder)?;
             let sources = job.submission.live_sources.iter();
             let readers = sources.filter(|(_, name)| binding.stations.get(name) == Some(&station));
             let tokens = readers.map(|(id, _)| job.reached.get(id).copied().unwrap_or(0)).max()?;
             let bytes = tokens.checked_mul(binding.token_bytes).unwrap_or(0).max(logged.to);
+            let bytes = array.cut(folder, station).map_or(bytes, |cut| cut.at.min(bytes));
             (bytes > 0).then(|| binding.blocks(bytes).end)
         };
-        Ok(log.view().state.jobs.iter().filter_map(mark).max().unwrap_or(0))
+        Ok(array.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }
 
     /// Logs the event, if any, that `make` makes in view of the job's recent ones.
@@ -94,7 +96,10 @@ impl Jobs {
     async fn release_if_spent(&self, array: &Array, folder: String) -> Result<()> {
         let state = in_folder(&*self.ledger().await?, &folder).map(|(_, job)| job.state);
         match state {
-            Some(JobState::Finished) => array.trim(&folder, |_| u64::MAX).await,
+            Some(JobState::Finished) => {
+                array.trim(&folder, |_| u64::MAX).await?;
+                array.end_finished(&folder).await
+            }
             Some(_) => Ok(()),
             None => {
                 self.store.confirm_current().await?;

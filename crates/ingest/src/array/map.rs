@@ -14,6 +14,7 @@ use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
 use crate::Refused;
+use crate::lane::unless_absent;
 use crate::replica::State;
 
 /// A window of blocks must fit in a message.
@@ -145,7 +146,7 @@ pub struct Logged {
 impl Bound {
     /// The positions whose gaps no event has yet.
     pub fn unlogged(&self) -> Range<u64> {
-        let end = self.binding.length.or(self.needed.map(|_| u64::MAX / 4)).unwrap_or(0);
+        let end = self.binding.length.unwrap_or(u64::MAX / 4);
         self.binding.origin() + self.logged.to..self.binding.origin() + end.max(self.logged.to)
     }
 
@@ -160,11 +161,30 @@ impl Bound {
     }
 }
 
+/// The offset from which a stopped job does without an antenna.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    pub at: u64,
+    pub rest: Rest,
+}
+
+/// What a stream has after its cut.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rest {
+    /// Readers wait, and the cut may yet move on.
+    Undecided,
+    Gap,
+    Nothing,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Array {
     pub map: Option<Arc<AntennaMap>>,
     /// By the job's folder.
     pub jobs: BTreeMap<String, Bound>,
+    /// By the job's folder. Older snapshots end before this field.
+    #[serde(deserialize_with = "unless_absent")]
+    pub cuts: BTreeMap<String, BTreeMap<Station, Cut>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,6 +196,7 @@ pub enum Change {
     Forget(String),
     /// Its `bytes` and `turns` are added.
     Logged(String, Logged),
+    Cut(String, BTreeMap<Station, Cut>),
 }
 
 impl State for Array {
@@ -202,12 +223,17 @@ impl State for Array {
                     .into_iter()
                     .for_each(|(station, more)| *logged.bytes.entry(station).or_default() += more);
             }
-            Change::Forget(folder) => _ = self.jobs.remove(&folder),
+            Change::Cut(folder, cuts) => self.cuts.entry(folder).or_default().extend(cuts),
+            Change::Forget(folder) => _ = (self.jobs.remove(&folder), self.cuts.remove(&folder)),
         }
     }
 }
 
 impl Array {
+    pub fn cut(&self, folder: &str, station: Station) -> Option<Cut> {
+        self.cuts.get(folder)?.get(&station).copied()
+    }
+
     /// The first block that any job keeps.
     pub fn keep(&self) -> Block {
         let first = |job: &Bound| Some(job.binding.rate().block(job.kept_from()?));

@@ -2,12 +2,14 @@
 //!
 //! The rules are in [`kahn_journal`]. This is their network, log and disk.
 
+mod ending;
 mod gaps;
 mod giving_up;
 mod history;
 mod jobs;
 mod links;
 mod map;
+mod progress;
 mod proposal;
 mod reading;
 mod service;
@@ -20,6 +22,7 @@ use anyhow::{Context, Result, ensure};
 use kahn_journal::{Reader, Station};
 use kahn_store::Store;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 pub use self::links::HOLDER_GREETING;
 use self::links::Links;
@@ -41,11 +44,18 @@ struct Parts {
     links: Links,
     log: OnceCell<Arc<Replica<map::Array>>>,
     readers: Mutex<HashMap<Station, Arc<Reader>>>,
+    /// Until when the view of the log is fresh enough to read samples by.
+    lease: tokio::sync::Mutex<Instant>,
 }
 
 impl Array {
     pub(crate) fn new(store: Store) -> Self {
-        Self(Arc::new(Parts { links: Links::new(store), log: OnceCell::new(), readers: Mutex::default() }))
+        Self(Arc::new(Parts {
+            links: Links::new(store),
+            log: OnceCell::new(),
+            readers: Mutex::default(),
+            lease: Instant::now().into(),
+        }))
     }
 
     async fn log(&self) -> Result<&Arc<Replica<map::Array>>> {
@@ -117,15 +127,6 @@ impl Array {
             };
             let least = binding.stations.keys().map(|source| needed(source)).min().unwrap_or(u64::MAX);
             Ok((least > *before).then(|| Change::Need(folder.into(), (least < u64::MAX).then_some(least))))
-        };
-        self.log().await?.change(decide).await
-    }
-
-    /// Ends a job's streams. No source may have read beyond `length`, which only a stop in lockstep makes sure of.
-    pub(crate) async fn end(&self, folder: &str, length: u64) -> Result<()> {
-        let decide = |array: &map::Array| {
-            let is_longer = |job: &Bound| job.binding.length.is_none_or(|before| before > length);
-            Ok(array.jobs.get(folder).is_some_and(is_longer).then(|| Change::End(folder.into(), length)))
         };
         self.log().await?.change(decide).await
     }

@@ -16,8 +16,8 @@ const READS_AT_ONCE: usize = 4;
 const RETRY_FOR: Duration = Duration::from_secs(4);
 
 impl Array {
-    /// See [`Journal::read_within`](crate::Journal::read_within).
-    pub(crate) async fn read(
+    /// Like [`Array::read`], but for a stream that has no cut.
+    pub(super) async fn read_released(
         &self,
         binding: &Binding,
         station: Station,

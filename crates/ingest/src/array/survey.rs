@@ -13,7 +13,6 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use super::Array;
-use crate::Progress;
 
 pub(super) const CALLS_AT_ONCE: usize = 128;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -90,33 +89,10 @@ impl Array {
             held_from: oldest.map(|block| block.div_ceil(10)),
         }))
     }
-
-    /// How far each of a job's sources has come, as far as the holders that are up know.
-    pub(crate) async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
-        let map = self.map().await?;
-        let job = self.log().await?.view().state.jobs.get(folder).cloned();
-        let Some((map, job)) = map.zip(job) else { return Ok(BTreeMap::new()) };
-        let binding = &job.binding;
-        let stations = by_station(&self.ask_holders(map.machines(), job.unlogged()).await);
-        let progress = |station| {
-            let StationStatus { released, gap_bytes, .. } =
-                stations.get(station).copied().unwrap_or_default();
-            let gap_bytes = gap_bytes + job.logged.bytes.get(station).unwrap_or(&0);
-            let released = binding.rate().positions(released).start.saturating_sub(binding.origin());
-            let durable = match job.needed {
-                Some(needed) => released.max(needed).min(binding.length.unwrap_or(u64::MAX)),
-                None => binding.length.unwrap_or(released),
-            };
-            let (ended, trimmed) =
-                (binding.length == Some(durable), job.needed.unwrap_or(durable).min(durable));
-            Progress { durable, ended, gap_bytes: gap_bytes.min(durable), trimmed }
-        };
-        Ok(binding.stations.iter().map(|(source, station)| (source.clone(), progress(station))).collect())
-    }
 }
 
 /// The most that any holder knows of each station.
-fn by_station(holders: &BTreeMap<SocketAddr, HolderStatus>) -> BTreeMap<Station, StationStatus> {
+pub(super) fn by_station(holders: &BTreeMap<SocketAddr, HolderStatus>) -> BTreeMap<Station, StationStatus> {
     let mut stations = BTreeMap::<_, StationStatus>::new();
     for (&station, one) in holders.values().flat_map(|holder| &holder.stations) {
         let all = stations.entry(station).or_default();

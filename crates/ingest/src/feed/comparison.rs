@@ -1,10 +1,13 @@
 //! Checking that the input which a feeder skips is what the source already has.
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use crc32fast::Hasher;
+use kahn_retry::Backoff;
+use tokio::time::{Instant, sleep};
 
-use crate::Refused;
 use crate::lane::{Fingerprint, Lane};
+use crate::{Complaints, Refused};
 
 /// It must be shown the input in order.
 pub struct Comparison<'a> {
@@ -19,10 +22,19 @@ pub struct Comparison<'a> {
 
 impl<'a> Comparison<'a> {
     pub fn new(lane: &'a Lane, source: usize, start: u64) -> Self {
-        let known = lane.contents.view().state.fingerprints(source).to_vec();
-        let ahead = known.into_iter().filter(|fingerprint| fingerprint.offsets.start >= start);
-        let fingerprints = ahead.map(|fingerprint| (fingerprint, Hasher::new())).collect();
-        Self { lane, source, fingerprints, start, reached: start, has_matched: false }
+        let mut comparison =
+            Self { lane, source, fingerprints: Vec::new(), start, reached: start, has_matched: false };
+        comparison.learn_fingerprints(start);
+        comparison
+    }
+
+    /// Another feeder may have added some.
+    fn learn_fingerprints(&mut self, from: u64) {
+        self.fingerprints.retain(|(known, _)| known.offsets.end > from);
+        let from = self.fingerprints.last().map_or(from, |(last, _)| last.offsets.end);
+        let contents = &self.lane.contents.view().state;
+        let ahead = contents.fingerprints(self.source).iter().filter(|it| it.offsets.start >= from);
+        self.fingerprints.extend(ahead.map(|fingerprint| (fingerprint.clone(), Hasher::new())));
     }
 
     /// Compares as much of the input from `offset` on as the source has, and returns where that ends.
@@ -30,6 +42,7 @@ impl<'a> Comparison<'a> {
         let end = self.lane.progress(self.source).durable.min(offset + input.len() as u64);
         let slice = |from: u64, to: u64| &input[(from - offset) as usize..(to - offset) as usize];
         let mut next = self.reached.max(offset);
+        self.learn_fingerprints(next);
         for (Fingerprint { offsets, checksum }, hasher) in &mut self.fingerprints {
             let (from, to) = (next.max(offsets.start), end.min(offsets.end));
             if from < to {
@@ -47,17 +60,34 @@ impl<'a> Comparison<'a> {
                 self.reached = self.reached.max(end);
                 return Ok(end);
             }
-            let held =
-                match self.lane.troubles.persist(|| self.lane.read(self.source, next, 1, end - next)).await {
-                    Err(_) if self.lane.progress(self.source).trimmed > next => continue,
-                    read => read?.0,
-                };
+            let Some(held) = self.read(next, end - next).await? else { continue };
             let given = slice(next, next + held.len() as u64);
             if given != held {
                 let same = given.iter().zip(&held).take_while(|(given, held)| given == held).count();
                 return Err(self.differs(format!("at byte {}", next + same as u64)));
             }
             (next, self.has_matched) = (next + held.len() as u64, true);
+        }
+    }
+
+    /// Some of the source's bytes, unless they have been trimmed. A store that has just restarted may deny them at first.
+    async fn read(&self, offset: u64, most: u64) -> Result<Option<Bytes>> {
+        let (mut backoff, mut complaints) = (Backoff::default(), Complaints::default());
+        let mut denied_at = None;
+        loop {
+            let error =
+                match self.lane.troubles.persist(|| self.lane.read(self.source, offset, 1, most)).await {
+                    Ok((bytes, _)) => return Ok(Some(bytes)),
+                    Err(_) if self.lane.progress(self.source).trimmed > offset => return Ok(None),
+                    Err(error) => error,
+                };
+            let is_doubted = error.downcast_ref().is_some_and(kahn_store::Error::is_not_found)
+                && denied_at.get_or_insert_with(Instant::now).elapsed() < self.lane.store.disbelief();
+            if !is_doubted {
+                return Err(error);
+            }
+            complaints.make(format_args!("cannot compare the input with the journal for now: {error:#}"));
+            sleep(backoff.pause()).await;
         }
     }
 

@@ -1,16 +1,19 @@
 //! Journalling a stream of bytes.
 
 mod comparison;
+mod demand;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use self::comparison::Comparison;
+pub use self::demand::{Demand, Unwanted};
+use self::demand::{Everything, decided};
 use crate::lane::{Content, Piece, beyond};
 use crate::{Journal, Progress};
 
@@ -39,6 +42,18 @@ impl Feed {
         journal: &Journal,
         folder: &str,
         source: &str,
+        input: impl AsyncRead + Unpin,
+        acknowledge: impl FnMut(Progress, u64),
+    ) -> Result<()> {
+        self.run_for(&Everything, journal, (folder, source), input, acknowledge).await
+    }
+
+    /// Like [`Feed::run`], but acknowledges only what the job will read, and is [`Unwanted`] if there is more.
+    pub async fn run_for(
+        self,
+        demand: &impl Demand,
+        journal: &Journal,
+        (folder, source): (&str, &str),
         mut input: impl AsyncRead + Unpin,
         mut acknowledge: impl FnMut(Progress, u64),
     ) -> Result<()> {
@@ -46,11 +61,17 @@ impl Feed {
         let seat = journal.troubles.persist(|| journal.seat(folder, &names)).await?[0];
         let writer = journal.troubles.persist(|| journal.writer(folder, seat.lane)).await?;
         let progress = || writer.lane.progress(seat.source);
-        let acknowledged = progress();
-        if self.offset > acknowledged.durable {
-            bail!(beyond(self.offset, acknowledged.durable));
+        if self.offset > progress().durable {
+            bail!(beyond(self.offset, progress().durable));
         }
-        acknowledge(acknowledged, self.offset);
+        let piece = |offset, content| Piece { source: seat.source, offset, content };
+        let confirmed = || async {
+            let progress = progress();
+            let durable = decided(&journal.troubles, || demand.confirmed(progress.durable)).await?;
+            anyhow::Ok(Progress { durable, ..progress })
+        };
+        let acknowledged = confirmed().await?;
+        acknowledge(acknowledged, self.offset.min(acknowledged.durable));
 
         let (uploading, mut uploads) = mpsc::channel(UPLOADS_AT_ONCE - 1);
         let upload = async {
@@ -61,7 +82,6 @@ impl Feed {
                 let (bytes, is_last) = read_batch(&mut input, due).await.context("cannot read the input")?;
                 let bytes = Bytes::from(bytes);
                 due = Instant::now() + BATCH_INTERVAL;
-                let piece = |offset, content| Piece { source: seat.source, offset, content };
                 let end = offset + bytes.len() as u64;
                 let mut pieces = Vec::new();
                 if end > progress().durable.max(offset) {
@@ -80,12 +100,17 @@ impl Feed {
         };
         let commit = async {
             let mut comparison = Comparison::new(&writer.lane, seat.source, self.offset);
-            while let Some((offset, bytes, is_last, staged)) = uploads.recv().await {
-                let (mut staged, end) = (staged.await??, offset + bytes.len() as u64);
+            while let Some((offset, mut bytes, is_last, staged)) = uploads.recv().await {
+                let (mut staged, given) = (staged.await??, offset + bytes.len() as u64);
+                let end = decided(&journal.troubles, || demand.wanted(given)).await?.max(offset);
+                if end < given {
+                    bytes.truncate((end - offset) as usize);
+                    staged = writer.stage(vec![piece(offset, Content::Bytes(bytes.clone()))]).await?;
+                }
                 // Another feeder may commit some of these offsets meanwhile.
                 loop {
                     let compared = comparison.compare(offset, &bytes).await?;
-                    if is_last && !self.keep_open {
+                    if is_last && end == given {
                         comparison.finish()?;
                     }
                     if writer
@@ -97,7 +122,10 @@ impl Feed {
                         break;
                     }
                 }
-                acknowledge(progress(), end);
+                let acknowledged = confirmed().await?;
+                let accepted = end.min(acknowledged.durable);
+                acknowledge(acknowledged, accepted);
+                ensure!(accepted == given, Unwanted(accepted));
             }
             Ok(())
         };

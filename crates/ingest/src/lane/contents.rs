@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Result, bail};
+use crc32fast::Hasher;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Refused;
@@ -13,7 +14,7 @@ use crate::replica::State;
 /// Each checksum covers this many bytes, so a reader fetches little more than it wants.
 pub const CHECKED_BYTES: u64 = 64 << 10;
 
-const MOST_FINGERPRINTS: usize = 8;
+const MOST_FINGERPRINTS: usize = 16;
 
 /// How far a source's stream has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,9 @@ pub struct Progress {
     pub gap_bytes: u64,
     /// The offset below which bytes are no longer kept.
     pub trimmed: u64,
+    /// Whether more may be durable, since the workers that would know don't answer.
+    #[serde(skip)]
+    pub is_unknown: bool,
 }
 
 /// An object of a lane.
@@ -122,6 +126,33 @@ pub struct Fingerprint {
     pub checksum: u32,
 }
 
+impl Fingerprint {
+    fn append(&mut self, next: &Self) {
+        let hasher = |it: &Self| Hasher::new_with_initial_len(it.checksum, it.offsets.end - it.offsets.start);
+        let mut whole = hasher(self);
+        whole.combine(&hasher(next));
+        (self.offsets.end, self.checksum) = (next.offsets.end, whole.finalize());
+    }
+}
+
+/// Joins two neighbours. Inputs mostly begin near either end of the stream, so those there stay the shortest.
+fn shorten(fingerprints: &mut Vec<Fingerprint>) {
+    let length = fingerprints.last().map_or(0, |last| last.offsets.end);
+    let pair = |at: usize| (&fingerprints[at - 1].offsets, &fingerprints[at].offsets);
+    let coarseness = |at| {
+        let (first, second) = pair(at);
+        (second.end - first.start) as f64 / first.start.min(length - second.end) as f64
+    };
+    let touching = (1..fingerprints.len()).filter(|&at| pair(at).0.end == pair(at).1.start);
+    match touching.min_by(|&one, &other| coarseness(one).total_cmp(&coarseness(other))) {
+        Some(at) => {
+            let second = fingerprints.remove(at);
+            fingerprints[at - 1].append(&second);
+        }
+        None => _ = fingerprints.remove(fingerprints.len() / 2),
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Contents {
     sources: BTreeMap<usize, Progress>,
@@ -133,12 +164,14 @@ pub struct Contents {
     pub sealed: u64,
     /// Who made the last commit.
     pub writer: u64,
-    /// For each source, its first and its latest, and some between. Older snapshots end before this field.
+    /// For each source, in order. Older snapshots end before this field.
     #[serde(deserialize_with = "unless_absent")]
     fingerprints: BTreeMap<usize, Vec<Fingerprint>>,
 }
 
-fn unless_absent<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+pub fn unless_absent<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    from: D,
+) -> Result<T, D::Error> {
     Ok(T::deserialize(from).unwrap_or_default())
 }
 
@@ -179,11 +212,13 @@ impl Contents {
             checksum,
         });
         let kept = self.fingerprints.entry(*source).or_default();
-        for fingerprint in pieces.next().into_iter().chain(pieces.last()) {
-            if kept.len() == MOST_FINGERPRINTS {
-                *kept = kept.iter().step_by(2).cloned().collect();
-            }
-            kept.push(fingerprint);
+        kept.extend(pieces.next());
+        kept.extend(pieces.reduce(|mut rest, piece| {
+            rest.append(&piece);
+            rest
+        }));
+        while kept.len() > MOST_FINGERPRINTS {
+            shorten(kept);
         }
     }
 

@@ -14,14 +14,14 @@ use anyhow::Result;
 use kahn_store::Store;
 
 use self::contents::{Batch, Contents};
-pub use self::contents::{Fingerprint, ObjectId, Progress, beyond};
+pub use self::contents::{Fingerprint, ObjectId, Progress, beyond, unless_absent};
 pub use self::writing::{Content, Piece, Writer};
 use crate::Journal;
 use crate::replica::Replica;
 use crate::troubles::Troubles;
 
 pub struct Lane {
-    store: Store,
+    pub store: Store,
     pub troubles: Troubles,
     /// The name of its log, and the folder of its objects.
     name: String,

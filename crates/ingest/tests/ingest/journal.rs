@@ -49,10 +49,30 @@ async fn other_bytes_are_refused_even_after_the_first_were_trimmed() {
     journal.trim(JOB, |_| u64::MAX).await.unwrap();
     let same_start = [&first[..100_000], &noise(400_000)].concat();
     for other in [&noise(10)[..], &noise(300_000), &noise(500_000), &same_start] {
-        assert!(feed(&site.journal(), 0, other, false).await.unwrap_err().is::<Refused>());
+        for keep_open in [true, false] {
+            assert!(feed(&site.journal(), 0, other, keep_open).await.unwrap_err().is::<Refused>());
+        }
     }
     feed(journal, 0, &[&first[..], b"more"].concat(), false).await.unwrap();
     assert_eq!(read_all(journal, "a", 300_000).await, b"more");
+}
+
+#[tokio::test]
+async fn one_other_byte_anywhere_in_what_was_trimmed_is_refused() {
+    let (site, first) = (Site::new().await, noise(6_000_000));
+    let journal = &site.journal();
+    for (number, chunk) in first.chunks(200_000).enumerate() {
+        feed(journal, number * 200_000, chunk, true).await.unwrap();
+    }
+    journal.trim(JOB, |_| u64::MAX).await.unwrap();
+    for at in (0..first.len()).step_by(333_333) {
+        let mut other = first.to_vec();
+        other[at] ^= 1;
+        assert!(feed(&site.journal(), 0, &other, true).await.unwrap_err().is::<Refused>(), "at {at}");
+    }
+    for offset in [0, 1, 3_000_000, 5_999_999] {
+        feed(&site.journal(), offset, &first[offset..], true).await.unwrap();
+    }
 }
 
 /// The feeders disagree on purpose: whichever wins an offset, every reader must see that one, and a feeder that

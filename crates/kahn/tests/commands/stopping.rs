@@ -135,6 +135,20 @@ fn feeds_in_lockstep_end_together_with_gaps_for_what_never_comes() {
 }
 
 #[test]
+fn after_a_recorded_stop_only_what_will_be_read_is_acknowledged() {
+    let scene = scene(&format!("lockstep = true{FED}"));
+    scene.expect(0, "submit network.toml");
+    let _feeders = [feed(&scene, "feed_0", 4000), feed(&scene, "feed_1", 1500)];
+    scene.expect(0, "stop night");
+    std::fs::write(scene.path("input"), [7; 9000]).unwrap();
+    let fed = scene.expect(1, "feed night feed_1 --acks -- cat input");
+    assert_eq!(fed.text().lines().last(), Some("4000"));
+    fed.complains_of(&["was stopped", "4000 bytes"]);
+    scene.expect(0, RUN);
+    assert_eq!(scene.expect(0, "cat night out_1").out, [7; 4000]);
+}
+
+#[test]
 fn a_stop_invents_no_input_unasked() {
     let scene = scene(&format!("lockstep = true{FED}"));
     scene.expect(0, "submit network.toml");

@@ -50,7 +50,7 @@ fn job_in(name: &str) -> usize {
 impl World<'_> {
     /// Sends a request on its way. One that fails may take effect before its sender is told, after, or never.
     pub(super) fn request(&mut self, worker: usize, ticket: Ticket, request: Request) {
-        if let Request::TrimJournal { folder, needed } = &request {
+        if let Request::TrimJournal { folder, needed, .. } = &request {
             self.checkers[job_in(folder)].note_trimming(needed);
         }
         self.worker(worker).tickets.insert(ticket);
@@ -208,7 +208,14 @@ impl World<'_> {
                     *snapshot = (index, state);
                 }
             }
-            Request::TrimJournal { folder, needed } => {
+            Request::MeasureJournal { folder } => {
+                let feeds = self.scenario.workloads[job_in(&folder)].feeds.iter();
+                let arrived = |feed: &crate::networks::Feed| {
+                    feed.arrivals.iter().rfind(|it| it.0 <= self.now).map_or(0, |it| it.1)
+                };
+                return Reply::Lengths(feeds.map(|(name, feed)| (name.clone(), arrived(feed))).collect());
+            }
+            Request::TrimJournal { folder, needed, .. } => {
                 for (source, offset) in needed {
                     self.checkers[job_in(&folder)].allow_trimming(&source, offset);
                     let start = journal_starts.entry((job_in(&folder), source)).or_default();

@@ -100,7 +100,17 @@ impl Cleanup {
                 *offset = tokens.indexes.start.saturating_mul(token_bytes as u64).min(*offset);
             }
         }
-        self.begin(scope, &used, Obsolete::Before(last.run, last.number, objects));
+        // A job that a deadlock is about to stop keeps its input.
+        let has_ended = |id| scope.job.sink(id).ending == Some(Ending::Ended);
+        let over = last.fed.iter().filter(|(_, offset)| *offset == u64::MAX).map(|&(source, _)| source);
+        let mut over = BTreeSet::from_iter(over);
+        if over.len() == last.fed.len() {
+            let mut downstream = graph.downstream_of(over.iter().copied()).into_iter();
+            if !downstream.all(|id| graph.process(id).role != Role::Sink || has_ended(id)) {
+                over.clear();
+            }
+        }
+        self.begin(scope, (&used, &over), Obsolete::Before(last.run, last.number, objects));
     }
 
     /// Now and then, deletes what tails have freed, once their followers have had time to read it.
@@ -145,22 +155,33 @@ impl Cleanup {
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let used =
             self.ended_sources.keys().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
-        self.begin(scope, &used, Obsolete::All);
+        self.begin(scope, (&used, &BTreeSet::new()), Obsolete::All);
         wait
     }
 
-    fn begin(&mut self, scope: &mut Scope, used: &BTreeMap<ProcessId, u64>, obsolete: Obsolete) {
+    fn begin(
+        &mut self,
+        scope: &mut Scope,
+        (used, over): (&BTreeMap<ProcessId, u64>, &BTreeSet<ProcessId>),
+        obsolete: Obsolete,
+    ) {
         let (job, folder) = (scope.job, &scope.job.submission.folder);
         let is_under_way =
             |is_meant: fn(&Step) -> bool| self.requests.pending().any(|(step, ..)| is_meant(step));
         let is_trimming = is_under_way(|step| matches!(step, Step::Trim));
         let is_deleting = is_under_way(|step| matches!(step, Step::Checkpoints(_)));
         let is_sweeping = is_under_way(|step| matches!(step, Step::Output(..)));
-        if !is_trimming && !used.is_empty() {
+        if !is_trimming && used.len() + over.len() > 0 {
             let needed =
                 |(id, name): &(ProcessId, String)| (name.clone(), used.get(id).copied().unwrap_or(0));
             let needed = job.submission.live_sources.iter().map(needed).collect();
-            self.requests.ask(scope.io, Request::TrimJournal { folder: folder.clone(), needed }, Step::Trim);
+            let over = job.submission.live_sources.iter().filter(|(id, _)| over.contains(id));
+            let over = over.map(|(_, name)| name.clone()).collect();
+            self.requests.ask(
+                scope.io,
+                Request::TrimJournal { folder: folder.clone(), needed, over },
+                Step::Trim,
+            );
         }
         if !is_deleting {
             self.began = scope.io.now;

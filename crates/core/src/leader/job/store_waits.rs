@@ -52,10 +52,8 @@ impl StoreWaits {
         self.open.remove(&link);
         let StoreWait { processes, task, error } = wait?;
         let error = error.map(|error| format!(": {error}")).unwrap_or_default();
-        let stall = (
-            processes.first().copied(),
-            format!("worker {} waits for the store to {task}{error}", worker.address),
-        );
+        let stall =
+            (processes.first().copied(), format!("worker {} waits for {task}{error}", worker.address));
         self.open.insert(link, (processes, stall.1.clone()));
         self.reported_at.insert(link, now).is_none_or(|last| now >= last + CALM).then_some(stall)
     }

@@ -6,8 +6,8 @@ use std::process::Stdio;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use kahn_client::ledger::JobState;
-use kahn_client::{Client, bad_input};
-use kahn_ingest::{Journal, Progress, Refused};
+use kahn_client::{Client, JobDemand, bad_input};
+use kahn_ingest::{Journal, Progress, Refused, Unwanted};
 use tokio::process::Command;
 
 use super::{LOOK_AT_JOB_EVERY, blame, check_source, unless_removed};
@@ -66,10 +66,10 @@ impl Feed {
         if job.state == JobState::Finished
             && !journal.progress(&folder).await?.get(source).is_some_and(|source| source.ended)
         {
-            bail!("job `{name}` has finished, so nothing would read the input");
+            bail!(finished(name));
         }
-        let watcher = client.clone();
-        let (reporter, fed) = (client.clone(), self.journal_input(&journal, &folder, acknowledge));
+        let (watcher, demand) = (client.clone(), JobDemand::new(&client, &journal, name, source)?);
+        let (reporter, fed) = (client.clone(), self.journal_input(&demand, &journal, &folder, acknowledge));
         let told = async {
             journal.wait_for_end(&folder, source).await.ok()?;
             news_of_stop(&mut client, &journal, name, source).await
@@ -82,6 +82,9 @@ impl Feed {
             Some(news) = told => bail!(news),
         };
         client.mark_appends().await;
+        if let Some(&Unwanted(length)) = fed.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            bail!(why_unwanted(&mut client, &journal, (name, source), length).await?);
+        }
         // Bytes for which a stop has put a gap are skipped like any that the source has, but are not durable.
         if fed.as_ref().map_or_else(|error| error.is::<Refused>(), |()| has_gaps)
             && let Some(news) = news_of_stop(&mut client, &journal, name, source).await
@@ -93,15 +96,16 @@ impl Feed {
 
     async fn journal_input(
         &self,
+        demand: &JobDemand<'_>,
         journal: &Journal,
         folder: &str,
         acknowledge: impl FnMut(Progress, u64),
     ) -> Result<()> {
-        let (feed, source) =
-            (kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open }, &self.source);
+        let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open };
+        let stream = (folder, self.source.as_str());
         let [program, arguments @ ..] = &self.producer[..] else {
             rustix::pipe::fcntl_setpipe_size(std::io::stdin(), PIPE_BYTES).ok();
-            return feed.run(journal, folder, source, tokio::io::stdin(), acknowledge).await;
+            return feed.run_for(demand, journal, stream, tokio::io::stdin(), acknowledge).await;
         };
         let name = program.display();
         let producer =
@@ -110,15 +114,40 @@ impl Feed {
         let output = producer.stdout.take().context("its output is piped")?;
         rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES).ok();
         kahn_ingest::Feed { keep_open: true, ..feed }
-            .run(journal, folder, source, output, acknowledge)
+            .run_for(demand, journal, stream, output, acknowledge)
             .await?;
         let status = producer.wait().await?;
         ensure!(
             status.success(),
-            "{name} failed ({status}); what it wrote is durable, and `{source}` stays open"
+            "{name} failed ({status}); what it wrote is durable, and `{}` stays open",
+            self.source
         );
-        feed.run(journal, folder, source, tokio::io::empty(), |_, _| {}).await
+        feed.run(journal, folder, &self.source, tokio::io::empty(), |_, _| {}).await
     }
+}
+
+fn finished(name: &str) -> String {
+    format!("job `{name}` has finished, so nothing would read the input")
+}
+
+/// What to tell a feeder whose job takes no more than `length` bytes. A stream that is at a stop's position is ended.
+async fn why_unwanted(
+    client: &mut Client,
+    journal: &Journal,
+    (name, source): (&str, &str),
+    length: u64,
+) -> Result<String> {
+    client.refresh().await?;
+    let job = client.job(name)?;
+    if job.stop_positions().and_then(|positions| positions.get(source)?.bytes).is_some_and(|at| at <= length)
+    {
+        client.end_streams_at(name, &[(source.into(), 0)].into()).await?;
+    }
+    let why = match job.state {
+        JobState::Finished => finished(name),
+        _ => format!("job `{name}` was stopped: `{source}` takes no more than {length} bytes"),
+    };
+    Ok(news_of_stop(client, journal, name, source).await.unwrap_or(why))
 }
 
 /// Says whenever the job has stopped reading. Returns only if the job is gone.
@@ -129,6 +158,7 @@ async fn tell_of_stops(mut client: Client, name: &str, source: &str) -> anyhow::
             && told.replace(job.state) != Some(job.state)
             && job.state.has_stopped()
             && job.state != JobState::Finished
+            && !(job.submission.lockstep && job.stopping.is_some())
         {
             let until =
                 if job.state.is_final() { "never read" } else { "not read until it is submitted again" };

@@ -1,0 +1,87 @@
+//! How much of a live source's stream a job will still read.
+
+use anyhow::{Context, Result};
+use kahn_ingest::{Demand, Journal};
+use kahn_process::Role;
+use kahn_protocol::ledger::{Job, JobState};
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::Client;
+
+/// A job's demand for one source's bytes, as the log has it.
+///
+/// A stop is recorded before its position is taken from the journal. So bytes that were durable before the log was
+/// seen to have no stop come before any.
+pub struct JobDemand<'a> {
+    client: Mutex<Client>,
+    journal: &'a Journal,
+    name: &'a str,
+    source: &'a str,
+    is_lockstep: bool,
+}
+
+impl<'a> JobDemand<'a> {
+    /// Does no I/O.
+    pub fn new(client: &Client, journal: &'a Journal, name: &'a str, source: &'a str) -> Result<Self> {
+        let is_lockstep = client.job(name)?.submission.lockstep;
+        Ok(Self { client: client.clone().into(), journal, name, source, is_lockstep })
+    }
+
+    async fn refreshed(&self) -> Result<MutexGuard<'_, Client>> {
+        let mut client = self.client.lock().await;
+        client.refresh().await?;
+        Ok(client)
+    }
+
+    async fn before_stop(&self, client: &Client, end: u64) -> Result<Option<u64>> {
+        let job = client.job(self.name)?;
+        if job.stopping.is_none() || !job.submission.lockstep {
+            return Ok(Some(end));
+        } else if let Some(positions) = job.stop_positions() {
+            return Ok(Some(positions.get(self.source).and_then(|at| at.bytes).unwrap_or(end).min(end)));
+        }
+        let least = self.least_position(client, job).await?;
+        let is_choosing = !job.state.has_stopped() && client.leader().is_some();
+        Ok((end <= least || !is_choosing).then_some(end.min(least)))
+    }
+
+    /// The offset in this source that the furthest had been fed at the stop.
+    async fn least_position(&self, client: &Client, job: &Job) -> Result<u64> {
+        let mut sources = job.submission.live_sources.iter();
+        let &(own, _) = sources.find(|(_, name)| name == self.source).context("the source was removed")?;
+        let fed = job.stopping.iter().flat_map(|stopping| &stopping.fed);
+        let graph = match &job.submission.graph {
+            Some(stored) => kahn_protocol::graph::decode(&client.read_extent(&stored.extent).await?),
+            None => None,
+        };
+        let token_bytes = |source| match graph.as_ref()?.process(source).role {
+            Role::Live { token_bytes } => Some(token_bytes as u64),
+            _ => None,
+        };
+        let offset = |(&source, &bytes): (_, &u64)| match token_bytes(source).zip(token_bytes(own)) {
+            Some((its, own)) => Some(bytes.div_ceil(its).saturating_mul(own)),
+            None => (source == own).then_some(bytes),
+        };
+        Ok(fed.filter_map(offset).max().unwrap_or(0))
+    }
+}
+
+impl Demand for JobDemand<'_> {
+    async fn wanted(&self, end: u64) -> Result<Option<u64>> {
+        let client = self.refreshed().await?;
+        let job = client.job(self.name)?;
+        if job.state != JobState::Finished {
+            return self.before_stop(&client, end).await;
+        }
+        let progress = self.journal.progress(&job.submission.folder).await?;
+        let progress = progress.get(self.source).copied().unwrap_or_default();
+        Ok(Some(if progress.ended { end } else { end.min(progress.durable) }))
+    }
+
+    async fn confirmed(&self, end: u64) -> Result<Option<u64>> {
+        match self.is_lockstep {
+            true => self.before_stop(&*self.refreshed().await?, end).await,
+            false => Ok(Some(end)),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Ending a stopped job's streams where its antennas have fallen silent.
+//!
+//! They may be heard again at any moment, and a source that has read a sample must get it in every replay. So a cut is
+//! first announced, which holds the readers up. Once all must know of it, it is put after all that they can have read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kahn_journal::Station;
+use tokio::time::{Instant, sleep};
+
+use super::map::{self, Bound, Change, Cut, Rest};
+use super::{Array, Binding};
+use crate::Complaints;
+use crate::troubles::Troubles;
+
+/// No samples are handed on by a view of the log that is older than this.
+const LEASE: Duration = Duration::from_secs(2);
+/// Far more than two clocks drift apart during a lease.
+const MARGIN: Duration = Duration::from_millis(200);
+
+impl Array {
+    /// Ends a job's streams. No source may have read beyond `length`, which only a stop in lockstep makes sure of.
+    async fn end(&self, folder: &str, length: u64) -> Result<()> {
+        let decide = |array: &map::Array| {
+            let is_longer = |job: &Bound| job.binding.length.is_none_or(|before| before > length);
+            Ok(array.jobs.get(folder).is_some_and(is_longer).then(|| Change::End(folder.into(), length)))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    /// See [`Journal::end`](crate::Journal::end).
+    pub(crate) async fn end_streams(
+        &self,
+        folder: &str,
+        mut lengths: BTreeMap<String, u64>,
+        troubles: &Troubles,
+    ) -> Result<()> {
+        if let Some(&length @ 1..) = lengths.values().max() {
+            troubles.persist(|| self.end(folder, length)).await?;
+        }
+        let (mut complaints, mut is_announced) = (Complaints::default(), false);
+        while !lengths.is_empty() {
+            let progress = troubles.persist(|| self.exact_progress(folder)).await?;
+            lengths.retain(|source, _| progress.get(source).is_some_and(|progress| !progress.ended));
+            if let Some(source) = lengths.keys().find(|source| progress[*source].is_unknown) {
+                complaints
+                    .make(format_args!("`{source}` cannot end until three workers with a disk hold it"));
+                sleep(LEASE).await;
+                continue;
+            }
+            let rest = |length| match length {
+                _ if !is_announced => Rest::Undecided,
+                0 => Rest::Nothing,
+                _ => Rest::Gap,
+            };
+            let cut = |(source, &length)| (source, Cut { at: progress[source].durable, rest: rest(length) });
+            let cuts = Vec::from_iter(lengths.iter().map(cut));
+            troubles.persist(|| self.make_cuts(folder, &cuts)).await?;
+            if std::mem::replace(&mut is_announced, true) {
+                break;
+            } else if !cuts.is_empty() {
+                sleep(LEASE + MARGIN).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a finished job's streams an end, if they lack one, so that its gaps are logged that far and no further.
+    pub(super) async fn end_finished(&self, folder: &str) -> Result<()> {
+        if self.known_binding(folder).is_none_or(|binding| binding.length.is_some()) {
+            return Ok(());
+        }
+        let progress = self.exact_progress(folder).await?;
+        if progress.values().any(|source| source.is_unknown) {
+            return Ok(());
+        }
+        let cuts = progress.iter().map(|(source, it)| (source, Cut { at: it.durable, rest: Rest::Nothing }));
+        self.make_cuts(folder, &Vec::from_iter(cuts)).await?;
+        self.end(folder, progress.values().map(|source| source.durable).max().unwrap_or(0)).await
+    }
+
+    async fn make_cuts(&self, folder: &str, cuts: &[(&String, Cut)]) -> Result<()> {
+        let decide = |array: &map::Array| {
+            let Some(job) = array.jobs.get(folder) else { return Ok(None) };
+            let news = cuts.iter().filter_map(|&(source, cut)| {
+                let station = job.binding.stations[source];
+                let Some(old) = array.cut(folder, station) else { return Some((station, cut)) };
+                let decides = old.rest == Rest::Undecided && cut.rest != Rest::Undecided;
+                decides.then_some((station, Cut { at: cut.at.max(old.at), ..cut }))
+            });
+            let news = BTreeMap::from_iter(news);
+            Ok((!news.is_empty()).then(|| Change::Cut(folder.into(), news)))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    /// See [`Journal::read_within`](crate::Journal::read_within).
+    pub(crate) async fn read(
+        &self,
+        folder: &str,
+        station: Station,
+        offset: u64,
+        lengths: (u64, u64),
+        patience: Duration,
+    ) -> Result<Option<(Vec<Bytes>, bool)>> {
+        let log = self.log().await?;
+        let known = || -> Option<(Arc<Binding>, _)> {
+            let array = &log.view().state;
+            Some((array.jobs.get(folder)?.binding.clone(), array.cut(folder, station)))
+        };
+        loop {
+            let (binding, cut) = known().context("the job was removed")?;
+            let read = match cut {
+                None => self.read_released(&binding, station, offset, lengths, patience).await,
+                Some(cut) => self.read_around(cut, &binding, station, offset, lengths, patience).await,
+            };
+            self.renew_lease().await?;
+            if log.view().state.cut(folder, station) == cut {
+                return read;
+            }
+        }
+    }
+
+    async fn renew_lease(&self) -> Result<()> {
+        let asked_at = Instant::now();
+        let mut until = self.0.lease.lock().await;
+        if *until <= asked_at {
+            let renewed_at = Instant::now();
+            self.log().await?.refresh().await?;
+            *until = renewed_at + LEASE;
+        }
+        Ok(())
+    }
+
+    async fn read_around(
+        &self,
+        Cut { at, rest }: Cut,
+        binding: &Binding,
+        station: Station,
+        offset: u64,
+        (least, most): (u64, u64),
+        patience: Duration,
+    ) -> Result<Option<(Vec<Bytes>, bool)>> {
+        let (real, step) = (at.saturating_sub(offset), least.min(most).max(1));
+        let length = if rest == Rest::Nothing { at } else { binding.length.unwrap_or(u64::MAX) };
+        if real >= step {
+            let lengths = (least, most.min(real - real % step));
+            return self.read_released(binding, station, offset, lengths, patience).await;
+        } else if rest == Rest::Undecided {
+            sleep(patience.min(MARGIN)).await;
+            return Ok(None);
+        }
+        let read = self.read_released(binding, station, offset, (real, real), patience).await?;
+        let Some((mut pieces, _)) = read else { return Ok(None) };
+        let end = offset.saturating_add(most).min(length);
+        pieces.push(vec![0; end.saturating_sub(offset + real) as usize].into());
+        Ok(Some((pieces, end == length)))
+    }
+}

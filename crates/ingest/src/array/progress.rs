@@ -1,0 +1,101 @@
+//! How far a job's antennas have come. A holder that is silent, or has restarted, may not tell all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kahn_journal::{Block, Cluster, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus};
+
+use super::Array;
+use super::map::{Cut, Rest};
+use super::survey::{CALLS_AT_ONCE, by_station};
+use crate::Progress;
+
+impl Array {
+    /// By source. It may be behind by the last few blocks while a holder that has just restarted is being replaced.
+    pub(crate) async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        self.measure(folder, false).await
+    }
+
+    /// By source. What is not unknown is at least what anybody was told or given before the call.
+    pub(crate) async fn exact_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        self.measure(folder, true).await
+    }
+
+    async fn measure(&self, folder: &str, is_exact: bool) -> Result<BTreeMap<String, Progress>> {
+        let map = self.map().await?;
+        let (job, cuts) = {
+            let array = &self.log().await?.view().state;
+            (array.jobs.get(folder).cloned(), array.cuts.get(folder).cloned().unwrap_or_default())
+        };
+        let Some((map, job)) = map.zip(job) else { return Ok(BTreeMap::new()) };
+        let (binding, holders) = (&job.binding, self.ask_holders(map.machines(), job.unlogged()).await);
+        let (stations, length) = (by_station(&holders), binding.length.unwrap_or(u64::MAX));
+        let offset = |block| binding.rate().positions(block).start.saturating_sub(binding.origin());
+        let told = |station: Station| stations.get(&station).copied().unwrap_or_default();
+        let proved = job.needed.unwrap_or(0).max(job.logged.to);
+        let is_doubtful = |station: &Station| {
+            let (released, route) = (told(*station).released, map.routes.get(station));
+            let have_answered =
+                route.is_some_and(|it| it.listeners.iter().all(|it| holders.contains_key(it)));
+            let is_plain = !is_exact && have_answered && released > 0 && offset(released) >= proved;
+            let is_over = job.needed.is_none() && binding.length.is_some();
+            !is_plain && !is_over && offset(released).max(proved) < length
+        };
+        let doubtful = binding.stations.values().copied().filter(is_doubtful).collect();
+        let vouched = self.vouch(doubtful, &holders).await?;
+
+        let progress = |&station: &Station| {
+            let StationStatus { released, gap_bytes, .. } = told(station);
+            let (released, is_unknown) = match vouched.get(&station) {
+                Some(&(least, is_known)) => (offset(released.max(least)), !is_known),
+                None => (offset(released), false),
+            };
+            let (durable, ended, is_unknown, filled) = match cuts.get(&station) {
+                Some(&Cut { at, rest: Rest::Nothing }) => (at, true, false, 0),
+                Some(&Cut { at, rest: Rest::Gap }) => {
+                    (length, true, false, length - at.max(job.logged.to).min(length))
+                }
+                cut => {
+                    let is_over = job.needed.is_none() && binding.length.is_some();
+                    let durable = if is_over { length } else { released.max(proved).min(length) };
+                    (durable, durable == length && cut.is_none(), is_unknown, 0)
+                }
+            };
+            let gap_bytes = gap_bytes + filled + job.logged.bytes.get(&station).unwrap_or(&0);
+            let trimmed = job.needed.unwrap_or(durable).min(durable);
+            Progress { durable, ended, gap_bytes: gap_bytes.min(durable), trimmed, is_unknown }
+        };
+        Ok(binding.stations.iter().map(|(source, station)| (source.clone(), progress(station))).collect())
+    }
+
+    /// For each station: the blocks that its log shows as released, and whether nothing more is but what these holders
+    /// have said. Only the last epoch's owner, in the life in which it became that, is sure to know.
+    async fn vouch(
+        &self,
+        stations: Vec<Station>,
+        holders: &BTreeMap<SocketAddr, HolderStatus>,
+    ) -> Result<BTreeMap<Station, (Block, bool)>> {
+        let histories = self.histories(stations).await?;
+        let owners = histories.values().filter_map(|history| Some(history.last()?.holders[0].address));
+        let owners = BTreeSet::from_iter(owners.filter(|owner| holders.contains_key(owner)));
+        let greet = |owner| async move {
+            let Reply::Hello(hello) = self.ask_holder(owner, Request::Hello).await? else { return None };
+            Some(hello.member.process)
+        };
+        let greetings = stream::iter(owners).map(greet).buffer_unordered(CALLS_AT_ONCE);
+        let lives = BTreeSet::from_iter(greetings.collect::<Vec<_>>().await.into_iter().flatten());
+        let judge = |history: &[Epoch]| {
+            let Some(last) = history.last() else { return (0, true) };
+            let ahead = history.iter().find(|epoch| epoch.doubt == Some(Doubt::Future));
+            (ahead.map_or(last.first_sealed, |epoch| epoch.start), lives.contains(&last.holders[0].process))
+        };
+        Ok(histories.iter().map(|(&station, history)| (station, judge(history))).collect())
+    }
+
+    pub(super) async fn histories(&self, stations: Vec<Station>) -> Result<BTreeMap<Station, Vec<Epoch>>> {
+        let read = |station| async move { Ok((station, self.0.links.history(station).await?)) };
+        stream::iter(stations).map(read).buffer_unordered(CALLS_AT_ONCE).try_collect().await
+    }
+}
