@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::assembler::{Assembler, Dropped, Held, Moment, Rate};
+use crate::assembler::{Assembler, Choice, Dropped, Held, Moment, Rate};
 use crate::{Block, Content, Station};
 
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
@@ -15,10 +15,14 @@ pub enum Heard {
     Draft(Block, Content),
     /// It takes no more frames for blocks before this one.
     Over(Block),
+    /// It keeps one of two senders out.
+    Chose(Choice),
     /// It has no time to go by, so it has no say in gaps.
     NoTime,
     /// Frames have come whose time it does not believe yet.
     Doubted,
+    /// Frames have come for this block that disagree with the time that it believes.
+    Refused(Block),
 }
 
 /// A machine's assembler, and how far each station has been drafted.
@@ -55,13 +59,17 @@ impl Listener {
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
         let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))
         else {
-            self.assembler.doubted_since(since).for_each(|station| tell(station, Heard::Doubted));
+            self.assembler.doubted_since(since).for_each(|(station, _)| tell(station, Heard::Doubted));
             self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         };
         let rate = self.rate;
+        self.assembler
+            .doubted_since(since)
+            .for_each(|(station, end)| tell(station, Heard::Refused(rate.block(end))));
         for station in Vec::from_iter(self.assembler.stations()) {
             let held = self.assembler.stream_mut(station);
+            held.senders.choice().into_iter().for_each(|choice| tell(station, Heard::Chose(choice)));
             let over = draft_blocks(held, rate, overdue, |(block, content)| {
                 tell(station, Heard::Draft(block, content))
             });

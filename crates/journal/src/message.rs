@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::assembler::Choice;
 use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
@@ -118,6 +119,10 @@ pub struct Drafts {
     pub heard: Block,
     /// The end of the last block that it has, or had no room for, before those that were asked for.
     pub heard_before: Block,
+    /// The last run of blocks whose frames disagreed with the time of the other antennas that it hears.
+    pub refused: Range<Block>,
+    /// How it chose, if it has two senders.
+    pub choice: Option<Choice>,
     /// When its worker started.
     pub started: Block,
     /// Whether its time has been far from its machine's date for seconds.

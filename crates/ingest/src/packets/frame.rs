@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::BytesMut;
+use kahn_journal::Station;
 use kahn_journal::assembler::{Frame, Rate};
 use kahn_vdif::{FrameHeader, strip_vtp, unix_second_near};
 use kahn_vdif::{REAL_MARGIN, Sample, Sideband, real_to_complex};
 
-/// Shorter frames would cost more to hold than their samples do.
+/// Frames with fewer complex samples would cost more to hold than their samples do.
 const FEWEST_SAMPLES: usize = 64;
-/// A real frame is converted by itself, so that every listener gets the same bytes whatever else it has lost. The
-/// error at its ends is about one sample's power, which is then under a thousandth of the frame's.
-const FEWEST_REAL_SAMPLES: usize = 1000;
 /// Keeps every position within 64 bits.
 pub const HIGHEST_SAMPLE_RATE: u32 = 1_000_000_000;
 
@@ -23,6 +21,11 @@ pub struct Expected {
     pub sideband: Option<Sideband>,
     /// A Unix second within a year of theirs, which matters from 2032 on.
     pub near: u64,
+}
+
+/// The station that a packet claims to be from, even if it is refused.
+pub fn station_of(packet: &[u8]) -> Option<Station> {
+    FrameHeader::parse(strip_vtp(packet)).ok().map(|header| header.station)
 }
 
 /// The samples go in `room`, whose memory is used again, while it is still cached, if the last frame is gone.
@@ -38,7 +41,7 @@ pub fn parse(
     ensure!(header.is_valid(0), "it is marked invalid");
     ensure!(format.channels == 1, "it has {format}, and not one channel");
     ensure!(header.thread == 0, "it is of thread {}, and only thread 0 is captured", header.thread);
-    let (per_complex, fewest) = if format.complex { (1, FEWEST_SAMPLES) } else { (2, FEWEST_REAL_SAMPLES) };
+    let per_complex = if format.complex { 1 } else { 2 };
     let stated = header.sample_rate().map_or(sample_rate.into(), |rate| rate / per_complex as u64);
     ensure!(stated == u64::from(sample_rate), "it has {stated} complex samples a second, not {sample_rate}");
     ensure!(
@@ -46,6 +49,7 @@ pub fn parse(
         "its sideband is not the observation's"
     );
     let stored = format.samples()?;
+    let fewest = FEWEST_SAMPLES * per_complex;
     ensure!(stored >= fewest, "it has fewer than {fewest} samples");
     let count = stored / per_complex;
     let first = u64::from(header.number) * count as u64;
@@ -62,6 +66,7 @@ pub fn parse(
     if format.complex {
         format.unpack(packet, 0, 0, out);
     } else {
+        // It is converted by itself, so that every listener gets the same bytes whatever else it has lost.
         let mut real = vec![Sample::default(); stored + 2 * REAL_MARGIN];
         format.unpack(packet, 0, 0, &mut real[REAL_MARGIN..][..stored]);
         real_to_complex(&real, format.bits, position / size_of::<Sample>() as u64, out);
@@ -123,6 +128,19 @@ mod tests {
             }
         }
         assert!(error / (12_000.0 * 2500.0) < 3e-4, "{error}");
+    }
+
+    #[test]
+    fn short_real_frames_are_kept() {
+        for samples in [128, 800] {
+            let (mut header, mut packet) = (FrameHeader::parse(&packet()).unwrap(), Vec::new());
+            (header.format.complex, header.format.frame_bytes) = (false, 32 + samples);
+            header.encode(&mut packet);
+            packet.extend((0..samples).map(|n| [178, 128, 78, 128][n % 4]));
+            let frame = parse(&packet, at(2_500_000)).unwrap();
+            let middle = bytemuck::cast_slice::<_, Sample>(&frame.samples)[samples / 4];
+            assert_eq!((frame.samples.len(), middle.re.abs()), (samples, 50));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::{Instant, SystemTime};
 
 use kahn_journal::assembler::Moment;
 
-pub use self::frame::{Expected, HIGHEST_SAMPLE_RATE, parse};
+pub use self::frame::{Expected, HIGHEST_SAMPLE_RATE, parse, station_of};
 pub use self::socket::Socket;
 
 /// This machine's clocks.

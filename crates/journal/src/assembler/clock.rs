@@ -242,9 +242,9 @@ impl Clock {
         self.believed.as_ref().is_some_and(|believed| now > believed.heard_at + COAST_AFTER + COAST_FOR)
     }
 
-    pub fn doubted_since(&self, since: Duration) -> impl Iterator<Item = Station> {
+    pub fn doubted_since(&self, since: Duration) -> impl Iterator<Item = (Station, u64)> {
         let paces = self.rivals.iter().flat_map(|rival| &rival.stations);
-        paces.filter(move |(_, pace)| pace.last.1 >= since).map(|(&station, _)| station)
+        paces.filter(move |(_, pace)| pace.last.1 >= since).map(|(&station, pace)| (station, pace.last.0))
     }
 
     /// The earliest frame of the time that was first believed.

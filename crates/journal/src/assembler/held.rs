@@ -41,7 +41,7 @@ pub struct Held {
     frames: BTreeMap<u64, Kept>,
     /// Where their samples go, if they are wanted as whole blocks and not as frames.
     pub(crate) sheets: Option<Sheets>,
-    senders: Senders,
+    pub(crate) senders: Senders,
     bytes: u64,
     pub(super) capacity: u64,
     /// Delays differ by this many bytes' time for no reason.

@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 use self::clock::{Clock, Verdict};
 pub use self::held::{Held, Run};
+pub use self::senders::Choice;
 use self::sheets::Sheets;
 use crate::Station;
 
@@ -188,8 +189,8 @@ impl Assembler {
         self.clock.stands(now)
     }
 
-    /// The stations that have sent frames since then whose time is not believed.
-    pub(crate) fn doubted_since(&self, since: Duration) -> impl Iterator<Item = Station> {
+    /// The stations that have sent frames since then whose time is not believed, each with the end of the last.
+    pub(crate) fn doubted_since(&self, since: Duration) -> impl Iterator<Item = (Station, u64)> {
         self.clock.doubted_since(since)
     }
 

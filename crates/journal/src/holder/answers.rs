@@ -126,6 +126,8 @@ impl<W: World> Holder<W> {
         Reply::Drafts(Drafts {
             over,
             heard: shelf.heard(),
+            choice: shelf.choice.filter(|(_, at)| at.elapsed() < DEAF_AFTER).map(|(choice, _)| choice),
+            refused: shelf.refused.clone(),
             started: shelf
                 .over
                 .filter(|&over| over > 0)

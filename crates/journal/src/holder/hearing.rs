@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use futures_util::future::join_all;
 
 use super::Holder;
+use crate::assembler::Choice;
 use crate::block::FAR;
 use crate::message::Drafts;
 use crate::planted::{Bug, planted};
@@ -31,11 +32,39 @@ pub struct Hearing {
     pub is_outnumbered: bool,
     /// None of those that did was running before this block.
     started: Block,
+    /// The end of the last draft that was outvoted. Later ones may not have been listed.
+    outvoted: Block,
 }
 
 impl Hearing {
     pub fn new(from: Block, voices: Vec<Voice>) -> Self {
-        Self { from, voices, absent: Vec::new(), is_outnumbered: false, started: 0 }
+        let mut hearing =
+            Self { from, voices, absent: Vec::new(), is_outnumbered: false, started: 0, outvoted: 0 };
+        hearing.drop_outvoted();
+        hearing
+    }
+
+    /// Drops the drafts that others know to be wrong. A listener that hears no other antenna believes a wrong clock,
+    /// and one that has restarted cannot tell which of two senders began first.
+    fn drop_outvoted(&mut self) {
+        let refuses = |Drafts { refused, digests, .. }: &Drafts, block: Block| {
+            // One that has been refusing for a while may not have said so of its last frames yet.
+            let end = refused.end + if refused.end - refused.start > BRIEF / 2 { BRIEF } else { 0 };
+            (refused.start..end).contains(&block) && !digests.contains_key(&block)
+        };
+        let is_mistimed = |&block: &Block| {
+            let believers = self.drafts().filter(|drafts| drafts.digests.contains_key(&block)).count();
+            self.drafts().filter(|drafts| refuses(drafts, block)).count() > believers
+        };
+        let mistimed = BTreeSet::from_iter(self.drafted().filter(is_mistimed));
+        let has_seen = self.drafts().any(|drafts| drafts.choice == Some(Choice::Seen));
+        for Voice { drafts, .. } in &mut self.voices {
+            let has_guessed = has_seen && drafts.choice == Some(Choice::Guessed);
+            let is_wrong = |block: &Block| has_guessed || mistimed.contains(block);
+            let dropped = drafts.digests.extract_if(.., |block, _| is_wrong(block));
+            self.outvoted = dropped.fold(self.outvoted, |end, (block, _)| end.max(block + 1));
+            drafts.others.retain(|(block, _)| !is_wrong(block));
+        }
     }
 
     pub fn drafts(&self) -> impl Iterator<Item = &Drafts> + Clone {
@@ -69,7 +98,8 @@ impl Hearing {
 
     /// The end of the blocks of which nobody who answered has or will have anything.
     pub fn silent_until(&self) -> Block {
-        self.drafted().fold(self.over(), Block::min).max(self.from)
+        let listed = self.drafted().chain((self.outvoted > 0).then_some(self.outvoted));
+        listed.fold(self.over(), Block::min).max(self.from)
     }
 
     /// The first block after this one of which something was heard.
@@ -139,6 +169,7 @@ impl<W: World> Holder<W> {
                 _ => hearing.absent.extend(listeners.contains(&address).then_some(address)),
             }
         }
+        hearing.drop_outvoted();
         let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
         hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();

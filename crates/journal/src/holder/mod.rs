@@ -149,6 +149,8 @@ impl<W: World> Holder<W> {
                 self.keep_draft(&mut state, station, block, content);
             }
             Heard::Over(over) => shelf.note_over(Some(over), date),
+            Heard::Refused(block) => shelf.note_refused(block),
+            Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
             Heard::NoTime => shelf.note_over(None, date),
             Heard::Doubted => {
                 let (now, spell) = (Instant::now(), shelf.doubt.take());
@@ -177,8 +179,6 @@ impl<W: World> Holder<W> {
         } else {
             state.shelf(station).note_draft(block, content.digest.checksum);
             state.add_version(station, block, content);
-        }
-        if state.space.unwritten_bytes > self.memory / 2 {
             self.wants_sync.notify_one();
         }
     }

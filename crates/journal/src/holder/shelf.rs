@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::WINDOW;
+use crate::assembler::Choice;
 use crate::block::{FAR, common};
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Epoch, Place, Station};
@@ -73,6 +74,10 @@ pub struct Shelf {
     pub over: Option<Block>,
     /// Since when `over` has been far from the machine's date.
     pub astray_since: Option<Instant>,
+    /// See [`Drafts::refused`](crate::message::Drafts::refused).
+    pub refused: Range<Block>,
+    /// How the listener last chose between two senders, and when.
+    pub choice: Option<(Choice, Instant)>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
     pub doubt: Option<Range<Instant>>,
     /// An epoch whose end is not known, and since when it has been known to be over.
@@ -132,6 +137,12 @@ impl Shelf {
         let is_astray = over.is_some_and(|over| over.abs_diff(date) > FAR);
         (self.over, self.astray_since) =
             (over, is_astray.then(|| self.astray_since.unwrap_or_else(Instant::now)));
+    }
+
+    pub fn note_refused(&mut self, block: Block) {
+        let Range { start, end } = self.refused;
+        self.refused =
+            if (start..end + FAR).contains(&block) { start..end.max(block + 1) } else { block..block + 1 };
     }
 
     pub fn note_lacking(&mut self, bytes: u32, of: &Digest) {

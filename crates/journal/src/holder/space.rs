@@ -13,9 +13,9 @@ use super::{Holder, Label, State, WINDOW};
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Notice, Place, Station, World};
 
-/// Drafts wait this long for their seals, so that one sync does for both.
-const DRAFTS_WAIT: Duration = Duration::from_millis(600);
-/// Other owners' seals of the same block come at about the same time.
+/// Room is made this often while nothing is written.
+const IDLE_WAIT: Duration = Duration::from_millis(600);
+/// Other owners' seals of the same block come at about the same time. Samples never wait, since a crash would lose them.
 const SEALS_WAIT: Duration = Duration::from_millis(15);
 /// A disk that failed is offered to no new epoch for this long.
 const UNFIT_FOR: Duration = Duration::from_secs(10);
@@ -142,7 +142,9 @@ impl<W: World> Holder<W> {
 
     pub(super) async fn keep_writing(&self) {
         loop {
-            if timeout(DRAFTS_WAIT, self.wants_sync.notified()).await.is_ok() {
+            if timeout(IDLE_WAIT, self.wants_sync.notified()).await.is_ok()
+                && self.lock().space.unwritten_bytes == 0
+            {
                 sleep(SEALS_WAIT).await;
             }
             let (entries, waiters) = {

@@ -239,6 +239,34 @@ async fn a_clock_that_was_a_day_ahead_costs_later_frames_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listener_that_hears_no_other_antenna_is_outvoted_on_a_wrong_clock() {
+    let drill = Drill::new(1, 4, &[0, 1, 2]);
+    drill.sim.lock().listeners.insert(1, vec![3, 0, 1]);
+    drill.sim.lock().ahead[1] = None;
+    drill.stop(&[0, 1, 2, 3]);
+    drill.start(&[0, 1, 2, 3]);
+    drill.at(3).await;
+    drill.sim.lock().ahead[1] = Some(Duration::from_secs(1));
+    drill.at(20).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!([0, 1].map(|station| drill.job.flaws(station, 3..20)), [0, 17 * 50]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_is_on_the_disks_as_soon_as_it_is_heard() {
+    for millisecond in [5010, 5110, 5210, 5310] {
+        let drill = Drill::new(1, 3, &[0, 1, 2]);
+        sleep_until(drill.dusk + milliseconds(millisecond)).await;
+        drill.stop(&[0, 1, 2]);
+        drill.at(8).await;
+        drill.start(&[0, 1, 2]);
+        drill.job.catch_up().await.unwrap();
+        assert_eq!(drill.job.flaws(0, 5..6) as u64, 50 - (millisecond - 5010) / 20);
+        assert_eq!(drill.job.flaws(0, 0..5), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listener_that_has_been_deaf_for_hours_holds_no_gap_up() {
     let drill = Drill::new(1, 3, &[0, 1, 2]);
     drill.at(5).await;

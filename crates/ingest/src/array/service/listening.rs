@@ -192,7 +192,10 @@ impl Tuning {
         let AntennaMap { sample_rate, sideband, .. } = *self.map;
         let expected =
             Expected { rate: Rate(sample_rate), sideband: Some(sideband), near: moment.date.as_secs() };
-        let frame = packets::parse(packet, expected, &mut self.samples).map_err(|why| (None, why))?;
+        let is_sender =
+            |station: &Station| self.senders.get(station).is_some_and(|all| all.contains(&sender.ip()));
+        let frame = packets::parse(packet, expected, &mut self.samples)
+            .map_err(|why| (packets::station_of(packet).filter(is_sender), why))?;
         let station = frame.station;
         *taken += frame.samples.len() as u64;
         match self.senders.get(&station) {
