@@ -27,6 +27,7 @@ NEED_LOOP_DEVICES = {
     "directory_survives_power_cuts",
     "listeners_lose_no_sky",
     "released_samples_survive_any_two",
+    "released_samples_survive_random_faults",
     "disks_outlast_an_old_log",
 }
 # These keep the machine or its disk busy. The others mostly wait for the clock, so a few of them run at once.

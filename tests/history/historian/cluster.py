@@ -66,8 +66,8 @@ class Layout:
 
 
 class Cluster:
-    def __init__(self, kahn: str, folder: Path, layout: Layout) -> None:
-        self.hosts = Hosts(folder / "logs")
+    def __init__(self, kahn: str, folder: Path, layout: Layout, network: Hosts | None = None) -> None:
+        self.hosts = network or Hosts(folder / "logs")
         self.record = Writer(folder / "cluster.jsonl")
         self.data = folder / "data"
         self.etcd: list[Server] = []

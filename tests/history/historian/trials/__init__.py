@@ -17,6 +17,7 @@ from .restarts import (
     damaged_checkpoints_cost_only_time,
 )
 from .rings import wide_deadlocks_end_in_time
+from .storms import released_samples_survive_random_faults
 from .tls import documented_set_up_is_private
 
 TRIALS = {
@@ -24,6 +25,7 @@ TRIALS = {
     for trial in (
         listeners_lose_no_sky,
         released_samples_survive_any_two,
+        released_samples_survive_random_faults,
         disks_outlast_an_old_log,
         capture_survives_a_machine,
         ingest_outlasts_the_job,

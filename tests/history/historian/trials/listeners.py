@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import time
+from collections.abc import Container
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
@@ -107,8 +108,13 @@ class Array:
     def saved(self, site: Site) -> list[bytes]:
         return [site.ask("cat", f"out_{station}").stdout for station in range(STATIONS)]
 
-    def judge(self, may_be_lost: range) -> Findings:
-        """Every frame is what was sent, or a gap in the seconds in which nobody could keep it."""
+    def released(self) -> int:
+        """How many frames of every antenna `status` shows as durable."""
+        sources = self.site.status().get("live_sources", {}).values()
+        return min((int(source["durable"] or 0) for source in sources), default=0) // FRAME_BYTES
+
+    def judge(self, may_be_lost: Container[int]) -> Findings:
+        """Every frame is what was sent, or a gap if it is one of those that nobody could keep."""
         yield self.site.reaches("finished")
         events = [event for event in self.site.events() if event["event"] == "gap"]
         for station, saved in enumerate(self.saved(self.site)):
@@ -118,7 +124,7 @@ class Array:
             wrong = [
                 (index, "a gap" if frame == SILENCE else "other bytes")
                 for index, (frame, sent) in enumerate(zip(frames, self.sent[station], strict=False))
-                if frame != sent and not (frame == SILENCE and index // FRAMES_A_SECOND in may_be_lost)
+                if frame != sent and not (frame == SILENCE and index in may_be_lost)
             ]
             yield Evidence(not wrong, f"{what} has {len(wrong)} wrong frames: {wrong[:3]} to {wrong[-3:]}")
             ranges = [
@@ -177,15 +183,14 @@ def lose_all_but(array: Array, survivor: int) -> list[Evidence]:
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(array.send)
         comes_true(lambda: min(map(len, array.saved(array.site))) >= 3 * SECOND_BYTES)
-        before, cut_at = array.saved(array.site), time.time() - array.start
+        before, released = array.saved(array.site), array.released()
         array.cut_power(array.workers, wiped=array.workers[:survivor] + array.workers[survivor + 1 :])
         for worker in array.workers:
             worker.start()
         back_at = time.time() - array.start
         sending.result()
-    # What had not been saved may not have been released. Workers take a moment to listen again.
-    unsaved = min(int(cut_at), min(map(len, before)) // SECOND_BYTES)
-    evidence = list(array.judge(may_be_lost=range(unsaved, int(back_at) + 4)))
+    # Workers take a moment to listen again.
+    evidence = list(array.judge(may_be_lost=range(released, (int(back_at) + 4) * FRAMES_A_SECOND)))
     after = array.saved(array.site)
     evidence.append(Evidence(all(map(bytes.startswith, after, before)), "saved samples changed"))
     # Only the disks can give a later job the same.

@@ -40,6 +40,8 @@ class Site:
     hosts: Hosts
     folder: Path
     job: Job
+    # The store, if it is not a directory.
+    url: str | None = None
 
     @property
     def store(self) -> Path:
@@ -49,7 +51,7 @@ class Site:
         return replace(self, folder=folder)
 
     def line(self, *words: str) -> list[str]:
-        return [self.kahn, *words, "--store", str(self.store)]
+        return [self.kahn, *words, "--store", self.url or str(self.store)]
 
     def ask(self, command: str, *words: str, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
         line = self.line(command, self.job.name, *words)
