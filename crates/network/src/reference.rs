@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use kahn_process::engine::{
     Blocked, Ending, InputPort, OutputPort, Ports, Process, Quantum, Queue, TokenSizes, guarded,
 };
-use kahn_process::{KindEntry, Registry, Result, Role, Schedule, Start, Token};
+use kahn_process::{KindEntry, Registry, Result, Role, Schedule, Start, Token, is_defined};
 
 use crate::changes::{SettingChange, schedule};
 use crate::{Graph, ProcessId};
@@ -203,8 +203,13 @@ impl<'a> Executor<'a> {
                 let entry =
                     registry.get(&spec.kind).with_context(|| format!("unknown kind `{}`", spec.kind))?;
                 let mut process = (entry.instantiate)(&spec.params)?;
-                process.open()?;
-                process.start(Start::Reference).map(|()| process)
+                let has_open = is_defined(|| process.open())?;
+                let has_start = is_defined(|| process.start(Start::Reference))?;
+                ensure!(
+                    spec.role != Role::Sink || has_start || !has_open || !is_defined(|| process.sync())?,
+                    "it writes outside the store, and has no `start` to tell it that this is only a reference run"
+                );
+                Ok(process)
             };
             let process = Some(guarded(open).with_context(|| format!("process `{}` failed", spec.name))?);
             nodes.push(Node {

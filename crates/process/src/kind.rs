@@ -26,7 +26,7 @@ thread_local! {
     static HAS_USED_DEFAULT: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Makes a call to some kind's [`Kind::open`] or [`Kind::sync`], and tells whether the kind defines that method.
+/// Makes a call to some kind's [`Kind::open`], [`Kind::start`] or [`Kind::sync`], and tells whether the kind defines that method.
 #[doc(hidden)]
 pub fn is_defined(call: impl FnOnce() -> Result<()>) -> Result<bool> {
     HAS_USED_DEFAULT.set(false);
@@ -82,6 +82,7 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// Called after [`Kind::open`], once the state is in place. A sink that writes outside the store opens
     /// its output here, since what it must do with earlier contents depends on `start`.
     fn start(&mut self, _state: &Self::State, _start: Start) -> Result<()> {
+        HAS_USED_DEFAULT.set(true);
         Ok(())
     }
 

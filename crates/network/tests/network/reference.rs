@@ -83,3 +83,47 @@ fn fed_bytes_are_cut_into_tokens() {
     assert_eq!(feed("fed").unwrap().sinks["out"].bytes, b"1234567812345678abcabc");
     assert!(feed("twice").unwrap_err().to_string().contains("not a live source"));
 }
+
+#[test]
+fn a_sink_that_cannot_tell_a_reference_run_never_fires_in_one() {
+    use kahn_process::prelude::*;
+
+    #[derive(Serialize, Deserialize, JsonSchema)]
+    struct Outside {}
+
+    impl Kind for Outside {
+        const NAME: &str = "outside";
+        type State = ();
+        type Input = Token;
+
+        fn declare(&self, declare: &mut Declaration) -> Result<()> {
+            declare.input(In::<u8>::new(0, "in"));
+            declare.sink(Size::AtMost(1));
+            Ok(())
+        }
+
+        fn open(&mut self) -> Result<()> {
+            Ok(())
+        }
+
+        fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
+            reads.read(In::new(0, "in"))
+        }
+
+        fn fire(&mut self, (): &mut (), _: Token, _: &mut Writes) -> Result<()> {
+            bail!("it has written over the real output")
+        }
+
+        fn sync(&mut self, (): &()) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    let mut registry = registry();
+    registry.add::<Outside>();
+    let network = r#"{"name": "job", "channels": [{"from": "in", "to": "out"}],
+        "processes": {"in": {"kind": "count", "tokens": 1}, "out": {"kind": "outside"}}}"#;
+    let graph = kahn_network::Network::from_json(network).unwrap().resolve(&registry).unwrap();
+    let refusal = reference::run(&graph, &registry, &BTreeMap::new()).err().unwrap();
+    assert!(format!("{refusal:#}").contains("has no `start`"), "{refusal:#}");
+}
