@@ -169,14 +169,17 @@ impl<Server> Endpoints<Server> {
                 may_ask = running.is_empty();
                 continue;
             };
-            if was_paid && answer.as_ref().is_err_and(Error::is_transient) {
+            // The other gateways lead to the same busy disks, so a throttled call tries only one of them.
+            let is_throttled = answer.as_ref().is_err_and(Error::is_throttled);
+            let attempts = if is_throttled { 2 } else { attempts };
+            if was_paid && !is_throttled && answer.as_ref().is_err_and(Error::is_transient) {
                 paid -= 1;
                 repeats.give_back(1);
             }
             match answer {
                 Err(error) if error.is_unavailable() && (asked < attempts || !running.is_empty()) => {
                     tracing::debug!(%error, "trying another server");
-                    may_ask = asked < attempts || overdue;
+                    may_ask = asked < attempts || (overdue && !is_throttled);
                 }
                 Err(error) if error.is_transient() => {
                     drop(running);

@@ -23,6 +23,8 @@ pub(crate) enum Kind {
     Refused,
     Corrupt,
     Unavailable,
+    /// The server works, and asks for fewer calls.
+    Throttled,
     Denied,
     Full,
     Superseded,
@@ -41,7 +43,7 @@ impl Error {
 
     /// Whether the same call may succeed later, with nobody changing the settings.
     pub fn is_transient(&self) -> bool {
-        matches!(self.kind, Kind::Unavailable | Kind::Denied | Kind::Full)
+        self.is_unavailable() || matches!(self.kind, Kind::Denied | Kind::Full)
     }
 
     /// Whether a server that once took this process's keys now denies them. It may pass.
@@ -62,7 +64,11 @@ impl Error {
 
     /// Whether another server of the same store might do better.
     pub(crate) fn is_unavailable(&self) -> bool {
-        self.kind == Kind::Unavailable
+        matches!(self.kind, Kind::Unavailable | Kind::Throttled)
+    }
+
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.kind == Kind::Throttled
     }
 
     pub(crate) fn superseded(place: impl Display, cause: impl Display) -> Self {

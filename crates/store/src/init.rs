@@ -11,7 +11,7 @@ use crate::home::Claim;
 use crate::location::Location;
 use crate::log::EtcdLog;
 use crate::marks::Marks;
-use crate::site::{Found, MARKS, Root, Save, Site};
+use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
 
 /// How to set a store up.
@@ -144,8 +144,13 @@ impl Site {
         let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
 
         if let (None, Root::Directory(path)) = (&marks, root) {
-            let path = path.join(MARKS);
-            off_thread(&self.location, move || optional(std::fs::remove_dir_all(&path).at(&path))).await?;
+            let marks = path.join(MARKS);
+            off_thread(&self.location, move || {
+                let (own, named) = (marks.join(LOG), marks.join(NAMED_LOGS));
+                optional(std::fs::remove_file(&own).at(&own))?;
+                optional(std::fs::remove_dir_all(&named).at(&named))
+            })
+            .await?;
         }
         append(&unguarded(&found, &marks)?, record).await?;
         if let Some(marks) = marks {

@@ -60,7 +60,9 @@ impl Marks {
     async fn counts(&self) -> Result<Counts> {
         let (mut least, mut looks) = (None, 0);
         loop {
-            let names = self.objects.list("").await?;
+            let mut names = self.objects.list("").await?;
+            // The store may have been made among somebody's own files.
+            names.retain(|name| name.parse().is_ok_and(|count| padded(count) == *name));
             let in_store = names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
             let (in_etcd, reached) = self.look().await?;
             let is_store_behind = in_store < *least.get_or_insert(reached);

@@ -44,7 +44,11 @@ impl Site {
         if is_known || own.is_empty() || (known.is_empty() && claim == Claim::None) {
             return Ok(());
         }
-        if !known.is_empty() && self.is_another_at(&known.join(","), objects, cluster).await? {
+        let theirs = self.bucket_at(&known, cluster).await;
+        let is_same = if let Some(theirs) = theirs { are_one(objects, &theirs).await? } else { Some(true) };
+        // Keys that can only read run no job, and vouch for no address.
+        let Some(is_same) = is_same else { return Ok(()) };
+        if !is_same {
             let cause = format!(
                 "this is a copy of the store at {}, and {} holds that one's log. If this is to take its place, \
                  run `kahn init --moved`, or `kahn init --restored` for a backup",
@@ -60,23 +64,24 @@ impl Site {
         Ok(())
     }
 
-    async fn is_another_at(&self, urls: &str, own: &Objects, cluster: &str) -> Result<bool> {
-        let mut elsewhere = self.clone();
-        elsewhere.settings.0.insert(s3::ENDPOINTS.into(), urls.into());
-        let reach = async {
-            let theirs = elsewhere.objects().await?;
-            let descriptor = Descriptor::decode(urls, &theirs.get(descriptor::NAME, None).await?)?;
-            Result::<_>::Ok((descriptor.cluster == cluster).then_some(theirs))
-        };
-        let Ok(Ok(Some(theirs))) = timeout(LOOKING_TIME, reach).await else { return Ok(false) };
-        let trial = format!("kahn-trial-{:016x}", fastrand::u64(..));
-        match own.put_in_place(&trial, "?".into(), PutMode::Overwrite).await {
-            // Keys that can only read run no job.
-            Err(error) if !error.is_unavailable() => return Ok(false),
-            put => put?,
-        }
-        let shown = optional(theirs.get_or_prove_absent(&trial).await);
-        own.delete(&trial).await?;
-        Ok(shown?.is_none())
+    /// This cluster's bucket at some other addresses, if it can be reached there.
+    async fn bucket_at(&self, urls: &[&str], cluster: &str) -> Option<Objects> {
+        let (mut elsewhere, first) = (self.clone(), urls.first()?);
+        elsewhere.settings.0.insert(s3::ENDPOINTS.into(), urls.join(","));
+        let theirs = elsewhere.objects().await.ok()?;
+        let descriptor = timeout(LOOKING_TIME, theirs.get(descriptor::NAME, None)).await.ok()?.ok()?;
+        (Descriptor::decode(first, &descriptor).ok()?.cluster == cluster).then_some(theirs)
     }
+}
+
+/// Whether an object that is put in one shows in the other. `None` if none can be put.
+async fn are_one(own: &Objects, theirs: &Objects) -> Result<Option<bool>> {
+    let trial = format!("kahn-trial-{:016x}", fastrand::u64(..));
+    match own.put_in_place(&trial, "?".into(), PutMode::Overwrite).await {
+        Err(error) if !error.is_unavailable() => return Ok(None),
+        put => put?,
+    }
+    let shown = optional(theirs.get_or_prove_absent(&trial).await);
+    own.delete(&trial).await?;
+    Ok(Some(shown?.is_some()))
 }

@@ -24,7 +24,8 @@ use crate::store::Parts;
 use crate::{Error, InitOptions, Log, Result, Store, etcd};
 
 pub const OBJECTS: &str = "objects";
-const LOG: &str = "log";
+pub const LOG: &str = "log";
+pub const NAMED_LOGS: &str = "logs";
 pub const MARKS: &str = "marks";
 
 /// A location where a store is, or may be made.

@@ -24,6 +24,7 @@ use crate::guard::key_replaced;
 use crate::{Error, Result, descriptor};
 
 const USUAL_RECORD_BYTES: usize = 16 << 10;
+const PLENTY_BYTES: u64 = 64 << 20;
 
 pub struct DirectoryLog {
     pub root: PathBuf,
@@ -248,7 +249,13 @@ impl DirectoryLog {
         self.reserve().refill(&self.staging)
     }
 
+    /// Readers ask often, so it writes only to a disk that is nearly full.
     pub fn check_room(&self) -> Result<()> {
+        if rustix::fs::statvfs(&self.root)
+            .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) > PLENTY_BYTES)
+        {
+            return Ok(());
+        }
         Staged::write(&self.staging, &[&[1; USUAL_RECORD_BYTES]]).map(drop)
     }
 

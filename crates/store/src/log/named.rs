@@ -10,10 +10,8 @@ use crate::error::{At, optional};
 use crate::files::off_thread;
 use crate::home::Home;
 use crate::objects::Objects;
-use crate::site::MARKS;
+use crate::site::{MARKS, NAMED_LOGS};
 use crate::{Error, Result};
-
-const FOLDER: &str = "logs";
 
 pub enum NamedLogs {
     Directory(Arc<Anchor>),
@@ -68,5 +66,5 @@ fn path(name: &str) -> Result<String> {
     if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
         return Err(Error::refused(name, "no part of a log's name may be empty, \".\" or \"..\""));
     }
-    Ok(format!("{FOLDER}/{name}"))
+    Ok(format!("{NAMED_LOGS}/{name}"))
 }

@@ -31,6 +31,13 @@ pub fn convert(place: &str, error: object_store::Error) -> Error {
         _ if has_code(&error, "InvalidRange") || error.to_string().contains("range was invalid") => {
             Error::corrupt(place, "it ends before the bytes wanted")
         }
+        // MinIO's `SlowDownWrite` and the like mean that one server is cut off, and another may not be.
+        _ if has_code(&error, "SlowDown")
+            || error.to_string().contains("429 Too Many")
+            || has_code(&error, "TooManyRequests") =>
+        {
+            Error::caused_by(Kind::Throttled, place, &error)
+        }
         _ => Error::caused_by(Kind::Unavailable, place, &error),
     }
 }

@@ -10,6 +10,7 @@ use super::relay::Behaviour;
 use super::{Fixture, noise};
 use crate::Error;
 use crate::endpoints::{Endpoints, Role, Timeouts};
+use crate::error::Kind;
 
 #[tokio::test]
 async fn a_retry_after_a_lost_reply_finds_its_record() {
@@ -242,5 +243,19 @@ async fn a_server_that_may_be_dead_costs_a_moment_and_is_given_no_work() {
         }
         assert_eq!(started.elapsed().as_millis(), 300);
         sleep(Duration::from_secs(60)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_throttled_call_does_not_go_round_all_the_servers() {
+    for (kind, attempts) in [(Kind::Throttled, 2), (Kind::Unavailable, 21)] {
+        let (servers, count) = (Endpoints::new(vec![(); 20], Role::Gateway), std::cell::Cell::new(0));
+        let fail = async |_| {
+            count.set(count.get() + 1);
+            Err::<(), _>(Error::new(kind, "test", "no"))
+        };
+        let error = servers.call("test", crate::objects::timeouts("put", 0), fail).await.unwrap_err();
+        assert!(error.is_transient());
+        assert_eq!(count.get(), attempts);
     }
 }

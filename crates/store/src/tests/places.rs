@@ -68,3 +68,15 @@ async fn a_copy_of_hard_links_leaves_the_original_as_it_was() {
     append(&crate::Store::open(elsewhere.path().to_str().unwrap()).await.unwrap(), 2).await;
     assert_eq!(fixture.reopen().await.log().read(1).await.unwrap().records, ["1"]);
 }
+
+#[tokio::test]
+async fn a_store_among_other_files_deletes_none_of_them() {
+    for fixture in [Some(Fixture::directory().await), Fixture::directory_and_etcd().await].iter().flatten() {
+        let own = fixture.directory.path().join("marks/2026");
+        fs::create_dir_all(own.parent().unwrap()).unwrap();
+        fs::write(&own, "somebody's").unwrap();
+        append(&fixture.store, 1).await;
+        adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+        assert!(own.exists());
+    }
+}
