@@ -198,7 +198,8 @@ fn before_allocating(bytes: u64) -> bool {
     static FIRST: Once = Once::new();
     FIRST.call_once(|| _ = disable_transparent_huge_pages(true));
     let mut fits = true;
-    if ALLOCATED.fetch_add(bytes, Relaxed) + bytes > LOOK_AT.load(Relaxed) {
+    // Any thread's look puts the next one off, so a process that may be refused cannot wait for its turn.
+    if ALLOCATED.fetch_add(bytes, Relaxed) + bytes > LOOK_AT.load(Relaxed) || heap::is_past_limit() {
         with_gauge(|gauge| {
             fits = gauge.look(bytes).is_none_or(|resident| resident + bytes + ABORT_BYTES <= gauge.ceiling);
         });

@@ -22,11 +22,16 @@ class Arrays:
         # All are by the `id` of an array that owns memory.
         self._shared = shared or {}
         self._spans: dict[int, tuple[Array, list[tuple[int, int]]]] = {}
+        self._changing: set[int] = set()
         # What stands for that memory in the pickle: the owner, if it is there whole.
         self._memories: dict[int, Array | _Blank] = {}
 
     def again(self) -> "Arrays | None":
-        shared = {key: owner for key, (owner, spans) in self._spans.items() if _overlap(spans)}
+        shared = {
+            key: owner
+            for key, (owner, spans) in self._spans.items()
+            if key in self._changing and _overlap(spans)
+        }
         return Arrays(shared) if shared else None
 
     def reduce(self, value: Array | np.void) -> Any:
@@ -39,6 +44,8 @@ class Arrays:
         self._spans.setdefault(id(owner), (owner, []))[1].append(
             (0, 1 << 64) if value is owner else byte_bounds(view)
         )
+        if view.flags.writeable:
+            self._changing.add(id(owner))
         if type(value) is not np.ndarray or view.dtype.hasobject or (view.dtype.isnative and view.flags.forc):
             return NotImplemented
         return _alone(view)

@@ -54,7 +54,7 @@ class Code:
         if name[0] == "code":
             digests = list(map(_digest, parts))
             for digest, part in zip(digests, parts, strict=True):
-                self.add((*name, digest, frozenset(digests)), part)
+                self.add((*name, digest, tuple(sorted(digests))), part)
         elif name[0] == "function":
             # Any other is saved with its own data, and only its code is named.
             if len(parts) == 1 and _has_no_data(parts[0]):
@@ -71,9 +71,13 @@ class Code:
         if name in self._parts or name[0] != "code":
             return self._parts.get(name)
         *called, digest, earlier = name
-        now = {it[-2]: part for it, part in self._parts.items() if it[:-2] == tuple(called)}
-        new = [part for other, part in now.items() if other not in earlier]
-        return now.get(digest) or (new[0] if len(new) == len(earlier - now.keys()) == 1 else None)
+        now = {it[-2]: (it[-1], part) for it, part in self._parts.items() if it[:-2] == tuple(called)}
+        before, after = map(collections.Counter, [earlier, next(iter(now.values()), [()])[0]])
+        if digest in now:
+            # If one of two that were alike has changed, nothing tells which.
+            return None if digest in before - after and after - before else now[digest][1]
+        new = list(after - before)
+        return now[new[0]][1] if len(new) == len(before - after) == 1 else None
 
 
 def _parts_of(made: Any) -> Iterator[tuple[Name, object]]:

@@ -132,9 +132,17 @@ class Out(Port):
 
 def _changed(given: Any, made: Any) -> object:
     """The first value that a conversion has changed, if any. Python's floats, of which `np.float64` is one, may be rounded to narrower ones."""
-    if hasattr(given, "__array__") and not isinstance(given, np.generic):
+    is_array_like = hasattr(given, "__array__") or hasattr(given, "__array_interface__")
+    if is_array_like and not isinstance(given, np.generic):
         given = np.asarray(given)
     if isinstance(given, np.ndarray | np.generic) and given.dtype == made.dtype:
+        return None
+    if (
+        made.ndim == 1
+        and type(given) is list
+        and set(map(type, given)) <= {int, float}
+        and made.tolist() == given
+    ):
         return None
     if made.ndim or made.dtype.names:
         parts = made if made.ndim else [made[field] for field in made.dtype.names]

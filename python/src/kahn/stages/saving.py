@@ -1,7 +1,9 @@
 """A state as bytes. It holds only data: the stage's own code is named, and looked up again at a restore."""
 
+import enum
 import functools
 import io
+import operator
 import pickle
 from collections.abc import Callable
 from types import CellType, CodeType, FunctionType
@@ -50,6 +52,12 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
             return _Part, (name,)
+        if isinstance(value, enum.Enum) and id(type(value)) in self._names:
+            # Python would save its value, which another member may have after a mend.
+            if value.name in type(value).__members__:
+                return _member, (type(value), value.name)
+            if isinstance(value, enum.Flag) and value and sum(part.value for part in value) == value.value:
+                return functools.reduce, (operator.or_, list(value))
         if isinstance(value, np.ndarray | np.void):
             return self._arrays.reduce(value)
         if isinstance(value, CellType):
@@ -60,6 +68,12 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             attributes = {name: getattr(value, name) for name in FUNCTION_ATTRIBUTES}
             return _function, parts, attributes, None, None, _set_attributes
         return super().reducer_override(value)
+
+
+def _member(kind: type[enum.Enum], name: str) -> enum.Enum:
+    if name not in kind.__members__:
+        raise Gone(f"`{kind.__name__}.{name}`")
+    return kind[name]
 
 
 def _cell() -> CellType:
