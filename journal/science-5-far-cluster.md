@@ -11,4 +11,4 @@ known, since a reference that moved between the clusters would make both look ex
 
 **Test.** `a_far_cluster_is_solved_if_anything_ties_it_and_otherwise_has_no_weight` and the test of random arrays; `tests/bugs/science/far_cluster_has_an_arbitrary_phase.py`.
 
-**Cost.** Two small inversions for each fit, and in a large array up to one more pass over the baselines. It was not timed. A tie of worse than 23 degrees in one fit is not averaged.
+**Cost.** Two small inversions for each fit, and in a large array up to one more pass over the baselines. In one run on a busy machine, that was 0.4 of a fit's 0.6 ms at 48 antennas, and 11 of 59 ms at 1,200. A tie of worse than 23 degrees in one fit is not averaged.

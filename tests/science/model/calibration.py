@@ -216,9 +216,13 @@ class Estimates:
             np.maximum(abs(surprise(turn)) ** 2, abs(trend) ** 2 * (1 - MEMORY**2)) > JUMP
         )
         share = np.where(is_fresh, 1, old / (old + new.variance))
+        before, is_steady = self.gain.copy(), has & self.is_known & (abs(surprise(turn)) ** 2 <= 4 * JUMP)
         self.gain[has] += (share * (new.gain * turn - self.gain))[has]
         self.variance[has], self.trend[has] = (share * new.variance)[has], np.where(is_fresh, 0, trend)[has]
         self.power[has], self.age[has] = new.power[has], 0
+        if (is_steady := is_steady & self.is_known).any():
+            back = np.exp(-1j * np.angle(self.gain / before)[is_steady].mean())
+            self.gain, self.trend = self.gain * back, self.trend * back
         return True
 
     @np.errstate(all="ignore")

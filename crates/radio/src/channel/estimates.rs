@@ -28,6 +28,9 @@ const MEMORY: f32 = 0.8;
 /// Gains that differ by more than this many variances, or four standard errors, are not the same.
 const JUMP: f32 = 16.0;
 
+/// With this many, it is the antenna that has moved, and not an estimate that has lagged.
+const LEAP: f32 = 4.0 * JUMP;
+
 /// An antenna that has been silent for this many seconds may come back with any gain.
 const LONGEST_ABSENCE: f32 = 60.0;
 
@@ -166,12 +169,24 @@ impl Estimates {
             let turn = phase_of(usable().map(|(old, fit)| old.gain * fit.gain.conj()).sum());
             turn.or(phase_of(usable().map(|(_, fit)| fit.gain.conj()).sum())).unwrap_or(Complex32::ONE)
         });
+        let mut moves = Vec::new();
         for (estimate, fit) in self.antennas.make_mut().iter_mut().zip(&mut fits) {
             if let Some(fit) = fit.as_mut().filter(|fit| fit.variance.is_finite()) {
                 fit.gain *= turn;
+                let before = *estimate;
                 estimate.take_in(fit, seconds);
+                if before.is_known()
+                    && estimate.is_known()
+                    && before.surprise(fit, seconds).norm_sqr() <= LEAP
+                {
+                    let change = estimate.gain * before.gain.conj();
+                    moves.push(libm::atan2f(change.im, change.re));
+                }
             }
         }
+        // The mean phase is held, or the noise of each match would add up in the phase between the polarisations.
+        let (sin, cos) = libm::sincosf(moves.iter().sum::<f32>() / moves.len().max(1) as f32);
+        self.turn(Complex32::new(cos, -sin));
         true
     }
 
@@ -181,7 +196,11 @@ impl Estimates {
         let all = polarisations.iter().flat_map(|estimates| estimates.antennas.iter());
         let sum = all.filter(|estimate| estimate.is_known()).map(|estimate| estimate.gain).sum();
         let Some(turn) = phase_of(sum).map(|phase| phase.conj()) else { return };
-        for estimate in polarisations.iter_mut().flat_map(|estimates| estimates.antennas.make_mut()) {
+        polarisations.iter_mut().for_each(|estimates| estimates.turn(turn));
+    }
+
+    fn turn(&mut self, turn: Complex32) {
+        for estimate in self.antennas.make_mut() {
             (estimate.gain, estimate.trend) = (estimate.gain * turn, estimate.trend * turn);
         }
     }

@@ -39,6 +39,19 @@ impl Scene {
     }
 
     fn integrate(&mut self, seconds: f32) -> &[Solution] {
+        Self::integrate_all(std::array::from_mut(self), seconds);
+        &self.coming[1]
+    }
+
+    fn integrate_all<const N: usize>(polarisations: &mut [Self; N], seconds: f32) {
+        polarisations.iter_mut().for_each(|scene| scene.measure(seconds));
+        Estimates::choose_phase(&mut polarisations.each_mut().map(|scene| &mut scene.calibration.estimates));
+        for scene in polarisations {
+            scene.coming.push_back(scene.calibration.estimates.solutions());
+        }
+    }
+
+    fn measure(&mut self, seconds: f32) {
         let (applied, blocks) = (self.coming.pop_front().unwrap(), self.blocks as f32);
         let left = Vec::from_iter(self.gains.iter().zip(&applied).map(|(gain, applied)| gain / applied.gain));
         let mut measured = Vec::new();
@@ -58,9 +71,6 @@ impl Scene {
             &Integration { measured, presence, model: &self.model, applied: &applied, seconds },
             true,
         );
-        Estimates::choose_phase(&mut [&mut self.calibration.estimates]);
-        self.coming.push_back(self.calibration.estimates.solutions());
-        &self.coming[1]
     }
 
     /// For each baseline that counts as calibrated: its flux over the true one, and its stated variance.
@@ -174,4 +184,24 @@ fn a_jump_that_no_single_fit_shows_is_followed() {
     scene.gains[2] *= Complex32::cis(0.3);
     (0..25).for_each(|_| _ = scene.integrate(0.1));
     assert!(scene.baselines().iter().filter(|(flux, _)| (flux - 1.0).norm() < 0.12).count() == 28);
+}
+
+#[test]
+fn the_phase_between_the_polarisations_holds_through_a_night_of_drift() {
+    let mut random = Rng::with_seed(1);
+    let positions = clusters(8, 1, 0.0, &mut random);
+    let mut both =
+        [(); 2].map(|()| Scene::new(&positions, vec![source(0.05, [0.1, 0.2])], 32, random.fork()));
+    let mut phases = Vec::new();
+    for integration in 0..3000 {
+        for (antenna, gain) in both.iter_mut().flat_map(|scene| scene.gains.iter_mut().enumerate()) {
+            *gain *= Complex32::cis(0.02 * (integration as f32 / (10 + 3 * antenna) as f32).cos());
+        }
+        Scene::integrate_all(&mut both, 10.0);
+        let offset = |scene: &Scene| {
+            scene.coming[1].iter().zip(&scene.gains).map(|(it, gain)| it.gain / gain).sum::<Complex32>()
+        };
+        phases.push(offset(&both[0]) / offset(&both[1]));
+    }
+    assert!(phases[10..].iter().all(|phase| (phase / phases[10]).arg().abs() < 0.02));
 }
