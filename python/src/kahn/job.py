@@ -69,8 +69,8 @@ class Job:
         self,
         *,
         point: Mapping[int, tuple[float, float]] | None = None,
-        flag: Iterable[int] = (),
-        unflag: Iterable[int] = (),
+        flag: Iterable[int | str] = (),
+        unflag: Iterable[int | str] = (),
         threshold: float | None = None,
     ) -> None:
         """Changes an observation: points beams at `(ra, dec)` in degrees, flags antennas, or sets the threshold."""
