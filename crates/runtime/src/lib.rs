@@ -28,4 +28,4 @@ pub use ask::{LeaderGone, drain, may_leave, overview, why};
 pub use kahn_protocol::control::{Overview, Why, WorkerView};
 pub use kahn_protocol::plan::Contact;
 pub use kahn_protocol::usage::Usage;
-pub use worker::{WorkerConfig, run_worker};
+pub use worker::{WorkerConfig, memory_for_antennas, run_worker};

@@ -12,7 +12,8 @@ use kahn_core::{Node, NodeConfig};
 use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::plan::Contact;
+use kahn_protocol::control::WorkerView;
+use kahn_protocol::plan::{Contact, largest_where};
 use kahn_shard::Report;
 use kahn_store::{Patience, Store};
 use kahn_transport::Listener;
@@ -57,6 +58,12 @@ pub struct WorkerConfig {
     pub disk: Option<DiskSettings>,
     /// If it is to run one job and no other, that job's folder.
     pub only_job: Option<String>,
+}
+
+/// What a worker that has a disk has set aside for antennas, going by its budget.
+pub fn memory_for_antennas(view: &WorkerView) -> u64 {
+    let budget = |memory| Budget::setting_aside(Service::memory(memory), memory, view.threads).limit();
+    Service::memory(largest_where(u64::MAX, |memory| budget(memory) <= view.memory))
 }
 
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process

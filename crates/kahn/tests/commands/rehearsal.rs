@@ -58,6 +58,16 @@ fn a_live_night_saves_the_generators_bytes_through_a_killed_worker() {
 }
 
 #[test]
+fn a_map_is_refused_if_its_listeners_lack_the_memory() {
+    let (scene, _workers) = cluster(3);
+    scene.expect(0, "map --antennas 24 --senders 127.0.0.1 --dry-run");
+    scene
+        .expect(2, "map --antennas 30 --senders 127.0.0.1")
+        .complains_of(&["30 antennas", "--memory 2304MiB"]);
+    scene.expect(1, "map").complains_of(&["no map"]);
+}
+
+#[test]
 fn a_sender_that_comes_late_gives_the_generators_bytes_with_the_reported_gaps() {
     let (scene, _workers) = cluster(4);
     scene.expect(2, &format!("observe {SKY} --live --submit")).complains_of(&["no map", "kahn map"]);

@@ -8,10 +8,12 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::{Args, value_parser};
 use kahn_client::{Client, bad_input};
-use kahn_ingest::{AntennaMap, Journal, Proposal, Route};
+use kahn_ingest::{AntennaMap, Journal, Proposal, Route, Service};
+use kahn_network::ByteSize;
 use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
 use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
 use kahn_recordings::vdif::station_name;
+use kahn_runtime::{WorkerView, memory_for_antennas};
 
 use super::{blame, parse_seconds};
 use crate::address;
@@ -20,6 +22,8 @@ use crate::commands::ask::ask_leader;
 use crate::terminal::{counted, note, print, print_json, table};
 
 const USUAL_LATENESS: Duration = Duration::from_millis(300);
+/// How long a listener has a sample in memory, after it could last have come.
+const IN_MEMORY: Duration = Duration::from_millis(1700);
 const WORKERS_FOR_SPARE: usize = 26;
 /// Workers follow a new map, and tell the leader, within this time.
 const FOLLOWED_WITHIN: Duration = Duration::from_millis(1500);
@@ -110,7 +114,8 @@ impl Map {
             }
         }
 
-        let workers = workers_with_disks(client, journal).await?;
+        let views = ask_leader(client, kahn_runtime::overview).await?.workers;
+        let workers = workers_with_disks(&views, journal).await?;
         let (count, named) = (workers.len(), map.machines());
         let spares = self.spares.unwrap_or(count / WORKERS_FOR_SPARE);
         if count < 3 || count.saturating_sub(spares) < usize::from(self.listeners) {
@@ -127,6 +132,7 @@ impl Map {
             (BTreeSet::from_iter(workers.into_iter().map(|(address, _)| address)), map.machines());
         map.spares = up.difference(&listening).copied().collect();
 
+        views.iter().try_for_each(|view| check_memory(&map, view))?;
         for absent in listening.difference(&up) {
             note(format!("{absent} is to listen, but no worker with a disk is up there"));
         }
@@ -143,9 +149,28 @@ impl Map {
     }
 }
 
+/// Refuses a map that gives a worker more samples than it has set memory aside for.
+fn check_memory(map: &AntennaMap, view: &WorkerView) -> Result<()> {
+    let address: SocketAddr = view.address.parse()?;
+    let antennas = map.routes.values().filter(|route| route.listeners.contains(&address)).count() as u64;
+    let each = 2.0 * f64::from(map.sample_rate) * (map.lateness + IN_MEMORY).as_secs_f64();
+    let needed = antennas * each as u64;
+    let set_aside = memory_for_antennas(view);
+    if needed <= set_aside {
+        return Ok(());
+    }
+    let enough = needed.div_ceil(Service::memory(64 << 20)) * 64;
+    Err(bad_input(format!(
+        "{address} would need {} for its {}, and has set {} aside; start more workers, or give them --memory {}MiB",
+        ByteSize(needed),
+        counted(antennas, "antenna"),
+        ByteSize(set_aside),
+        enough
+    )))
+}
+
 /// Each with its threads. The leader is first, and the others go down by address.
-async fn workers_with_disks(client: &mut Client, journal: &Journal) -> Result<Vec<(SocketAddr, u32)>> {
-    let views = ask_leader(client, kahn_runtime::overview).await?.workers;
+async fn workers_with_disks(views: &[WorkerView], journal: &Journal) -> Result<Vec<(SocketAddr, u32)>> {
     let workers = views.iter().map(|view| Ok((view.is_leader, view.address.parse()?, view.threads)));
     let mut workers: Vec<(bool, SocketAddr, u32)> = workers.collect::<Result<_>>()?;
     workers.sort_by(|left, right| right.cmp(left));
