@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_network::{Graph, Network, ProcessId};
@@ -131,10 +131,16 @@ impl Client {
                 }
                 _ => _ = self.poll(name).await?,
             }
-            if Instant::now() >= until || *has_asked && self.job(name)?.pause.is_none() {
-                let cause =
-                    self.status(name)?.cause.unwrap_or("it is still replaying, or has a backlog on disk");
-                bail!("job `{name}` has not come to a stand, and goes on as it was: {cause}");
+            let now = self.job(name)?;
+            let is_given_up = Instant::now() >= until || *has_asked && now.pause.is_none();
+            // Otherwise the next turn tells what has become of it.
+            if is_given_up && now.mends == job.mends && !now.state.is_final() {
+                let status = self.status(name)?;
+                let cause = status.cause.or(status.stall.map(|stall| stall.cause));
+                let cause = cause.unwrap_or("it is still replaying, or has a backlog on disk");
+                return Err(refuse(anyhow::anyhow!(
+                    "it has not come to a stand, and goes on as it was: {cause}"
+                )));
             }
         }
     }

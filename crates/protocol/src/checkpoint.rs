@@ -29,6 +29,9 @@ pub struct Snapshot {
     pub outputs: Vec<PortSnapshot>,
     /// For a sink: how much it has written.
     pub written: SinkPosition,
+    /// It has never run: a mend has added it, in the middle of its streams.
+    #[serde(skip)]
+    pub is_first: bool,
     /// The serialized state, which is stored after the rest.
     #[serde(skip)]
     pub state: Bytes,
@@ -74,6 +77,8 @@ enum Stored<C, B> {
     },
     /// With the checksums of its inputs and then of its outputs.
     CheckedSnapshot(C, Vec<Option<u64>>),
+    /// The same, for one that [has never run](Snapshot::is_first).
+    FirstSnapshot(C, Vec<Option<u64>>),
 }
 
 impl Piece {
@@ -83,10 +88,12 @@ impl Piece {
             Piece::Snapshot(snapshot) => {
                 let checksums =
                     snapshot.inputs.iter().chain(&snapshot.outputs).map(|port| port.checksum).collect();
-                vec![
-                    encode(&Stored::<_, &Batch>::CheckedSnapshot(snapshot, checksums)),
-                    snapshot.state.clone(),
-                ]
+                let stored = if snapshot.is_first {
+                    Stored::<_, &Batch>::FirstSnapshot
+                } else {
+                    Stored::CheckedSnapshot
+                };
+                vec![encode(&stored(snapshot, checksums)), snapshot.state.clone()]
             }
             &Piece::Tokens { channel, first, ref batch } => {
                 let head = encode(&Stored::<&Snapshot, _>::Tokens { channel, first, batch });
@@ -98,10 +105,13 @@ impl Piece {
     /// Reads a stored piece.
     pub fn decode(bytes: &Bytes) -> Result<Self> {
         let (stored, mut rest) = decode::<Stored<Snapshot, Batch>>(bytes)?;
+        let is_first = matches!(stored, Stored::FirstSnapshot(..));
         let mut piece = match stored {
             Stored::Snapshot(snapshot) => Piece::Snapshot(snapshot),
             Stored::Tokens { channel, first, batch } => Piece::Tokens { channel, first, batch },
-            Stored::CheckedSnapshot(mut snapshot, checksums) => {
+            Stored::CheckedSnapshot(mut snapshot, checksums)
+            | Stored::FirstSnapshot(mut snapshot, checksums) => {
+                snapshot.is_first = is_first;
                 let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);
                 ports.zip(checksums).for_each(|(port, checksum)| port.checksum = checksum);
                 Piece::Snapshot(snapshot)

@@ -49,8 +49,10 @@ pub enum Directive {
     },
     /// Fire no more. These processes may be changed, so they must be saved where they are.
     Freeze(Vec<ProcessId>),
-    /// This process [failed here](Notice::FailsAt) in the last run, so stop it just before that firing.
-    Doom(ProcessId, u64),
+    /// Keep this process from a firing that it would not survive.
+    Doom(ProcessId, Doom),
+    /// Say where a process is, if its firing has lasted this long.
+    ReportHang(Time),
     /// A step towards the change of settings with this number.
     Setting(u32, SettingOrder),
     /// These sources end at these positions, and the others go on.
@@ -61,6 +63,15 @@ pub enum Directive {
     Predict(Prediction),
     /// Follow the waits from this process, and report them under this number.
     Why(ProcessId, u64),
+}
+
+/// How a process is stopped in time. The numbers are as in [`Notice::FailsAt`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doom {
+    /// It or one like it failed here in an earlier run, so from here on try each firing first.
+    FailsAt(u64),
+    /// It hung here, so stop it just before that firing. With `u64::MAX` it goes on, so as to show where.
+    HangsAt(u64),
 }
 
 /// The capacity that like queues have just proved to need.
@@ -107,6 +118,8 @@ pub enum Notice {
     Finding(Finding),
     /// The failure that follows came when this process had read so many tokens, or written them if it has no inputs.
     FailsAt(ProcessId, u64),
+    /// The same for the firing that was [asked about](Directive::ReportHang).
+    HangsAt(ProcessId, u64),
     /// This shard's answer to [`Directive::Setting`].
     Setting(u32, kahn_network::placement::Slot, SettingAnswer),
     /// The answer to [`Directive::Survey`].

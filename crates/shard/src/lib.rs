@@ -248,7 +248,8 @@ impl Shard {
             }
             Directive::Survey { holds, with_settings } => self.survey(holds, with_settings),
             Directive::Freeze(changed) => self.freeze(&changed),
-            Directive::Doom(process, progress) => self.doom(process, progress),
+            Directive::Doom(process, doom) => self.doom(process, doom),
+            Directive::ReportHang(least) => self.report_hang(least),
             Directive::Setting(number, order) => self.obey_setting(number, order),
             Directive::EndSourcesAt(positions) => self.end_sources_at(&positions),
             Directive::Predict(prediction) => self.detection.detector.predict(prediction),

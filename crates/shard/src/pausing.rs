@@ -1,24 +1,31 @@
 //! Standing still for a checkpoint in which no reader is ahead, from which the job can be mended.
 
+use std::collections::BTreeMap;
+
 use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
+use kahn_protocol::directive::{Doom, Notice};
 use kahn_protocol::light::Home;
+use kahn_protocol::time::Time;
 
 use crate::Shard;
 use crate::index::ProcessIndex;
 use crate::processes::{Process, Wait};
+use crate::run::QUANTUM;
 use crate::snapshots::Snapshots;
+
+/// The doom of a process whose next firing is known to fail.
+const STOPPED: Doom = Doom::HangsAt(0);
 
 #[derive(Default)]
 pub(crate) struct Pausing {
     is_frozen: bool,
-    /// A process that failed in the last run, and its [`progress`] then. It is 0 once the failing firing is next.
-    doomed: Option<(ProcessIndex, u64)>,
+    doomed: BTreeMap<ProcessIndex, Doom>,
 }
 
 impl Pausing {
     pub fn fires_singly(&self, index: ProcessIndex) -> bool {
-        self.doomed.is_some_and(|(doomed, _)| doomed == index)
+        self.doomed.contains_key(&index)
     }
 }
 
@@ -38,41 +45,61 @@ impl Shard {
         self.with_snapshots(Home::Durable, Snapshots::wait_for_nothing);
     }
 
-    pub(crate) fn doom(&mut self, id: ProcessId, progress: u64) {
+    pub(crate) fn doom(&mut self, id: ProcessId, doom: Doom) {
         if let Some(index) = self.processes.find(id) {
-            self.pausing.get_or_insert_default().doomed = Some((index, progress.max(1)));
+            self.pausing.get_or_insert_default().doomed.insert(index, doom);
+        }
+    }
+
+    pub(crate) fn report_hang(&mut self, least: Time) {
+        let Some(index) =
+            self.processes.firing().filter(|&index| self.now >= self.processes[index].since + least)
+        else {
+            return;
+        };
+        // It has done its reading, but its writes are still with it.
+        let process = &self.processes[index];
+        let unwritten = if process.ports.inputs.is_empty() { self.longest_step(index) } else { 0 };
+        let progress = progress(process, self.channels.queues()).saturating_add(unwritten);
+        self.outbox.notify(Notice::HangsAt(process.id, progress));
+    }
+
+    /// The most that one firing adds to a process's [`progress`].
+    fn longest_step(&self, index: ProcessIndex) -> u64 {
+        let (process, footprint) = (&self.processes[index], |queue| self.channels[queue].footprint);
+        match process.ports.inputs.is_empty() {
+            true => process.outputs().map(|queue| u64::from(footprint(queue).write_tokens)).sum(),
+            false => process.inputs().map(|queue| u64::from(footprint(queue).read_tokens)).sum(),
         }
     }
 
     /// Whether a process may fire. If not, this also sets what it waits for.
     #[cold]
     pub(crate) fn may_fire_while_pausing(&mut self, index: ProcessIndex) -> bool {
-        let Some(Pausing { is_frozen, doomed }) = &mut self.pausing else { return true };
+        let Some(Pausing { is_frozen, doomed }) = &self.pausing else { return true };
         let process = &self.processes[index];
         if *is_frozen {
             self.block(index, Wait::Saving);
             return false;
         }
-        let Some((_, failed_at)) = doomed.as_mut().filter(|(doomed, _)| *doomed == index && !process.is_away)
-        else {
-            return true;
+        let Some(&doom) = doomed.get(&index).filter(|_| !process.is_away) else { return true };
+        let reach = progress(process, self.channels.queues()).saturating_add(self.longest_step(index));
+        let is_sound = match doom {
+            Doom::HangsAt(u64::MAX) => {
+                // Only a firing outside the shard leaves it free to answer.
+                self.processes.expect_firing_time(index, QUANTUM);
+                return true;
+            }
+            Doom::FailsAt(at) | Doom::HangsAt(at) if reach < at => return true,
+            // The trial of a user's sink might write outside the store. What it has done before, it survives.
+            Doom::FailsAt(_) if process.is_sink && !process.is_trusted => Ok(self.left_to_replay(index) > 0),
+            Doom::FailsAt(_) => self.processes.try_firing(index, self.channels.queues_mut()),
+            Doom::HangsAt(_) => Ok(false),
         };
-        let footprints =
-            process.inputs().chain(process.outputs()).map(|queue| self.channels[queue].footprint);
-        let step: u64 = match process.ports.inputs.len() {
-            0 => footprints.map(|footprint| u64::from(footprint.write_tokens)).sum(),
-            inputs => footprints.take(inputs).map(|footprint| u64::from(footprint.read_tokens)).sum(),
-        };
-        if progress(process, self.channels.queues()) + step < *failed_at {
-            return true;
-        }
-        // The trial of a user's sink might write outside the store.
-        let is_sound = *failed_at > 0 && (process.is_trusted || !process.is_sink);
-        match if is_sound { self.processes.try_firing(index, self.channels.queues_mut()) } else { Ok(false) }
-        {
+        match is_sound {
             Ok(true) => return true,
             Ok(false) => {
-                *failed_at = 0;
+                self.pausing.get_or_insert_default().doomed.insert(index, STOPPED);
                 self.block(index, Wait::Timer);
             }
             Err(error) => self.fail(index, &error),

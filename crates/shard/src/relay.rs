@@ -30,6 +30,7 @@ impl Shard {
         let may_begin = self.may_relay(first)
             && self.channels.queue(self.processes[first].input(0)).can_pop_long()
             && !self.is_auditing
+            && self.pausing.is_none()
             && !(self.now / PERIOD).is_multiple_of(PERIODS);
         if !may_begin {
             return false;

@@ -21,7 +21,7 @@ pub(crate) struct Restore {
     written: BTreeMap<QueueIndex, u64>,
     grown_shares: BTreeMap<QueueIndex, u64>,
     over: Vec<(ProcessIndex, Ending)>,
-    /// The processes that have a snapshot.
+    /// The processes that have run before.
     pub resumed: BTreeSet<ProcessIndex>,
     /// There are no more pieces.
     pub is_complete: bool,
@@ -65,7 +65,7 @@ impl Restore {
             channels.restore_writer_checksum(queue, saved.position, saved.checksum);
             channels.resume_output(queue, snapshot.written);
         }
-        self.resumed.insert(index);
+        self.resumed.extend((!snapshot.is_first).then_some(index));
         self.over.extend(snapshot.ending.map(|ending| (index, ending)));
     }
 

@@ -56,7 +56,7 @@ impl Shard {
 
     /// How much a process has yet to repeat in this run, of what is saved or what its readers have had. No change may come
     /// before a firing that it depends on until this is 0, which it then stays.
-    fn left_to_replay(&self, index: ProcessIndex) -> u64 {
+    pub(crate) fn left_to_replay(&self, index: ProcessIndex) -> u64 {
         let left = |queue| {
             let unsaved = self.channels[queue].sink().map_or(0, |sink| sink.unreplayed());
             unsaved

@@ -17,6 +17,7 @@ macro_rules! trace {
 
 mod backlogs;
 mod check;
+mod detours;
 #[cfg(test)]
 mod drills;
 mod faults;

@@ -53,7 +53,8 @@ async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
         let inputs = process.inputs.iter().map(|&channel| port(read(channel))).collect();
         let outputs = vec![port(100); process.outputs.len() + usize::from(process.role == Role::Sink)];
         let state = (registry.get(&process.kind).unwrap().instantiate)(&process.params)?.save()?.into();
-        let snapshot = Snapshot { ending: None, inputs, outputs, written: Default::default(), state };
+        let snapshot =
+            Snapshot { ending: None, is_first: false, inputs, outputs, written: Default::default(), state };
         packer.add(id, None, &Piece::Snapshot(snapshot));
         for &channel in process.inputs.iter().filter(|&&channel| read(channel) < 100) {
             let (first, mut batch) = (read(channel), Batch::default());

@@ -55,9 +55,7 @@ impl Difference<'_> {
         let ends = channels.map(|id| self.ends(id, snapshots).with_context(|| describe(id)));
         let mut ends: Vec<_> = ends.collect::<Result<_>>()?;
         self.check_streams(snapshots)?;
-        if self.new.submission.lockstep {
-            self.count_in_step(&mut ends);
-        }
+        self.count_in_step(&mut ends);
         for channel in self.still_to_fill(snapshots)? {
             let (new, [writer, _]) = (self.new.graph.channel(channel), &mut ends[channel as usize]);
             let (first, mut batch) = (writer.position, Batch::default());
@@ -139,7 +137,7 @@ impl Difference<'_> {
         Ok([writer, reader].map(|port| PortSnapshot { checksum: None, ..port }))
     }
 
-    /// In lockstep a position is a block, the same for all. So a branch that is new counts on from where it leaves the rest.
+    /// A branch that is new counts on from where it leaves the rest, since in lockstep a position is a block, the same for all.
     fn count_in_step(&self, ends: &mut [[PortSnapshot; 2]]) {
         let graph = self.new.graph;
         let is_new = |channel: ChannelId| {
@@ -194,7 +192,14 @@ impl Difference<'_> {
         let Some(old) = old else {
             let is_at_start = inputs.iter().chain(&outputs).all(|port| port.position == 0);
             let (written, state) = (Default::default(), self.state(new, None)?);
-            return Ok((!is_at_start).then_some(Snapshot { ending: None, inputs, outputs, written, state }));
+            return Ok((!is_at_start).then_some(Snapshot {
+                ending: None,
+                is_first: true,
+                inputs,
+                outputs,
+                written,
+                state,
+            }));
         };
         let is_renumbered = inputs.iter().zip(&old.inputs).any(|(new, old)| new.position != old.position);
         let has_settings = job.settings.iter().any(|change| change.position(&new.name).is_some());
@@ -222,7 +227,35 @@ impl Difference<'_> {
         } else {
             old.state.clone()
         };
-        Ok(Some(Snapshot { ending: old.ending, inputs, outputs, written: old.written, state }))
+        ensure!(
+            old.ending.is_some() || !self.may_hold_larger_tokens(id) || state == self.state(new, None)?,
+            "it may hold a token of the old size; add `--afresh {}` to do without that",
+            new.name
+        );
+        Ok(Some(Snapshot {
+            ending: old.ending,
+            is_first: old.is_first,
+            inputs,
+            outputs,
+            written: old.written,
+            state,
+        }))
+    }
+
+    /// Whether a process that stays keeps tokens in its state, and those of one of its inputs become smaller.
+    fn may_hold_larger_tokens(&self, id: ProcessId) -> bool {
+        let (new, old) = (self.new.graph.process(id), self.old_process(id).expect("it stays"));
+        let shrinks = |(&old, &new): (&ChannelId, &ChannelId)| {
+            self.new.graph.channel(new).sizes.largest < self.old.graph.channel(old).sizes.largest
+        };
+        let declare =
+            |kind: &kahn_process::KindEntry| guarded(|| (kind.declare)(&new.params, new.port_counts())).ok();
+        old.inputs.iter().zip(&new.inputs).any(shrinks)
+            && self
+                .registry
+                .get(&new.kind)
+                .and_then(declare)
+                .is_some_and(|declared| declared.holds_input_tokens)
     }
 
     /// A process's first state, or an old one if it can read that.

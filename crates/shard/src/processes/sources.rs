@@ -43,6 +43,11 @@ impl Process {
 }
 
 impl Processes {
+    /// Has a process's next firing be taken to last this long.
+    pub fn expect_firing_time(&mut self, index: ProcessIndex, time: Time) {
+        self.all[index].firing_time = time;
+    }
+
     pub fn set_limit(&mut self, index: ProcessIndex, limit: Limit) {
         self.all[index].limit = limit;
     }

@@ -292,6 +292,7 @@ impl Snapshots {
         let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
         let mut snapshot = Snapshot {
             ending: process.ending(),
+            is_first: false,
             inputs: process.inputs().map(input).collect(),
             outputs: process.outputs().map(output).collect(),
             written: sink.map(|sink| sink.written).unwrap_or_default(),

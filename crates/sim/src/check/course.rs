@@ -8,19 +8,22 @@ use kahn_protocol::ledger::{Checkpoint, StopPosition};
 
 use super::Checker;
 use super::tokens::RightTokens;
+use crate::scenario::Workload;
 
-impl Checker<'_> {
-    /// The job is about to go on from this checkpoint, as if with this change.
+impl<'a> Checker<'a> {
+    /// The job is about to go on from this checkpoint, with this network, as if with this change.
     pub fn note_mend(
         &mut self,
-        change: SettingChange,
+        workload: &'a Workload,
+        change: Option<SettingChange>,
         checkpoint: Option<&Checkpoint>,
         objects: &BTreeMap<String, Bytes>,
     ) {
-        self.mends.push(change);
+        self.workload = workload;
+        self.mends.extend(change);
         let stops = self.job().stop_positions().cloned();
         self.change_course(stops, self.job().settings.clone(), "mends that changed output");
-        checkpoint.into_iter().for_each(|checkpoint| self.check_checkpoint(checkpoint, objects));
+        checkpoint.into_iter().for_each(|checkpoint| self.check_checkpoint(checkpoint, objects, true));
     }
 
     /// Counts it as `name` if it alters the output.
@@ -33,7 +36,7 @@ impl Checker<'_> {
         settings.extend_from_slice(&self.mends);
         settings.sort_by_key(|change| change.position(&change.processes));
         let stops = stops.into_iter().flatten().map(|(name, position)| (name, position.tokens)).collect();
-        self.right_tokens = RightTokens::new(self.workload, &stops, &settings);
+        self.right_tokens = RightTokens::new(self.first, &stops, &settings);
         let Some(right) = self.workload.right_if_changed(&stops, &settings) else {
             return self.is_endless = true;
         };
@@ -47,7 +50,8 @@ impl Checker<'_> {
                 sink.name
             );
         }
-        self.tally.add(name, (right.outputs != self.right.outputs).into());
+        self.tally
+            .add(name, right.outputs.iter().zip(&self.right.outputs).any(|(new, old)| new != old).into());
         self.right = right;
     }
 }

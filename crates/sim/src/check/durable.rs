@@ -1,11 +1,11 @@
 //! What is in the log and the store: right when it is committed, and never lost or changed after.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
-use kahn_protocol::checkpoint::{Piece, PieceEntry, Snapshot};
+use kahn_protocol::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot};
 use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record, RunChange, SavedObject,
 };
@@ -15,6 +15,7 @@ use super::Checker;
 use super::picture::from_least;
 use super::restores::checksum;
 use crate::Tally;
+use crate::detours::without_stages;
 use crate::kinds::MISHAP;
 
 type Objects = BTreeMap<String, Bytes>;
@@ -57,7 +58,10 @@ impl Checker<'_> {
             let mut before_stale = None;
             match &change {
                 Change::Job(name, _) if *name != self.workload.network.name => continue,
-                Change::Job(_, JobChange::Begin(run)) => self.begun.push(*run),
+                Change::Job(_, JobChange::Begin(run)) => {
+                    self.begun.push(*run);
+                    self.graphs.insert(*run, &self.workload.graph);
+                }
                 Change::Job(_, JobChange::InRun(run, change))
                     if *run == self.job().run && !self.job().state.has_stopped() =>
                 {
@@ -99,9 +103,11 @@ impl Checker<'_> {
             RunChange::Checkpoint(_) | RunChange::Light(_) if self.has_ended() => {}
             RunChange::Light(Some(light)) => self.check_light(now, light),
             RunChange::Light(None) => self.tally.add("light checkpoints that could not be restored", 1),
-            RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects),
+            RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects, false),
             RunChange::Event(event) => match &event.kind {
-                EventKind::Deadlock { cycle, .. } => drop(self.reported.insert(from_least(cycle.clone()))),
+                EventKind::Deadlock { cycle, .. } => {
+                    self.reported.insert(from_least(without_stages(cycle.clone())));
+                }
                 EventKind::Stall { chain, .. } => {
                     self.tally.add("stalls reported", 1);
                     self.stalls.extend(chain.first().map(|sink| (sink.clone(), now)));
@@ -197,7 +203,7 @@ impl Checker<'_> {
     }
 
     /// Every checkpoint must be fit to restore, not only the few that a crash happens to try.
-    pub(super) fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects) {
+    pub(super) fn check_checkpoint(&mut self, checkpoint: &Checkpoint, objects: &Objects, is_carried: bool) {
         self.read_to.extend(checkpoint.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX));
         let (mut pieces, mut stored) = (vec![], BTreeMap::<ProcessId, Vec<u8>>::new());
         let manifests = checkpoint.manifests.iter().map(|manifest| manifest.object.clone()).collect();
@@ -222,7 +228,26 @@ impl Checker<'_> {
             pieces.push((process, piece));
         }
         self.restores.durable = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
+        // A process that a mend adds needs no snapshot, if none of its streams has begun.
+        let saved =
+            BTreeSet::from_iter(pieces.iter().filter(|it| matches!(it.1, Piece::Snapshot(_))).map(|it| it.0));
+        for (id, process) in
+            (0..).zip(&self.workload.graph.processes).filter(|(id, _)| is_carried && !saved.contains(id))
+        {
+            let ports = |channels: &[_]| {
+                vec![PortSnapshot { position: 0, grown_share: 0, checksum: None }; channels.len()]
+            };
+            let (inputs, outputs, (written, state)) =
+                (ports(&process.inputs), ports(&process.outputs), Default::default());
+            pieces.push((
+                id,
+                Piece::Snapshot(Snapshot { ending: None, is_first: true, inputs, outputs, written, state }),
+            ));
+        }
         let (count, snapshots) = (pieces.len(), self.check_pieces(pieces));
+        if !is_carried {
+            self.check_setting_bounds(&snapshots);
+        }
         let has_ended = |(source, _): &&(u32, u64)| snapshots[source].ending == Some(Ending::Ended);
         self.read_to.extend(checkpoint.fed.iter().filter(has_ended).copied());
         let keeps_tokens = self.needed.intersection(&needed_before).next().is_some();
@@ -248,12 +273,29 @@ impl Checker<'_> {
                     assert!(snapshots.insert(process, snapshot).is_none(), "a process has two snapshots")
                 }
                 Piece::Tokens { channel, first, batch } => {
-                    self.right_tokens.check(channel, first, &batch);
+                    let is_detour = channel as usize >= self.first.graph.channels.len();
+                    let own =
+                        self.workload.detour.filter(|_| is_detour).map_or(channel, |detour| detour.channel);
+                    self.right_tokens.check(own, first, &batch);
                     spans.push((channel, first..first + batch.len()));
                 }
             }
         }
         assert_eq!(snapshots.len(), self.workload.graph.processes.len(), "a checkpoint lacks snapshots");
+        spans.sort_by_key(|(_, span)| span.start);
+        for (id, channel) in (0..).zip(&self.workload.graph.channels) {
+            let written = snapshots[&channel.writer].outputs[channel.writer_port as usize].position;
+            let read = snapshots[&channel.reader].inputs[channel.reader_port as usize].position;
+            let saved = spans
+                .iter()
+                .filter(|(of, _)| *of == id)
+                .fold(read, |end, (_, span)| if span.start <= end { end.max(span.end) } else { end });
+            assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
+        }
+        snapshots
+    }
+
+    pub(super) fn check_setting_bounds(&self, snapshots: &BTreeMap<ProcessId, Snapshot>) {
         for (id, process) in (0..).zip(&self.workload.graph.processes) {
             let settings = crate::kinds::REGISTRY.get(&process.kind).expect("it has been resolved").settings;
             if let Some(input) =
@@ -267,17 +309,6 @@ impl Checker<'_> {
                 );
             }
         }
-        spans.sort_by_key(|(_, span)| span.start);
-        for (id, channel) in (0..).zip(&self.workload.graph.channels) {
-            let written = snapshots[&channel.writer].outputs[channel.writer_port as usize].position;
-            let read = snapshots[&channel.reader].inputs[channel.reader_port as usize].position;
-            let saved = spans
-                .iter()
-                .filter(|(of, _)| *of == id)
-                .fold(read, |end, (_, span)| if span.start <= end { end.max(span.end) } else { end });
-            assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
-        }
-        snapshots
     }
 
     fn has_ended(&self) -> bool {
@@ -313,7 +344,10 @@ impl Checker<'_> {
         assert_eq!(job.state, right, "the job stops in the wrong state");
         assert!(!meaning.is_finished() || self.used_up.is_empty(), "used input is kept: {:?}", self.used_up);
         for cycle in &meaning.cycles {
-            assert!(self.reported.contains(cycle), "the deadlock {cycle:?} is not reported");
+            assert!(
+                self.reported.contains(&from_least(without_stages(cycle.clone()))),
+                "the deadlock {cycle:?} is not reported"
+            );
         }
 
         let earlier = |chapter: &Chapter| {

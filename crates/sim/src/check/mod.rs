@@ -49,7 +49,9 @@ use crate::scenario::{Right, Scenario, Workload};
 /// Watches one job.
 pub struct Checker<'a> {
     scenario: &'a Scenario,
-    workload: &'a Workload,
+    /// The job's network as it was submitted, and as it is.
+    first: &'a Workload,
+    pub workload: &'a Workload,
     /// What the job must save, which a stop changes.
     right: Right,
     right_tokens: RightTokens<'a>,
@@ -61,6 +63,7 @@ pub struct Checker<'a> {
     tally: Tally,
     /// The job's runs, by the log.
     pub begun: Vec<RunId>,
+    graphs: BTreeMap<RunId, &'a kahn_network::Graph>,
     runs: BTreeMap<RunId, Picture<'a>>,
     /// The writers' ends that have been sent credit.
     credited: BTreeSet<(RunId, Slot, u32)>,
@@ -95,7 +98,9 @@ impl<'a> Checker<'a> {
         let (tally, runs, needed, reported, stalls) = Default::default();
         Self {
             scenario,
+            first: workload,
             workload,
+            graphs: BTreeMap::new(),
             right: workload.right.clone(),
             right_tokens: RightTokens::new(workload, &BTreeMap::new(), &[]),
             mends: vec![],
@@ -128,7 +133,7 @@ impl<'a> Checker<'a> {
     }
 
     pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) {
-        self.runs.entry(run).or_insert_with(|| Picture::new(&self.workload.graph)).place(plan, budget);
+        self.runs.entry(run).or_insert_with(|| Picture::new(self.graphs[&run])).place(plan, budget);
     }
 
     pub fn go(&mut self, now: Time, run: RunId, shard: &Shard) {

@@ -47,8 +47,8 @@ impl Checker<'_> {
         check_budgets(picture);
         // A true deadlock's members are stopped by their own threads, so a long firing delays that.
         let is_logged = |cycle: &[ProcessId]| {
-            self.reported
-                .contains(&from_least(cycle.iter().map(|&id| graph.process(id).name.clone()).collect()))
+            let names = cycle.iter().map(|&id| graph.process(id).name.clone()).collect();
+            self.reported.contains(&from_least(crate::detours::without_stages(names)))
         };
         check_deadlocks(
             picture,

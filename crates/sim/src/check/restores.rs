@@ -32,7 +32,7 @@ impl Checker<'_> {
             let bytes = piece.encode().concat().into();
             self.restores.reported.entry((run, number)).or_default().push((process, bytes));
         }
-        let (Piece::Snapshot(snapshot), outputs) = (piece, &self.workload.graph.process(process).outputs)
+        let (Piece::Snapshot(snapshot), outputs) = (piece, &self.graphs[&run].process(process).outputs)
         else {
             return;
         };
@@ -61,6 +61,7 @@ impl Checker<'_> {
         self.restores.earlier_light = std::mem::take(&mut self.restores.light);
         self.restores.light = pieces.iter().map(|(_, piece)| checksum(piece)).collect();
         let snapshots = self.check_pieces(pieces);
+        self.check_setting_bounds(&snapshots);
         let is_ahead =
             self.job().sinks.iter().any(|(id, sink)| snapshots[id].written.bytes > sink.position.bytes);
         self.tally.add("light checkpoints", 1);

@@ -2,6 +2,7 @@
 
 mod detection;
 mod growth;
+mod mends;
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;

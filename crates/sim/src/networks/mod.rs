@@ -14,6 +14,7 @@ use crate::{pick, spread};
 const FOR_EVER: u64 = 1 << 40;
 
 /// What a live source is fed.
+#[derive(Clone)]
 pub struct Feed {
     pub bytes: Vec<u8>,
     /// When each length has arrived, in order. The stream ends with the last.

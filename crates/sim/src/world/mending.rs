@@ -1,5 +1,6 @@
-//! A user who mends a job, by giving one `map` another factor.
+//! A user who mends a job, by giving one `map` another factor, or by leading a channel through other stages.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -11,29 +12,49 @@ use kahn_protocol::mend::{self, Carried, Difference, Packer, Unaligned, Version}
 
 use super::World;
 use crate::kinds::REGISTRY;
+use crate::scenario::Workload;
 
-impl World<'_> {
+fn has_late_initial(workload: &Workload) -> bool {
+    workload.detour.is_some_and(|detour| detour.has_late_initial)
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Wish<'a> {
+    Factor(ProcessId),
+    Network(&'a Workload),
+}
+
+impl<'a> World<'a> {
     pub(super) fn ask_to_mend(&mut self, job: usize) {
-        let graph = &self.scenario.workloads[job].graph;
-        let maps = (0..).zip(&graph.processes).filter(|(_, process)| process.kind == "map");
-        if let Some(process) = self.random.choice(Vec::from_iter(maps.map(|(id, _)| id))) {
-            self.mends.entry(job).or_insert(process);
-            self.go_on_mending();
-        }
+        let (first, random) = (&self.scenario.workloads[job], &mut self.random);
+        let maps = (0..).zip(&first.graph.processes).filter(|(_, process)| process.kind == "map");
+        let wishes = match random.choice(Vec::from_iter(maps.map(|(id, _)| id))).filter(|_| random.bool()) {
+            Some(process) => vec![Wish::Factor(process)],
+            None => {
+                let detours = first.detours.get_or_init(|| crate::detours::draw(first, random));
+                (0..4).map(|_| Wish::Network(&detours[random.usize(..detours.len())])).collect()
+            }
+        };
+        self.mends.entry(job).or_insert(wishes);
+        self.go_on_mending();
     }
 
     /// Tries each job's checkpoint as it is, and otherwise asks for one that will do.
     pub(super) fn go_on_mending(&mut self) {
-        for (index, process) in std::mem::take(&mut self.mends) {
+        for (index, mut wishes) in std::mem::take(&mut self.mends) {
             let job = self.checkers[index].job().clone();
             if job.state.is_final() || self.checkers[index].checkpoint_lost_until > 0 {
                 self.end_pause(index, &job);
                 continue;
             }
-            if !self.try_to_mend(index, &job, process) {
-                continue;
+            // After one mend, the job often gets further before the next.
+            let is_resting = job.mends > 0 && job.pause.is_none() && self.random.bool();
+            if !is_resting {
+                wishes.pop_if(|&mut wish| !self.try_to_mend(index, &job, wish));
             }
-            self.mends.insert(index, process);
+            if !wishes.is_empty() {
+                self.mends.insert(index, wishes);
+            }
         }
     }
 
@@ -42,11 +63,26 @@ impl World<'_> {
     }
 
     /// Returns whether to try again.
-    fn try_to_mend(&mut self, index: usize, job: &Job, process: ProcessId) -> bool {
+    fn try_to_mend(&mut self, index: usize, job: &Job, wish: Wish<'a>) -> bool {
         let stored = job.submission.graph.as_ref().expect("it was stored");
         let old: Graph = kahn_protocol::graph::decode(&self.read(&stored.extent)).expect("it can be read");
         let (mut new, factor) = (old.clone(), self.random.u64(2..1000));
-        new.processes[process as usize].params.insert("mul".into(), factor.into());
+        let workload = match wish {
+            Wish::Factor(process) => {
+                new.processes[process as usize].params.insert("mul".into(), factor.into());
+                self.checkers[index].workload
+            }
+            Wish::Network(workload) if job.checkpoint.is_none() && has_late_initial(workload) => {
+                self.end_pause(index, job);
+                return false;
+            }
+            Wish::Network(workload) => {
+                new = workload.graph.clone();
+                let maps = new.processes.iter_mut().zip(&old.processes).filter(|(new, _)| new.kind == "map");
+                maps.for_each(|(new, old)| new.params.clone_from(&old.params));
+                workload
+            }
+        };
         let mut submission = job.submission.clone();
         submission.folder += &format!("/mends/{}", job.mends);
         let graph = submission.attach_graph(&new);
@@ -88,16 +124,40 @@ impl World<'_> {
                 return true;
             }
             Err(_) => {
+                self.tally.add("mends refused", 1);
                 self.end_pause(index, job);
                 return false;
             }
         };
-        // An ended sink keeps what it saved, which the reference cannot express if that came from later firings.
-        let position = snapshots.get(&process).map_or(0, |snapshot| snapshot.inputs[0].position);
-        let has_ended = snapshots.values().any(|snapshot| snapshot.ending.is_some());
-        if has_ended && job.settings_reached.get(&process).is_some_and(|&reached| reached > position + 1) {
-            self.end_pause(index, job);
-            return false;
+        let mut change = None;
+        if let Wish::Factor(process) = wish {
+            // An ended sink keeps what it saved, which the reference cannot express if that came from later firings.
+            let position = snapshots.get(&process).map_or(0, |snapshot| snapshot.inputs[0].position);
+            let has_ended = snapshots.values().any(|snapshot| snapshot.ending.is_some());
+            if has_ended && job.settings_reached.get(&process).is_some_and(|&reached| reached > position + 1)
+            {
+                self.end_pause(index, job);
+                return false;
+            }
+            // To the reference, it is as if a setting had changed where the process was saved.
+            let (at, values) =
+                (Some(Positions::All(position)), [("mul".into(), factor.into())].into_iter().collect());
+            change = Some(SettingChange { processes: old.process(process).name.clone(), values, at });
+        } else if job.checkpoint.is_some() {
+            let name = match new.processes.len().cmp(&old.processes.len()) {
+                Ordering::Greater => "mends that add a stage",
+                Ordering::Less => "mends that remove a stage",
+                Ordering::Equal => "mends that rename or reorder stages",
+            };
+            self.tally.add(name, (new.channels != old.channels || new.processes != old.processes).into());
+            self.tally.add("mends that move initial tokens", has_late_initial(workload).into());
+            let is_handed_on = |entry: &PieceEntry| {
+                entry.tokens.as_ref().is_some_and(|span| {
+                    old.channel(span.channel).reader
+                        != new.channels.get(span.channel as usize).map_or(0, |it| it.reader)
+                })
+            };
+            self.tally.add("mends that hand on a backlog", entries.iter().any(is_handed_on).into());
         }
         self.storage.objects.extend([graph]);
         let checkpoint = job.checkpoint.as_ref().map(|last| {
@@ -108,18 +168,18 @@ impl World<'_> {
                     Carried::New(process, tokens, piece) => {
                         self.storage.objects.extend(packer.add(process, tokens, &piece))
                     }
-                    Carried::Moved(_) => unreachable!("the channels are the same"),
+                    Carried::Moved(entry) => {
+                        let object =
+                            packer.add_moved(&entry, &self.read(&entry.extent)).expect("they are tokens");
+                        self.storage.objects.extend(object)
+                    }
                 }
             }
             let (object, checkpoint) = packer.finish(last);
             self.storage.objects.extend([object]);
             checkpoint
         });
-        // To the reference, it is as if a setting had changed where the process was saved.
-        let at = Some(Positions::All(position));
-        let values = [("mul".into(), factor.into())].into_iter().collect();
-        let change = SettingChange { processes: old.process(process).name.clone(), values, at };
-        self.checkers[index].note_mend(change, checkpoint.as_ref(), &self.storage.objects);
+        self.checkers[index].note_mend(workload, change, checkpoint.as_ref(), &self.storage.objects);
         self.tally.add(if job.pause.is_some() { "mends after a pause" } else { "mends without a pause" }, 1);
         self.change_job(index, JobChange::Mend(difference.record(job, checkpoint).into()));
         self.mishaps.disturb(self.now);

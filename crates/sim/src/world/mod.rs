@@ -100,8 +100,8 @@ pub struct World<'a> {
     connections: Vec<Connection>,
     storage: Storage,
     mishaps: Mishaps,
-    /// By job: the process that a user is about to change.
-    mends: BTreeMap<usize, kahn_network::ProcessId>,
+    /// By job: what a user is about to change, the next last.
+    mends: BTreeMap<usize, Vec<mending::Wish<'a>>>,
     /// By job.
     checkers: Vec<Checker<'a>>,
     availability: Availability,
@@ -115,7 +115,11 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, mut random: Rng, trace: bool) -> Self {
         METER.set(Meter {
-            paces: scenario.workloads.iter().map(|workload| workload.paces.clone()).collect(),
+            paces: scenario
+                .workloads
+                .iter()
+                .map(|workload| [&workload.paces[..], &crate::detours::PACES].concat())
+                .collect(),
             ..Meter::default()
         });
         let machine = |&hardware| Machine { hardware, worker: None, skew: 0.0 };

@@ -7,6 +7,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::{RunChange, SavedObject, Segment};
 use kahn_protocol::limits::START_OVERDUE;
 use kahn_protocol::plan::Contact;
@@ -19,6 +20,7 @@ use super::checkpoints::{Checkpoints, Complete};
 use super::findings::{Describer, Findings};
 use super::headway::Headway;
 use super::light::Lights;
+use super::pausing::Hangs;
 use super::placement::Placement;
 use super::roster::Roster;
 use super::settings::Settings;
@@ -30,6 +32,8 @@ use crate::leader::scope::Scope;
 /// A broken path usually means a dead worker, which the leader learns of a moment later.
 const PATH_GRACE: Time = 150 * MILLISECOND;
 const REPLAY_REPORT_GAP: Time = 10 * SECOND;
+/// Well within the time that a worker has to leave after SIGTERM.
+const LEAVER_PATIENCE: Time = 15 * SECOND;
 const AGE_GAP: Time = SECOND;
 const CUT_OFF_CHECK_GAP: Time = SECOND;
 
@@ -81,6 +85,7 @@ pub(super) struct Run {
     pub cannot_stand: bool,
     /// The first process to fail, and how far it had come.
     pub failed_at: Option<(ProcessId, u64)>,
+    pub hangs: Hangs,
     pub findings: Findings,
     pub store_waits: StoreWaits,
     /// `None` until it has started.
@@ -119,6 +124,7 @@ impl Run {
             is_standing: false,
             cannot_stand: false,
             failed_at: None,
+            hangs: Hangs::default(),
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
             balance: None,
@@ -139,7 +145,7 @@ impl Run {
     pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
         self.changes.tell_source_ends(scope, &self.roster, placement.graph());
-        self.settings.tell(scope, &self.roster, placement.graph());
+        self.settings.advance(scope, &self.roster, placement.graph());
         // A date that is behind would have paced sources wait until it reached them again.
         let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
         let start_time = age.is_none().then_some(now - self.placed_at);
@@ -210,9 +216,13 @@ impl Run {
                     .get_or_insert(([worker, self.roster.layout.workers[peer as usize]], now + PATH_GRACE));
             }
             News::Hung(process) => {
+                self.hangs.processes.insert(process, None);
                 self.findings.note_hung(scope, process, name(process), hung(&name(process), worker));
             }
             News::StillStalled(process, waited, wait) => {
+                if wait.is_none() {
+                    self.hangs.processes.insert(process, None);
+                }
                 let describe = Describer {
                     graph: placement.graph(),
                     roster: &self.roster,
@@ -304,10 +314,14 @@ impl Run {
                 self.findings.note_over(now, &processes);
             }
             Notice::FailsAt(process, progress) => _ = self.failed_at.get_or_insert((process, progress)),
+            Notice::HangsAt(process, progress) => _ = self.hangs.processes.insert(process, Some(progress)),
             Notice::Setting(number, slot, answer) => {
                 self.settings.take_answer(scope, &self.roster, graph, (number, slot, answer))
             }
             Notice::Finding(finding) => {
+                if let Finding::Resumed(process) = finding {
+                    self.hangs.processes.remove(&process);
+                }
                 let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
                 self.findings.take(scope, &describe, placement.classes(), finding);
             }
@@ -347,7 +361,7 @@ impl Run {
                 from.address, to.address
             )));
         }
-        if let Some(cause) = self.cut_off_worker(scope, placement) {
+        if let Some(cause) = self.cut_off_worker(scope, placement).or_else(|| self.stranded_leaver(scope)) {
             return Some(Outcome::Broken(cause));
         }
         if let Phase::Starting { unready, overdue_at } = &mut self.phase {
@@ -400,6 +414,18 @@ impl Run {
             return Outcome::Broken("its queues need the memory of workers that have joined".into());
         }
         Outcome::OutOfMemory(crowded)
+    }
+
+    /// Says so, if a worker that is drained waits for a checkpoint which may never come. The job then replays instead.
+    fn stranded_leaver(&self, scope: &Scope) -> Option<String> {
+        self.checkpoints.urged_at.filter(|at| scope.io.now >= at + LEAVER_PATIENCE)?;
+        let worker = super::moves::leaver(scope, &self.roster)?.address;
+        let has_spilled = self.usage.values().any(|usage| usage.spilled_bytes > 0);
+        let obstacle = match self.hangs.processes.is_empty() {
+            true => has_spilled.then_some("a backlog on disk")?,
+            false => "a process that doesn't return",
+        };
+        Some(format!("worker {worker} is drained, and {obstacle} allows no checkpoint"))
     }
 
     /// Says so, if the store doesn't answer one of the run's workers, and the job could go on without it.

@@ -77,10 +77,6 @@ fn next_step(last: u64, gained: u64, left: u64) -> u64 {
 
 impl Settings {
     /// Tells the shards of the changes whose positions are in the log, and holds the processes of the others.
-    pub fn tell(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
-        self.advance(scope, roster, graph);
-    }
-
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         self.make(scope, roster, graph);
         if self.told < scope.job.settings.len() && scope.io.now >= self.holding.due_at {

@@ -1,0 +1,39 @@
+//! Jobs that are mended again and again, among the faults that their seeds draw.
+
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::after;
+use crate::Tally;
+use crate::faults::Fault;
+use crate::scenario::Scenario;
+use crate::world::World;
+
+#[test]
+fn stages_come_and_go_among_backlogs_and_initial_tokens() {
+    let simulate = |seed: u64| {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut scenario = if seed.is_multiple_of(4) {
+            crate::backlogs::draw(&mut random, false)
+        } else {
+            Scenario::draw(&mut random)
+        };
+        scenario.traps.splice(..0, [after(0, Fault::Mend, 1); 3]);
+        let trace = std::env::var("TRACE").is_ok_and(|wanted| wanted == seed.to_string());
+        trace!(trace, 0, "{scenario}");
+        let run = kahn_process::engine::guarded(|| Ok(World::new(&scenario, random, trace).run().tally));
+        run.unwrap_or_else(|error| panic!("seed {seed} {error:#}"))
+    };
+    let seeds = std::env::var("KAHN_SEEDS").map_or(1000, |count| count.parse().unwrap());
+    let tally = (0..seeds).into_par_iter().map(simulate).reduce(Tally::default, Tally::merge);
+    println!("{tally}");
+    for reached in [
+        "mends that add a stage",
+        "mends that remove a stage",
+        "mends that rename or reorder stages",
+        "mends that move initial tokens",
+        "mends that hand on a backlog",
+        "mends refused",
+    ] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+    }
+}
