@@ -158,7 +158,8 @@ def clips(block: NDArray[np.int8]) -> bool:
 def channelize(samples: NDArray[np.int8], block: int, filter_bank: FilterBank) -> NDArray[np.complex128]:
     channels = samples.shape[1] // SPECTRA
     kept = (TAPS - 1) * channels
-    if np.diff(np.flatnonzero(np.r_[True, samples[block].view(np.int16)[:, 0] != 0, True])).max() > 32:
+    is_sample = samples[block, 0 if block else 224 :].any(axis=1)
+    if np.diff(np.flatnonzero(np.r_[True, is_sample, True])).max() > 32:
         return np.zeros((channels, SPECTRA), complex)
     history = samples[block - 1, -kept:] if block > 0 else np.zeros((kept, 2), np.int8)
     voltages = filter_bank(np.concatenate([history, samples[block]]))

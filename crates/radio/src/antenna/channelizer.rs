@@ -76,6 +76,8 @@ impl Kind for Channelizer {
         writes: &mut Writes,
     ) -> Result<()> {
         let (length, kept) = (self.band.block_samples(), history_samples(self.band.channels));
+        // The zeros with which a cable's delay starts the night are no gap, unless they are a whole run.
+        let lead = if history.is_empty() { RUN - LEAST_GAP } else { 0 };
         if history.is_empty() {
             *history = Token::zeroed(kept);
         }
@@ -93,7 +95,7 @@ impl Kind for Channelizer {
         let out = cast_slice_mut(voltages.make_mut());
         channelize(selected_isa()?, cast_slice(history), samples, out);
         super::offset::remove(out);
-        if has_gap(samples) {
+        if has_gap(&samples[lead..]) {
             bytemuck::fill_zeroes(out);
         } else if is_saturated(samples) {
             bytemuck::fill_zeroes(&mut out[ALIASED_CHANNEL * SPECTRA..][..SPECTRA]);
