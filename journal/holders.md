@@ -5,6 +5,7 @@ network once more than it had to, and 120 antennas collapsed on 40 workers. Now 
 usual case no sample crosses the network again until the pipeline sends it.
 
 The rules come from a model that was checked beforehand. This records where the code departs from it, and why. Options marked as argued were not built.
+The model's rule of giving up absent holders after a wait has [since been replaced](live-2-late-disks.md), and drafts [no longer wait for their seals](holders-9-heard-frames.md).
 
 ## The shape
 

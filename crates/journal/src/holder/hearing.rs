@@ -137,10 +137,9 @@ impl Hearing {
 
     /// The epoch that a wrong clock began, if every listener that knows a time is now back at the `date`.
     pub fn false_future(&self, history: &[Epoch], date: Block) -> Option<usize> {
-        let mut times = self.drafts().filter_map(|drafts| drafts.over).filter(|&over| over > 0).peekable();
-        let is_dated = times.peek().is_some() && times.all(|over| over.abs_diff(date) < FAR / 2);
-        let is_false = |epoch: &Epoch| epoch.doubt == Some(Doubt::Future) && epoch.first_sealed > date;
-        is_dated.then(|| history.iter().position(is_false))?
+        let times = || self.drafts().filter_map(|drafts| drafts.over).filter(|&over| over > 0);
+        let latest = times().max().filter(|_| times().all(|over| over.abs_diff(date) < FAR / 2))?;
+        history.iter().position(|it| it.doubt == Some(Doubt::Future) && latest + FAR / 2 < it.first_sealed)
     }
 }
 

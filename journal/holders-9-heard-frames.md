@@ -1,0 +1,13 @@
+# Frames that a listener had heard were lost
+
+Found by an independent tester (a model). Killing all workers lost up to 0.3 s. A listener that had heard nothing before lost its first frames.
+
+**Cause.** Drafts waited up to 0.6 s for their seals, to share a sync. A listener needed 0.1 s of samples to believe a time, and the owner sealed by an answer from before that.
+
+**Fix.** Drafts are written at once. A time that agrees with the date is believed after 0.5 s, however little was heard, and a listener that had no say is asked again before a gap.
+
+**Test.** `a_block_is_on_the_disks_as_soon_as_it_is_heard` and `a_listener_that_hears_only_one_frame_is_heard` in `crates/journal/src/sim/drills.rs`. The simulation's excuse for a listener that knows no time is gone.
+
+**Cost.** Up to ten more syncs a second on each worker, and a draft that is repaired is written twice. Neither was measured.
+
+**Left.** The block that is being heard is only in memory.

@@ -1,0 +1,15 @@
+# Released samples became zeros when the good disks were late
+
+Found by an independent tester (a model). After a power cut one holder came back empty, and the two good ones 15 s later. A job that was behind saved zeros for all that had been released.
+
+**Cause.** After 9 s a change of holders went on with whatever had answered, and called the rest a gap.
+
+**Fix.** No timeout ends that wait ([the rules](../docs/holders.md)). After 5 s the next epoch begins at the present, and the stretch between is *in doubt*. Once the disks answer, the owner seals it in pieces, each an epoch that is put into the middle of the log. `kahn give-up` is for disks that never return.
+
+**Test.** `a_stretch_waits_for_good_disks_however_late_while_later_blocks_are_released` and `two_old_disks_do_not_outvote_a_good_one_that_is_late` in `crates/journal/src/sim/drills.rs`; the simulation's black-outs; the trial `released_samples_survive_random_faults`.
+
+**Rejected.** Trusting one restarted holder whose disk has the right id: an old copy has that too.
+
+**Cost.** After a power cut from which a machine does not return, the night waits for the operator; it used to go on after 9 s. The stations' logs are now format 2.
+
+**Left.** An old disk that is newer than the jobs' logs, beside two replaced ones, passes for good. That is three bad disks.
