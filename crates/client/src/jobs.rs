@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use kahn_network::{ChannelSpec, Graph, Network, ProcessSpec};
+use kahn_network::{ChannelSpec, Graph, GraphChannel, GraphProcess, Network, ProcessSpec};
 use kahn_process::Registry;
 use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission};
 
@@ -111,6 +111,14 @@ impl Client {
                  binary, or start again after `kahn rm {name}`"
             )));
         }
+        if job.submission.code != submission.code
+            && !job.state.is_final()
+            && let Some(change) = self.stored_graph(job).await?.and_then(|old| other_declaration(&old, graph))
+        {
+            return Err(bad_input(format!(
+                "job `{name}` cannot go on as it is with this build, in which {change}; use --mend"
+            )));
+        }
         self.change_job(name, |job| {
             let is_news = job.submission.code != submission.code && !job.state.is_final();
             Ok(is_news.then(|| Change::Job(name.into(), JobChange::AcceptCode(submission.code.clone()))))
@@ -123,6 +131,12 @@ impl Client {
     /// A job's network, in canonical order.
     pub async fn network(&self, job: &Job) -> Result<Network> {
         Ok(Network::from_json(str::from_utf8(&self.read_extent(&job.submission.network).await?)?)?)
+    }
+
+    /// A job's graph, unless it was stored by another version or not at all.
+    pub async fn stored_graph(&self, job: &Job) -> Result<Option<Graph>> {
+        let Some(stored) = &job.submission.graph else { return Ok(None) };
+        Ok(kahn_protocol::graph::decode(&self.read_extent(&stored.extent).await?))
     }
 
     /// Gives a job new options, and resumes it if it had stopped before its end.
@@ -173,6 +187,29 @@ impl Client {
     }
 }
 
+/// The first thing that a build declares of a network, and that the graph with which its job runs doesn't allow.
+fn other_declaration(old: &Graph, new: &Graph) -> Option<String> {
+    let saves_more = |old: &GraphProcess, new: &GraphProcess| {
+        let saved = old.saved.zip(new.saved);
+        saved.is_some_and(|(old, new)| {
+            new.sizes.largest > old.sizes.largest || new.write_tokens > old.write_tokens
+        })
+    };
+    let is_other = |(old, new): &(&GraphProcess, &GraphProcess)| {
+        (old.role, &old.inputs, &old.outputs) != (new.role, &new.inputs, &new.outputs) || saves_more(old, new)
+    };
+    if let Some((process, _)) = old.processes.iter().zip(&new.processes).find(is_other) {
+        return Some(format!("process `{}` has other ports", process.name));
+    }
+    let needs_more = |(old, new): (&GraphChannel, &GraphChannel)| {
+        new.sizes.largest > old.sizes.largest
+            || new.write_tokens > old.write_tokens
+            || new.read_tokens > old.read_tokens
+    };
+    let channel = old.channels.iter().zip(&new.channels).position(needs_more)?;
+    Some(format!("the channel {} has larger tokens, or more in a firing", old.channel_name(channel as u32)))
+}
+
 /// The first thing in which two canonical networks differ.
 fn difference(old: &Network, new: &Network) -> String {
     fn first_change<'a, T: PartialEq>(
@@ -193,5 +230,34 @@ fn difference(old: &Network, new: &Network) -> String {
         (Some((name, change)), _) => format!("process `{name}` {change}"),
         (_, Some((from, change))) => format!("the channel from `{from}` {change}"),
         _ => "the default capacity has changed".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_build_that_declares_other_ports_or_larger_tokens_is_noticed() {
+        let graph = |size: u64, [first, second]: [&str; 2]| {
+            let network = serde_json::json!({
+                "name": "job",
+                "processes": {
+                    "source": {"kind": "count", "size": size}, "deal": {"kind": "deal"}, "even": {"kind": "zip"},
+                    "odd": {"kind": "sink"}, "out": {"kind": "sink"},
+                },
+                "channels": [
+                    {"from": "source", "to": "deal"}, {"from": "deal.0", "to": first}, {"from": "deal.1", "to": second},
+                    {"from": "even", "to": "out"},
+                ],
+            });
+            Network::from_json(&network.to_string()).unwrap().resolve(&kahn_kinds::registry()).unwrap()
+        };
+        let old = graph(16, ["even", "odd"]);
+        assert_eq!(other_declaration(&old, &graph(8, ["even", "odd"])), None);
+        assert!(
+            other_declaration(&old, &graph(16, ["odd", "even"])).unwrap().contains("`even` has other ports")
+        );
+        assert!(other_declaration(&old, &graph(24, ["even", "odd"])).is_some());
     }
 }

@@ -60,9 +60,7 @@ impl Client {
     }
 
     async fn graph(&self, job: &Job, registry: &Registry) -> Result<Graph> {
-        if let Some(stored) = &job.submission.graph
-            && let Some(graph) = kahn_protocol::graph::decode(&self.read_extent(&stored.extent).await?)
-        {
+        if let Some(graph) = self.stored_graph(job).await? {
             return Ok(graph);
         }
         job.submission

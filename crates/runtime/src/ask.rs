@@ -63,7 +63,8 @@ async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answe
     };
     let reply = tokio::time::timeout(PATIENCE, exchange)
         .await
-        .context("no answer came: a worker may be out of reach")?;
+        .context("no answer came: a worker may be out of reach")
+        .context(LeaderGone(leader.address))?;
     match reply.context(LeaderGone(leader.address))? {
         Control::Answer(answer) => answer.map_err(|error| anyhow!(error)),
         _ => Err(anyhow!("it no longer leads").context(LeaderGone(leader.address))),

@@ -25,18 +25,20 @@ pub async fn ask_leader<T>(
 ) -> Result<T> {
     let deadline = Instant::now() + ELECTION_PATIENCE;
     loop {
-        let error = match client.leader() {
+        let asked = client.leader();
+        let error = match asked {
             Some(leader) => match ask(client.store(), leader).await {
                 Err(error) if error.is::<LeaderGone>() => error,
                 outcome => return outcome,
             },
             None => anyhow!(NO_WORKER),
         };
-        if Instant::now() >= deadline {
-            return Err(error);
-        }
         tokio::time::sleep(ELECTION_PATIENCE / 30).await;
         client.refresh().await?;
+        // Waiting for a silent leader takes longer than replacing it.
+        if Instant::now() >= deadline && client.leader().is_none_or(|leader| Some(leader) == asked) {
+            return Err(error);
+        }
     }
 }
 

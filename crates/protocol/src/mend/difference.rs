@@ -219,10 +219,17 @@ impl<'a> Difference<'a> {
         origins.any(|origin| origin.same().is_none() && (origin.written.is_some() || origin.read.is_none()))
     }
 
+    /// Whether one of a process's old ports is gone, or its channel is now at another.
     pub(super) fn loses_ports(&self, id: ProcessId) -> bool {
-        let new = self.new.graph.process(id);
-        self.old_process(id)
-            .is_some_and(|old| old.inputs.len() > new.inputs.len() || old.outputs.len() > new.outputs.len())
+        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
+        let is_moved = |old: &[ChannelId], new: &[ChannelId]| {
+            let mut kept = new
+                .iter()
+                .enumerate()
+                .filter_map(|(port, &id)| Some((port, self.origins[id as usize].same()?)));
+            old.len() > new.len() || kept.any(|(port, same)| old.get(port) != Some(&same))
+        };
+        is_moved(&old.inputs, &new.inputs) || is_moved(&old.outputs, &new.outputs)
     }
 
     fn is_changed(&self, id: ProcessId) -> bool {

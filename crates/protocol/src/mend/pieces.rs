@@ -217,10 +217,17 @@ impl Difference<'_> {
             );
             Bytes::new()
         } else if self.changed.contains(&id) {
+            let follows_an_end = |&input: &ChannelId| {
+                let origin = self.origins[input as usize];
+                let replaced = origin.read.filter(|_| origin.same().is_none());
+                let writer = replaced.and_then(|old| snapshots.get(&self.old.graph.channel(old).writer));
+                writer.is_some_and(|writer| writer.ending.is_some())
+            };
             let state = self.state(new, Some(&old.state).filter(|_| !self.afresh.contains(&id)))?;
             ensure!(
-                !self.loses_ports(id) || state == self.state(new, None)?,
-                "its state may refer to a port that it no longer has; add `--afresh {}` to do without it",
+                !(self.loses_ports(id) || new.inputs.iter().any(follows_an_end))
+                    || state == self.state(new, None)?,
+                "its state may refer to a port that is gone, has another number, or had ended; add `--afresh {}` to do without it",
                 new.name
             );
             state
