@@ -11,7 +11,7 @@
 //! use kahn_ingest::{Feed, Journal};
 //!
 //! let journal = Journal::new(store);
-//! Feed::default().run(&journal, "jobs/night", "antenna", &b"samples"[..], |_| {}).await?;
+//! Feed::default().run(&journal, "jobs/night", "antenna", &b"samples"[..], |_, _| {}).await?;
 //! assert_eq!(journal.read("jobs/night", "antenna", 3, 1, 100).await?, ("ples".into(), true));
 //! # Ok(())
 //! # }
