@@ -43,12 +43,17 @@ done
 echo "$(count_workers) of $SLURM_JOB_NUM_NODES workers are up"
 
 kahn observe --name "$name" --submit "$@"
-trap 'echo "the time limit is near, so the night ends"' USR1
+is_late=false
+trap 'is_late=true; echo "the time limit is near, so the night ends"' USR1
 # A signal ends the shell's wait, but would not end a command in the foreground.
 # A job that has failed can be mended and submitted again, so the workers stay.
 (kahn wait "$name" || until kahn wait "$name" 2>/dev/null; do sleep 5; done) &
 waiting=$!
 wait -n "$waiting" "$workers" || true
-kill "$waiting" 2>/dev/null || true
+# Dawn cannot be taken back, so it does not follow from the loss of the workers.
+if kill "$waiting" 2>/dev/null && ! $is_late; then
+    echo "every worker has ended; the same sbatch goes on with the night" >&2
+    exit 1
+fi
 
 kahn-products dawn "$name" "$products"

@@ -78,7 +78,7 @@ pub(crate) fn next_doubt(history: &[Epoch], block: Block) -> Option<Block> {
 }
 
 /// The machines that may have blocks of an epoch: those that have copied them since, and its own holders.
-pub(crate) fn keepers(history: &[Epoch], index: usize) -> Vec<SocketAddr> {
+pub fn keepers(history: &[Epoch], index: usize) -> Vec<SocketAddr> {
     let mut keepers = Vec::new();
     for address in history[index..].iter().rev().flat_map(Epoch::addresses) {
         keepers.extend((!keepers.contains(&address)).then_some(address));

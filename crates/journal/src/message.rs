@@ -203,10 +203,15 @@ pub struct HolderStatus {
     pub stations: BTreeMap<Station, StationStatus>,
 }
 
+impl HolderStatus {
+    /// A request for these positions finds each station's oldest block, which takes a look at every seal.
+    pub const WITH_OLDEST: Range<u64> = u64::MAX..u64::MAX;
+}
+
 /// What a holder knows of a station.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StationStatus {
-    /// The oldest block that it has.
+    /// The block from which it lacks none, if it holds the station now. See [`HolderStatus::WITH_OLDEST`].
     pub oldest: Option<Block>,
     /// The blocks before this one are released.
     pub released: Block,

@@ -7,6 +7,7 @@ mod gaps;
 mod giving_up;
 mod history;
 mod jobs;
+mod leaving;
 mod links;
 mod map;
 mod progress;

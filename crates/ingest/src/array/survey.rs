@@ -71,9 +71,11 @@ impl Array {
     pub async fn disk_status(&self) -> Result<Option<DiskStatus>> {
         let Some(map) = self.map().await? else { return Ok(None) };
         let (machines, log) = (map.machines(), self.log().await?);
-        let holders = self.ask_holders(machines.iter().copied(), 0..0).await;
+        let holders = self.ask_holders(machines.iter().copied(), HolderStatus::WITH_OLDEST).await;
         let free = |holder: &HolderStatus| holder.capacity_bytes.saturating_sub(holder.kept_bytes);
-        let oldest = by_station(&holders).into_values().filter_map(|station| station.oldest).max();
+        let stations =
+            by_station(&holders).into_iter().filter(|(station, _)| map.routes.contains_key(station));
+        let oldest = stations.map(|(_, it)| it.oldest.unwrap_or(it.released)).max().filter(|&it| it > 0);
         let jobs = &log.view().state.jobs;
         let keepers = jobs.iter().filter_map(|(folder, job)| Some((job.kept_from()?, folder)));
         Ok(Some(DiskStatus {

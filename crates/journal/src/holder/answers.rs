@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
@@ -33,7 +33,7 @@ impl<W: World> Holder<W> {
                 let state = self.lock();
                 Reply::Hello(Hello {
                     member: self.me,
-                    is_fit: state.space.is_fit(),
+                    is_fit: state.space.is_fit(self.world.capacity()),
                     is_starved: state.is_starved(),
                 })
             }
@@ -195,6 +195,7 @@ impl<W: World> Holder<W> {
         }
         {
             let (capacity, mut state) = (self.world.capacity(), self.lock());
+            ensure!(capacity > 0, "its file system is full");
             let is_needed = |block: Block| match purpose {
                 Purpose::Acknowledge(_) => {
                     block < state.plan.keep.saturating_add(REACH) && !planted(Bug::Reserve)
@@ -267,7 +268,8 @@ impl<W: World> Holder<W> {
             let is_ahead = |it: &&Epoch| it.doubt == Some(Doubt::Future) && first < it.first_sealed;
             let released =
                 shelf.history.iter().filter(is_ahead).fold(released, |it, epoch| it.min(epoch.start));
-            let oldest = shelf.seals.keys().next().map(|&(block, _)| block);
+            let holds = shelf.history.last().is_some_and(|last| last.holders.contains(&self.me));
+            let oldest = (holds && within == HolderStatus::WITH_OLDEST).then(|| shelf.whole_from()).flatten();
             let gaps = shelf.gaps(state.plan.rate, within.clone());
             StationStatus { oldest, released, known_to: gaps.known_to, gap_bytes: gaps.bytes }
         };

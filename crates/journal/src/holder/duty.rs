@@ -115,8 +115,10 @@ impl<W: World> Holder<W> {
         let rank = |state: &mut State| {
             let listens = state.plan.listeners.get(&station)?.iter().position(|&listener| listener == here);
             let has_restarted = last.is_some_and(|last| last.addresses().contains(&here));
-            let has_work = last.is_some() || state.shelf(station).over.is_some();
-            listens.or(has_restarted.then_some(3)).filter(|_| has_work && state.space.is_fit())
+            let has_work = last.is_some() || state.borrowed_time.or(state.shelf(station).over).is_some();
+            listens
+                .or(has_restarted.then_some(3))
+                .filter(|_| has_work && state.space.is_fit(self.world.capacity()))
         };
         loop {
             if let Some(rank) = self.wait(station, SILENCE, rank).await {

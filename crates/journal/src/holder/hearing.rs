@@ -30,6 +30,8 @@ pub struct Hearing {
     pub absent: Vec<SocketAddr>,
     /// Whether those are most of the listeners.
     pub is_outnumbered: bool,
+    /// How far other antennas have come, which counts only if no listener knows the time.
+    pub borrowed_time: Option<Block>,
     /// None of those that did was running before this block.
     started: Block,
     /// The end of the last draft that was outvoted. Later ones may not have been listed.
@@ -38,8 +40,15 @@ pub struct Hearing {
 
 impl Hearing {
     pub fn new(from: Block, voices: Vec<Voice>) -> Self {
-        let mut hearing =
-            Self { from, voices, absent: Vec::new(), is_outnumbered: false, started: 0, outvoted: 0 };
+        let mut hearing = Self {
+            from,
+            voices,
+            absent: Vec::new(),
+            is_outnumbered: false,
+            borrowed_time: None,
+            started: 0,
+            outvoted: 0,
+        };
         hearing.drop_outvoted();
         hearing
     }
@@ -87,7 +96,12 @@ impl Hearing {
         let has_say = |drafts: &&Drafts| !drafts.is_astray || drafts.over.map(|over| over + FAR) >= dated;
         let drafted =
             || self.drafts().filter_map(|drafts| Some(drafts.digests.last_key_value()?.0 + 1)).min();
-        self.drafts().filter(has_say).filter_map(|drafts| drafts.over).min().or_else(drafted).unwrap_or(0)
+        self.drafts()
+            .filter(has_say)
+            .filter_map(|drafts| drafts.over)
+            .min()
+            .or_else(|| drafted().max(self.borrowed_time))
+            .unwrap_or(0)
     }
 
     /// The whole draft of a block that most listeners have, and who has it. Among equals the earlier holder's wins.
@@ -171,6 +185,7 @@ impl<W: World> Holder<W> {
         hearing.drop_outvoted();
         let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
         hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
+        hearing.borrowed_time = self.lock().borrowed_time;
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();
     }
 }

@@ -1,6 +1,7 @@
 //! A machine's part in the journal.
 
 mod answers;
+mod borrowing;
 mod change;
 mod duty;
 mod gaps;
@@ -55,6 +56,8 @@ struct State {
     ticked_at: Instant,
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
+    /// What other machines have released, while this one's listener knows no time.
+    borrowed_time: Option<Block>,
 }
 
 impl State {
@@ -103,6 +106,7 @@ impl<W: World> Holder<W> {
             held_up_at: Default::default(),
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
+            borrowed_time: None,
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
@@ -197,11 +201,12 @@ impl<W: World> Holder<W> {
                 }
             }
         };
-        futures_util::future::join4(
+        futures_util::future::join5(
             self.keep_writing(),
             serve,
             self.watch_for_hold_ups(),
             self.probe_the_silent(),
+            self.borrow_time(),
         )
         .await
         .0

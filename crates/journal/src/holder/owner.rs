@@ -103,6 +103,7 @@ impl<W: World> Owner<'_, W> {
     pub async fn round(&self, history: &[Epoch], from: Block) -> Result<Round, Ending> {
         let voices = try_join_all(self.epoch.holders.map(|holder| self.voice(holder, from))).await?;
         let mut hearing = Hearing::new(from, voices);
+        hearing.borrowed_time = self.holder.lock().borrowed_time;
         if self.until.is_none() {
             self.judge_health(&hearing)?;
             if hearing.false_future(history, self.holder.world.date()).is_some() {

@@ -215,6 +215,30 @@ impl Shelf {
         runs
     }
 
+    /// The block from which it has all that is sealed.
+    pub fn whole_from(&self) -> Option<Block> {
+        let (mut from, mut next_start) = (None, None);
+        for epoch in self.history.iter().rev() {
+            let end = next_start.replace(epoch.start).unwrap_or_else(|| self.released_in(epoch.id));
+            let mut block = end.max(epoch.first_sealed);
+            for (&(earlier, _), _) in self
+                .seals
+                .range((epoch.first_sealed, 0)..(block, 0))
+                .rev()
+                .filter(|((_, of), _)| *of == epoch.id)
+            {
+                if earlier + 1 < block || !self.has_sealed(earlier, epoch.id) {
+                    break;
+                }
+                (block, from) = (earlier, Some(earlier));
+            }
+            if block > epoch.first_sealed || epoch.doubt.is_some() {
+                break;
+            }
+        }
+        from
+    }
+
     fn has_written(&self, block: Block, checksum: Option<u32>) -> bool {
         checksum
             .is_none_or(|checksum| self.versions.get(&(block, checksum)).is_some_and(|it| it.place.is_some()))

@@ -70,11 +70,11 @@ impl Space {
 
     /// Whether there is room without the reserve, which is kept for the blocks that a job needs next.
     pub fn has_room(&self, capacity: u64) -> bool {
-        self.free_bytes(capacity) >= reserve(capacity)
+        self.free_bytes(capacity) > reserve(capacity)
     }
 
-    pub fn is_fit(&self) -> bool {
-        self.failed_at.is_none_or(|at| at.elapsed() > UNFIT_FOR)
+    pub fn is_fit(&self, capacity: u64) -> bool {
+        capacity > 0 && self.failed_at.is_none_or(|at| at.elapsed() > UNFIT_FOR)
     }
 
     pub fn kept_bytes(&self, capacity: u64, keep: Block) -> u64 {
@@ -189,7 +189,7 @@ impl<W: World> Holder<W> {
         loop {
             let number = {
                 let State { space, shelves, plan, .. } = &mut *self.lock();
-                let is_short = space.free_bytes(capacity) < 2 * reserve(capacity);
+                let is_short = space.free_bytes(capacity) <= 2 * reserve(capacity);
                 let mut spent = space.segments.extract_if(.., |_, segment| !segment.is_kept(plan.keep));
                 let Some((number, segment)) = is_short.then(|| spent.next()).flatten() else { return };
                 space.written_bytes -= segment.bytes;

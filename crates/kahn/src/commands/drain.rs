@@ -30,6 +30,7 @@ impl Drain {
         let worker = worker.ok_or_else(|| {
             bad_input(format!("no worker has the address {address}; `kahn workers` lists those that are up"))
         })?;
+        kahn_ingest::Journal::new(client.store().clone()).array().await_relief(address).await?;
         note(format!("draining {address}: it exits after its jobs' next checkpoint"));
         kahn_runtime::drain(client.store(), worker).await?;
         confirm(format!("worker {address} has left"));

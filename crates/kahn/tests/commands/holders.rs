@@ -366,3 +366,15 @@ fn disks_keep_their_samples_while_the_log_is_too_old_a_backup() {
     let (sent, saved) = night.sent_and_saved("night", 1);
     assert!(saved.starts_with(&sent));
 }
+
+#[test]
+fn a_night_whose_antennas_never_sent_can_be_stopped() {
+    let night = Night::new(3, 3, "");
+    night.submit("filled", unix_second(), None);
+    night.submit("short", unix_second(), None);
+    let stops = ["stop filled --fill-gaps", "stop short --end-short"].map(|words| night.scene.start(words));
+    stops.into_iter().for_each(|stop| _ = stop.expect(0));
+    assert!(night.scene.expect(0, "cat short out_0").out.is_empty());
+    assert!(night.scene.expect(0, "cat filled out_0").out == [0; TOKEN_BYTES as usize]);
+    night.await_gap_events("filled");
+}

@@ -1,0 +1,114 @@
+//! Whether the jobs' antennas can do without a worker.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use kahn_journal::{Block, Epoch, HolderStatus, Reply, Request, Station};
+use tokio::time::{Instant, sleep};
+
+use super::Array;
+use crate::Complaints;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Far longer than a change of holders takes, after which copying begins.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// What is left when one of three holders leaves, until the next has copied the blocks.
+const COPIES_LEFT: usize = 2;
+const STATIONS_AT_ONCE: usize = 16;
+
+impl Array {
+    /// Returns once others have the samples that a worker keeps for jobs. Fails if jobs could not go on without it.
+    pub async fn await_relief(&self, worker: SocketAddr) -> Result<()> {
+        let (mut least, mut moved_at, mut complaints) = (usize::MAX, Instant::now(), Complaints::default());
+        loop {
+            let scarce = self.scarce_blocks(worker).await?;
+            if scarce == 0 {
+                return Ok(());
+            } else if scarce < least {
+                (least, moved_at) = (scarce, Instant::now());
+            }
+            let why =
+                format!("{worker} keeps {scarce} blocks of samples that fewer than two other workers have");
+            ensure!(moved_at.elapsed() < PATIENCE, "{why}, and nobody is copying them");
+            complaints.make(format_args!("{why}; waiting for their copies"));
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn scarce_blocks(&self, worker: SocketAddr) -> Result<usize> {
+        let Some(map) = self.map().await? else { return Ok(0) };
+        let mut kept = BTreeMap::<Station, Block>::new();
+        for job in self.log().await?.view().state.jobs.values() {
+            let Some(needed) = job.needed else { continue };
+            let from = job.binding.rate().block(job.binding.origin() + needed);
+            for &station in job.binding.stations.values() {
+                kept.entry(station).and_modify(|it| *it = from.min(*it)).or_insert(from);
+            }
+        }
+        let own = self.ask_holders((!kept.is_empty()).then_some(worker), 0..0).await;
+        let Some(HolderStatus { stations, .. }) = own.get(&worker) else { return Ok(0) };
+        if map.machines().contains(&worker) {
+            let others = self.ask_holders(map.machines().into_iter().filter(|&it| it != worker), 0..0).await;
+            ensure!(
+                others.len() >= 3,
+                "jobs' antennas need three workers with a disk, and the map has only {} others that answer",
+                others.len()
+            );
+            for (station, route) in map.routes.iter().filter(|(station, _)| kept.contains_key(station)) {
+                if route.listeners.contains(&worker)
+                    && !route.listeners.iter().any(|it| others.contains_key(it))
+                {
+                    bail!("a job reads station {station}, and no other of its listeners answers");
+                }
+            }
+        }
+        let histories =
+            self.histories(kept.keys().copied().filter(|it| stations.contains_key(it)).collect()).await?;
+        let counts = histories.iter().map(|(station, history)| {
+            self.scarce_of(worker, *station, history, kept[station]..stations[station].released)
+        });
+        Ok(stream::iter(counts)
+            .buffer_unordered(STATIONS_AT_ONCE)
+            .collect::<Vec<_>>()
+            .await
+            .into_iter()
+            .sum())
+    }
+
+    async fn scarce_of(
+        &self,
+        worker: SocketAddr,
+        station: Station,
+        history: &[Epoch],
+        kept: Range<Block>,
+    ) -> usize {
+        let mut scarce = 0;
+        for (index, epoch) in history.iter().enumerate() {
+            let within = epoch.first_sealed.max(kept.start)
+                ..history.get(index + 1).map_or(kept.end, |next| next.start);
+            let holdings = |holder| {
+                let request = Request::Holdings { station, epoch: epoch.id, within: within.clone() };
+                async move {
+                    let Reply::Holdings(runs) = self.ask_holder(holder, request).await? else { return None };
+                    Some(runs)
+                }
+            };
+            if within.is_empty() {
+                continue;
+            }
+            let own = holdings(worker).await.unwrap_or(vec![within.clone()]);
+            let others = kahn_journal::keepers(history, index)
+                .into_iter()
+                .filter(|&it| it != worker && !own.is_empty());
+            let others = Vec::from_iter(join_all(others.map(holdings)).await.into_iter().flatten().flatten());
+            let copies = |block: &Block| others.iter().filter(|run| run.contains(block)).count();
+            scarce += own.into_iter().flatten().filter(|block| copies(block) < COPIES_LEFT).count();
+        }
+        scarce
+    }
+}
