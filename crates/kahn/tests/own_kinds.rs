@@ -339,6 +339,9 @@ fn main() -> ExitCode {
             )
         }),
         test("a_failed_job_is_mended", mending::a_failed_job_goes_on_from_the_failing_firing),
+        test("failed_copies_are_mended", mending::copies_that_fail_at_different_tokens_are_mended_together),
+        test("a_hung_stage_is_mended", mending::a_quick_stage_that_hangs_is_mended),
+        test("a_stage_that_is_mended_in_starts_fresh", mending::a_stage_that_a_mend_adds_starts_fresh),
         test("no_command_outlives_a_thread", no_command_outlives_a_thread),
         test(
             "a_process_that_ends_its_worker_fails_the_job",

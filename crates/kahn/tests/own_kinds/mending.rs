@@ -1,4 +1,4 @@
-//! A stage that panics, and whose fix changes its output.
+//! A stage that panics or hangs, and whose fix changes its output.
 
 use std::io::Write;
 use std::process::Stdio;
@@ -8,11 +8,14 @@ use kahn::prelude::*;
 use crate::scene::Scene;
 use crate::{IN, OUT};
 
-/// Writes the running total of its input, times a factor. It panics half way through a firing at one value.
+/// Writes the running total of its input, times a factor. It panics or hangs half way through a firing at one value.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub struct Total {
     factor: u64,
     panic_at: Option<u64>,
+    hang_at: Option<u64>,
+    #[serde(default)]
+    must_be_fresh: bool,
 }
 
 impl Kind for Total {
@@ -26,6 +29,11 @@ impl Kind for Total {
         Ok(())
     }
 
+    fn start(&mut self, _: &u64, start: Start) -> Result<()> {
+        ensure!(start != Start::Restored || !self.must_be_fresh, "it has never run, but is told that it has");
+        Ok(())
+    }
+
     fn read(&self, _: &u64, reads: &mut Reads) -> Read<Token<u64>> {
         reads.read(IN)
     }
@@ -33,6 +41,9 @@ impl Kind for Total {
     fn fire(&mut self, total: &mut u64, token: Token<u64>, writes: &mut Writes) -> Result<()> {
         *total += token[0];
         assert_ne!(Some(token[0]), self.panic_at);
+        while Some(token[0]) == self.hang_at {
+            std::thread::park();
+        }
         writes.write(OUT, Token::from_slice(&[*total * self.factor]));
         Ok(())
     }
@@ -73,4 +84,65 @@ pub fn a_failed_job_goes_on_from_the_failing_firing() {
     assert!(
         saved.into_iter().eq((0..1000).map(|last| last * (last + 1) / 2 * if last < 700 { 1 } else { 2 }))
     );
+}
+
+/// A live source, and for each of these parameters a `total` with a sink.
+fn copies(params: &[String]) -> String {
+    let (mut channels, mut processes) = (String::new(), String::new());
+    for (n, params) in params.iter().enumerate() {
+        channels +=
+            &format!(", {{ from = 'split.{n}', to = 'sum_{n}' }}, {{ from = 'sum_{n}', to = 'out_{n}' }}");
+        processes +=
+            &format!("sum_{n} = {{ kind = 'total', factor = 1{params} }}\nout_{n} = {{ kind = 'sink' }}\n");
+    }
+    format!(
+        "name = 'job'
+        channels = [{{ from = 'fed', to = 'split' }}{channels}]
+        [processes]
+        fed = {{ kind = 'live', size = 8 }}
+        split = {{ kind = 'fork' }}
+        {processes}"
+    )
+}
+
+/// Feeds the numbers up to `end`, of which the job skips those that it has.
+fn feed_up_to(scene: &Scene, end: u64, flags: &str) {
+    let mut feeder = scene.command(&format!("feed job fed {flags}")).stdin(Stdio::piped()).spawn().unwrap();
+    feeder.stdin.take().unwrap().write_all(bytemuck::cast_slice(&Vec::from_iter(0..end))).unwrap();
+    assert!(feeder.wait().unwrap().success());
+}
+
+/// Runs the first network on 600 numbers, then on 900, and after `then` mends it into the second for the rest of 1000.
+fn mend_copies(old: &[String], new: &[String], then: impl Fn(&Scene)) -> Scene {
+    let scene = Scene::new(std::env::current_exe().unwrap(), &copies(old));
+    scene.expect(0, "submit network.toml");
+    let _worker = scene.start("worker --threads 1 --memory 128MiB");
+    feed_up_to(&scene, 600, "--keep-open");
+    (0..old.len()).for_each(|n| _ = scene.await_saved("job", &format!("out_{n}"), 8 * 599));
+    feed_up_to(&scene, 900, "--keep-open");
+    then(&scene);
+    scene.write_network(&copies(new));
+    scene.expect(0, "submit network.toml --mend");
+    feed_up_to(&scene, 1000, "");
+    scene.expect(0, "wait job");
+    for n in 0..old.len() {
+        let saved: Vec<u64> = bytemuck::pod_collect_to_vec(&scene.expect(0, &format!("cat job out_{n}")).out);
+        assert!(saved.into_iter().eq((0..1000).map(|last| last * (last + 1) / 2)));
+    }
+    scene
+}
+
+pub fn copies_that_fail_at_different_tokens_are_mended_together() {
+    let old = Vec::from_iter((0..12).map(|n| format!(", panic_at = {}", 601 + n * 7 % 12)));
+    mend_copies(&old, &vec![String::new(); 12], |scene| _ = scene.expect(1, "wait job"));
+}
+
+pub fn a_quick_stage_that_hangs_is_mended() {
+    mend_copies(&[", hang_at = 700".into()], &[String::new()], |scene| _ = scene.await_stall("job", "sum_0"));
+}
+
+pub fn a_stage_that_a_mend_adds_starts_fresh() {
+    let new = [String::new(), ", must_be_fresh = true".into()];
+    let scene = mend_copies(&new[..1], &new, |scene| _ = scene.await_saved("job", "out_0", 8 * 899));
+    assert_eq!(scene.status("job")["sinks"]["out_1"]["saved_bytes"], 800);
 }
