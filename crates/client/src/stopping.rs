@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kahn_ingest::Journal;
-use kahn_protocol::ledger::{Change, Job, JobChange};
+use kahn_protocol::ledger::{Change, Job, JobChange, JobState};
 
 use crate::{Client, bad_input};
 
@@ -33,6 +33,19 @@ impl Client {
             return Err(bad_input(format!(
                 "job `{name}` was submitted by a kahn without `stop`; use `kahn cancel {name}`"
             )));
+        }
+        if let Some(graph) = self.stored_graph(self.job(name)?).await?.filter(|_| !state.is_final()) {
+            let sources = (0..).zip(&graph.processes).filter(|(_, process)| process.inputs.is_empty());
+            let fed = graph.downstream_of(sources.map(|(id, _)| id));
+            // With no source at all behind it, a sink ends by itself or never.
+            let job = self.job(name)?;
+            let is_going = job.state == JobState::Running;
+            if let Some(sink) = job.running_sinks().find(|sink| is_going && !fed.contains(sink)) {
+                return Err(bad_input(format!(
+                    "no source feeds sink `{}`, so a stop cannot end it; use `kahn cancel {name}`",
+                    graph.process(sink).name
+                )));
+            }
         }
         let progress = match submission.live_sources.is_empty() {
             true => Default::default(),

@@ -99,6 +99,26 @@ async fn a_stage_goes_only_if_its_readers_are_just_where_it_is() -> Result<()> {
 async fn stages_change_places_only_with_no_tokens_between_them() -> Result<()> {
     assert_eq!(mend("c>a a>b b>s", &[], "c>b b>a a>s").await?, "");
     assert_refused("c>a a>b b>s", &[("b.0->s.0", 90)], "c>b b>a a>s", "tokens wait").await;
+    for new in ["c>b b>d d>e e>a a>s", "c>e e>a a>b b>d d>s"] {
+        assert_eq!(mend("c>a a>b b>d d>e e>s", &[], new).await?, "");
+        assert_refused(
+            "c>a a>b b>d d>e e>s",
+            &[("b.0->d.0", 90)],
+            new,
+            "tokens wait in the channel b.0->d.0",
+        )
+        .await;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_tap_moves_only_over_empty_channels() -> Result<()> {
+    let (early, late) = ("c>f1 f1.0>a a>b b>f2 f2.0>s1 f1.1>s2", "c>f1 f1.0>a a>b b>f2 f2.0>s1 f2.1>s2");
+    for (old, new) in [(early, late), (late, early)] {
+        assert_eq!(mend(old, &[("c.0->f1.0", 90)], new).await?, "c.0->f1.0 90..100");
+        assert_refused(old, &[("a.0->b.0", 90)], new, "tokens wait in the channel a.0->b.0").await;
+    }
     Ok(())
 }
 

@@ -179,3 +179,24 @@ fn a_dead_antenna_does_not_cut_an_observation_short() {
     run.expect(0);
     assert_eq!(scene.status("night")["sinks"]["verdicts"]["saved_bytes"], 3);
 }
+
+#[test]
+fn a_loop_with_no_source_is_not_waited_for() {
+    let scene = scene(
+        "name = 'job'
+        channels = [
+          { from = 'next', to = 'split' }, { from = 'split.0', to = 'next', initial = [0] },
+          { from = 'split.1', to = 'few' }, { from = 'few', to = 'out' },
+        ]
+        [processes]
+        next = { kind = 'add' }
+        split = { kind = 'fork' }
+        few = { kind = 'filter', modulus = 100000, high = 1 }
+        out = { kind = 'sink' }",
+    );
+    scene.expect(0, "submit network.toml");
+    let _worker = scene.start("worker --threads 1 --memory 128MiB");
+    scene.await_saved("job", "out", 0);
+    scene.expect(2, "stop job").complains_of(&["no source feeds sink `out`", "kahn cancel job"]);
+    assert!(scene.status("job")["stop"].is_null());
+}

@@ -35,6 +35,8 @@ struct Rewired {
     is_needed: bool,
     /// They would now miss such an input, or reach another.
     is_diverted: bool,
+    /// The old processes that they would now reach, and were not bound for.
+    new_readers: Vec<ProcessId>,
 }
 
 /// By new channel. Ports are numbered without holes, so a channel between the same two processes is still the same if
@@ -80,6 +82,20 @@ fn destinations(graph: &Graph, namesakes: &[Option<ProcessId>], from: ChannelId)
     found
 }
 
+/// By channel: whether its tokens can reach one of these, which count too.
+fn upstream(graph: &Graph, last: &[ChannelId]) -> Vec<bool> {
+    let (mut found, mut pending) = (vec![false; graph.channels.len()], last.to_vec());
+    let mut passed = vec![false; graph.processes.len()];
+    while let Some(channel) = pending.pop() {
+        found[channel as usize] = true;
+        let writer = graph.channel(channel).writer;
+        if !std::mem::replace(&mut passed[writer as usize], true) {
+            pending.extend(&graph.process(writer).inputs);
+        }
+    }
+    found
+}
+
 impl Difference<'_> {
     /// By old channel: the new one that gets its unread tokens.
     pub(super) fn successors(&self) -> BTreeMap<ChannelId, ChannelId> {
@@ -98,14 +114,44 @@ impl Difference<'_> {
             let was = BTreeSet::from_iter(was.filter(|id| still_read.contains(id)));
             let is = successor.into_iter().flat_map(|&new| destinations(self.new.graph, &self.before, new));
             let is = BTreeSet::from_iter(is.filter_map(|id| self.origins[id as usize].read));
-            Some(Rewired { channel: old, is_needed: !was.is_empty(), is_diverted: was != is })
+            let new_readers = is.difference(&was).map(|&id| self.old.graph.channel(id).reader).collect();
+            Some(Rewired { channel: old, is_needed: !was.is_empty(), is_diverted: was != is, new_readers })
         };
         (0..self.old.graph.channels.len() as ChannelId).filter_map(judge).collect()
     }
 
     /// The old channels whose tokens would go astray.
     pub(super) fn diverted(&self) -> impl Iterator<Item = ChannelId> {
-        self.rewired().into_iter().filter(|it| it.is_diverted).map(|it| it.channel)
+        let (old, mut diverted) = (self.old.graph, BTreeSet::new());
+        for Rewired { channel, new_readers, .. } in self.rewired().into_iter().filter(|it| it.is_diverted) {
+            diverted.insert(channel);
+            // If a process now follows one that it came before, what is between them would pass one twice or never. On a
+            // loop, nothing else shows that.
+            if !new_readers.is_empty() {
+                let (after, before) = (
+                    old.downstream_of(new_readers),
+                    upstream(old, &old.process(old.channel(channel).writer).inputs),
+                );
+                diverted.extend(
+                    (0..)
+                        .zip(&old.channels)
+                        .filter(|&(id, it)| before[id as usize] && after.contains(&it.writer))
+                        .map(|it| it.0),
+                );
+            }
+        }
+        // An input that is fed from elsewhere gains or loses all that waits on the way, however far off.
+        for (id, origin) in (0..).zip(&self.origins).filter(|(_, origin)| origin.same().is_none()) {
+            let Some(read) = origin.read else { continue };
+            let mut differs = upstream(old, &[read]);
+            for (origin, _) in
+                self.origins.iter().zip(upstream(self.new.graph, &[id])).filter(|(_, is_before)| *is_before)
+            {
+                origin.written.into_iter().for_each(|written| differs[written as usize] ^= true);
+            }
+            diverted.extend((0..).zip(differs).filter(|(_, differs)| *differs).map(|it| it.0));
+        }
+        diverted.into_iter()
     }
 
     /// Says why, if a process that stays would miss a token, or get one twice or out of order.

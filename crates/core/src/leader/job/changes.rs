@@ -11,7 +11,7 @@ use kahn_process::Role;
 use kahn_protocol::directive::{Directive, Survey};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
 use kahn_protocol::limits::HEARTBEAT;
-use kahn_protocol::time::Time;
+use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Backoff;
 
 use super::roster::Roster;
@@ -19,6 +19,10 @@ use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 const LAST_SURVEY_TIMEOUT: Time = HEARTBEAT;
+
+/// A stop waits this long for live input that is not being read, and this long for the last of it to pass.
+const UNREAD_PATIENCE: Time = 5 * SECOND;
+const PASSING_TIME: Time = SECOND;
 
 type Pending = Vec<(RunChange, Option<OnCommit>)>;
 
@@ -42,6 +46,8 @@ pub(super) struct Changes {
     /// A replay may last minutes, and each survey costs every shard a message.
     backoff: Backoff<Time>,
     ask_again_at: Time,
+    /// Once a stop has found acknowledged input unread: how many tokens that last was, and since when.
+    unread: Option<(u64, Time)>,
     found: Survey,
     /// What waits for the survey under way, and for the next.
     covered: Pending,
@@ -124,8 +130,10 @@ impl Changes {
             return;
         }
         let Survey { mut reached, mut settings_reached, is_replaying } = std::mem::take(&mut self.found);
+        let is_early = self.progress == Progress::Replaying
+            && (is_replaying || self.awaits_input(scope, graph, &reached));
         match self.progress {
-            Progress::Replaying if is_replaying => self.ask_again_at = scope.io.now + self.backoff.pause(),
+            Progress::Replaying if is_early => self.ask_again_at = scope.io.now + self.backoff.pause(),
             Progress::Replaying => (self.progress, self.ask_again_at) = (Progress::Replayed, 0),
             _ => {}
         }
@@ -143,6 +151,41 @@ impl Changes {
         pending.extend(positions.map(|positions| (RunChange::EndSourcesAt(positions), None)));
         commit(scope, pending);
     }
+
+    /// Whether a stop should let the generators go on, since acknowledged input that they are joined to is still being read.
+    /// That could take for ever if they are paced, and lockstep has a rule of its own.
+    fn awaits_input(&mut self, scope: &Scope, graph: &Graph, reached: &[(ProcessId, u64)]) -> bool {
+        let (job, now) = (scope.job, scope.io.now);
+        let Some(stopping) = job.stopping.as_ref().filter(|_| !job.submission.lockstep && !job.is_paced)
+        else {
+            return false;
+        };
+        let generators = reached.iter().map(|it| it.0).filter(|&source| token_bytes(graph, source).is_none());
+        let joined = graph.downstream_of(generators);
+        let unread = reached.iter().filter_map(|&(source, position)| {
+            let unread =
+                fed_tokens(stopping, graph, source)?.checked_sub(position).filter(|&unread| unread > 0)?;
+            (!joined.is_empty() && !graph.downstream_of([source]).is_disjoint(&joined)).then_some(unread)
+        });
+        let unread = unread.fold(0, u64::saturating_add);
+        if unread != self.unread.map_or(0, |(last, _)| last) {
+            self.unread = Some((unread, now));
+        }
+        self.unread
+            .is_some_and(|(_, since)| now < since + if unread > 0 { UNREAD_PATIENCE } else { PASSING_TIME })
+    }
+}
+
+/// The size of a source's tokens, if it is live.
+fn token_bytes(graph: &Graph, source: ProcessId) -> Option<u64> {
+    match graph.process(source).role {
+        Role::Live { token_bytes } => Some(token_bytes as u64),
+        _ => None,
+    }
+}
+
+fn fed_tokens(stopping: &Stopping, graph: &Graph, source: ProcessId) -> Option<u64> {
+    Some(stopping.fed.get(&source)?.div_ceil(token_bytes(graph, source)?))
 }
 
 fn commit(scope: &mut Scope, pending: Pending) {
@@ -161,12 +204,9 @@ fn choose_positions(
     graph: &Graph,
     held: &[(ProcessId, u64)],
 ) -> BTreeMap<String, StopPosition> {
-    let fed_bytes = |source: ProcessId| match graph.process(source).role {
-        Role::Live { token_bytes } => Some(token_bytes as u64),
-        _ => None,
-    };
+    let fed_bytes = |source| token_bytes(graph, source);
     let least = |&(source, position): &(ProcessId, u64)| {
-        let fed = stopping.fed.get(&source).zip(fed_bytes(source)).map(|(bytes, each)| bytes.div_ceil(each));
+        let fed = fed_tokens(stopping, graph, source);
         position.max(job.reached.get(&source).copied().unwrap_or(0)).max(fed.unwrap_or(0))
     };
     // At least one token, so that a source that only writes a header still does.
