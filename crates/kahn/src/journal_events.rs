@@ -1,5 +1,6 @@
 //! Telling a job of its journal's troubles: an event as each begins, and a note in the log while it lasts.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +21,7 @@ const LINGER: Duration = Duration::from_secs(2);
 /// Gives `capturing`'s losses to the job as events, which get rarer while losses go on.
 pub async fn with_gap_events<T>(
     client: &Client,
-    job: &str,
+    (job, sources): (&str, &[String]),
     journal: &Journal,
     capturing: impl Future<Output = T>,
 ) -> T {
@@ -30,7 +31,8 @@ pub async fn with_gap_events<T>(
         while !is_done {
             let gather = async {
                 if timeout(rest, losses.wait()).await.is_err() {
-                    losses.wait().await;
+                    // A peer may have died before it told of its gaps.
+                    timeout(LONGEST_REST, losses.wait()).await.ok();
                     rest = FIRST_GAP_EVENT_AFTER;
                 }
                 sleep(rest).await;
@@ -40,17 +42,7 @@ pub async fn with_gap_events<T>(
                 () = gather => {}
                 () = done.notified() => is_done = true,
             }
-            let Some(Losses { sources, gap_bytes, dropped_packets, cause }) = losses.take() else { continue };
-            let cause = cause.unwrap_or_else(|| "no packets came for that time".into());
-            let kind = EventKind::Gap {
-                sources: Vec::from_iter(sources),
-                gap_bytes,
-                ranges: Default::default(),
-                dropped_packets,
-                cause,
-            };
-            let event = Event { time: now(), kind };
-            commit(&mut client, job, |_| Some(JobChange::Report(event.clone()))).await;
+            report_gaps(&mut client, (job, sources), journal).await;
         }
     };
     let mut report = pin!(report);
@@ -61,6 +53,28 @@ pub async fn with_gap_events<T>(
     done.notify_one();
     timeout(LINGER, report).await.ok();
     outcome
+}
+
+/// An event counts the gaps that the journal has and that no event has yet, whoever wrote them.
+async fn report_gaps(client: &mut Client, (name, sources): (&str, &[String]), journal: &Journal) {
+    let Ok(job) = client.job(name) else { return };
+    let Losses { dropped_packets, cause, .. } = journal.losses().take().unwrap_or_default();
+    let cause = cause.unwrap_or_else(|| "no packets came for that time".into());
+    let progress = journal.stored_progress(&job.submission.folder).await.unwrap_or_default();
+    let decide = |client: &Client| {
+        let (before, mut told, mut gap_bytes) = (&client.job(name).ok()?.gaps_told, BTreeMap::new(), 0);
+        for source in sources {
+            let lost = progress.get(source).map_or(0, |progress| progress.gap_bytes);
+            if let more @ 1.. = lost.saturating_sub(before.get(source).copied().unwrap_or(0)) {
+                gap_bytes += more;
+                told.insert(source.clone(), lost);
+            }
+        }
+        let (sources, ranges, cause) = (told.keys().cloned().collect(), BTreeMap::new(), cause.clone());
+        let kind = EventKind::Gap { sources, gap_bytes, ranges, dropped_packets, cause };
+        (gap_bytes + dropped_packets > 0).then(|| JobChange::ReportGaps(Event { time: now(), kind }, told))
+    };
+    commit(client, name, decide).await;
 }
 
 fn now() -> f64 {

@@ -10,7 +10,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_journal::{Drops, Gaps, Reply, Request, Station};
-use kahn_protocol::ledger::{Event, EventKind};
+use kahn_protocol::ledger::EventKind;
 
 use super::jobs::Jobs;
 use super::map::{Change, Cut, Logged, Rest};
@@ -81,7 +81,7 @@ impl Array {
             }
         }
         if found.values().any(|(gaps, _)| gaps.bytes > 0) {
-            jobs.report(folder, |earlier| event(binding, &found, earlier)).await?;
+            jobs.report(folder, |told| event(binding, &found, told)).await?;
         }
         let mut unknown =
             binding.stations.iter().filter(|(_, it)| !best.contains_key(it) && !uncut(it).is_empty());
@@ -130,22 +130,18 @@ pub(super) fn alarm(cause: String, dropped_packets: u64) -> EventKind {
     EventKind::Gap { sources: vec![], gap_bytes: 0, ranges: BTreeMap::new(), dropped_packets, cause }
 }
 
-/// It leaves out what `earlier` events have, which a holder may have logged just before it died.
+/// It leaves out the gaps that are `told`, which a holder may have logged just before it died.
 fn event(
     binding: &Binding,
     found: &BTreeMap<Station, (Gaps, Drops)>,
-    earlier: &[Event],
+    told: &BTreeMap<String, u64>,
 ) -> Option<EventKind> {
     let (mut ranges, mut room, mut gap_bytes) = (BTreeMap::new(), MOST_RANGES, 0);
     let (mut dropped_packets, mut cause) = (0, None);
     for (source, (gaps, drops)) in
         binding.stations.iter().filter_map(|(name, it)| Some((name, found.get(it)?)))
     {
-        let last_logged = |event: &Event| match &event.kind {
-            EventKind::Gap { ranges, .. } => Some(ranges.get(source)?.last()?[1]),
-            _ => None,
-        };
-        let logged = earlier.iter().rev().find_map(last_logged).unwrap_or(0);
+        let logged = told.get(source).copied().unwrap_or(0);
         let offsets = gaps.ranges.iter().map(|gap| [gap.start, gap.end].map(|at| at - binding.origin()));
         let repeated: u64 = offsets.clone().map(|[start, end]| end.min(logged).saturating_sub(start)).sum();
         if gaps.bytes > repeated {
@@ -171,15 +167,15 @@ mod tests {
     fn a_gap_that_was_logged_before_a_crash_is_not_logged_again() {
         let stations = [("a".into(), 7)].into();
         let binding = Binding { start: 1, sample_rate: 500, length: None, token_bytes: 8, stations };
-        let log = |ranges: &[Range<u64>], earlier: &[Event]| {
+        let log = |ranges: &[Range<u64>], told: u64| {
             let bytes = ranges.iter().map(|gap| gap.end - gap.start).sum();
             let found = [(7, (Gaps { known_to: 2000, bytes, ranges: ranges.into() }, Drops::default()))];
-            event(&binding, &found.into(), earlier).map(|kind| Event { time: 0.0, kind })
+            event(&binding, &found.into(), &[("a".into(), told)].into())
         };
-        let first = [log(&[1010..1020, 1090..1100], &[]).unwrap()];
-        assert!(log(&[1010..1020, 1090..1100], &first).is_none());
-        let next = log(&[1010..1020, 1090..1130, 1200..1210], &first).unwrap();
-        let EventKind::Gap { gap_bytes, ranges, .. } = next.kind else { panic!() };
+        assert!(log(&[1010..1020, 1090..1100], 0).is_some());
+        assert!(log(&[1010..1020, 1090..1100], 100).is_none());
+        let next = log(&[1010..1020, 1090..1130, 1200..1210], 100).unwrap();
+        let EventKind::Gap { gap_bytes, ranges, .. } = next else { panic!() };
         assert_eq!((gap_bytes, &ranges["a"][..]), (40, &[[100, 130], [200, 210]][..]));
     }
 }

@@ -1,5 +1,6 @@
 //! The little that a holder needs of the cluster's own log, which it reads only then.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,13 +62,23 @@ impl Jobs {
         Ok(array.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }
 
-    /// Logs the event, if any, that `make` makes in view of the job's recent ones.
-    pub async fn report(&self, folder: &str, make: impl Fn(&[Event]) -> Option<EventKind>) -> Result<()> {
+    /// Logs the event, if any, that `make` makes in view of the offset up to which each source's gaps are placed.
+    pub async fn report(
+        &self,
+        folder: &str,
+        make: impl Fn(&BTreeMap<String, u64>) -> Option<EventKind>,
+    ) -> Result<()> {
         loop {
             let (ledger, time) = (self.ledger().await?, moment().date.as_secs_f64());
             let Some((name, job)) = in_folder(&ledger, folder) else { return Ok(()) };
-            let Some(kind) = make(&job.recent.events) else { return Ok(()) };
-            let change = ledger::Change::Job(name.clone(), JobChange::Report(Event { time, kind }));
+            let Some(kind) = make(&job.gaps_told) else { return Ok(()) };
+            let mut told = BTreeMap::new();
+            if let EventKind::Gap { ranges, .. } = &kind {
+                told.extend(
+                    ranges.iter().filter_map(|(source, gaps)| Some((source.clone(), gaps.last()?[1]))),
+                );
+            }
+            let change = ledger::Change::Job(name.clone(), JobChange::ReportGaps(Event { time, kind }, told));
             let record = ledger::encode(&Record { author: crate::unique(), time, changes: vec![change] });
             if self.store.log().append(ledger.index + 1, record).await? {
                 return Ok(());

@@ -91,6 +91,12 @@ pub struct Job {
     /// Set once a user has asked for its sources to end.
     #[serde(default)]
     pub stopping: Option<Stopping>,
+    /// By live source, how far events have its gaps: an offset if workers listen to it, and otherwise their length.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub gaps_told: BTreeMap<String, u64>,
+    /// The live sources that have come to their end, each with the last run in which it did.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub used_up: BTreeMap<ProcessId, RunId>,
     /// Set while a feeder or a capture cannot write its journal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub journal_trouble: Option<JournalTrouble>,
@@ -186,6 +192,14 @@ impl Chapter {
 }
 
 impl Job {
+    /// Whether a stop waits to learn how far a live source has been fed.
+    pub fn awaits_fed(&self) -> bool {
+        let mut sources = self.submission.live_sources.iter();
+        self.stopping.as_ref().is_some_and(|stopping| {
+            stopping.positions.is_none() && sources.any(|(source, _)| !stopping.fed.contains_key(source))
+        })
+    }
+
     pub(super) fn new(submission: &Submission, options: JobOptions) -> Self {
         let sink = |(id, name): &(ProcessId, String)| {
             let mut sink = Sink::new(name.clone());
@@ -223,6 +237,8 @@ impl Job {
             mends: 0,
             pause: None,
             stopping: None,
+            gaps_told: BTreeMap::new(),
+            used_up: BTreeMap::new(),
             journal_trouble: None,
             recent: Chapter::default(),
             usage: None,
@@ -271,9 +287,23 @@ impl Job {
                     (JobState::Cancelled, Some("it was cancelled".into()), Some(time));
             }
             JobChange::Report(event) => self.recent.events.push(event.clone()),
+            JobChange::ReportGaps(event, told) => {
+                self.recent.events.push(event.clone());
+                for (source, &told) in told {
+                    let before = self.gaps_told.entry(source.clone()).or_default();
+                    *before = told.max(*before);
+                }
+            }
+            &JobChange::InputUsed(run, source) if run == self.run && !self.state.is_final() => {
+                _ = self.used_up.insert(source, run)
+            }
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
-                self.stopping.get_or_insert(Stopping { asked_at: time, fed: fed.clone(), positions: None });
+                let blank = Stopping { asked_at: time, fed: BTreeMap::new(), positions: None };
+                let stopping = self.stopping.get_or_insert(blank);
+                for (&source, &bytes) in fed.iter().filter(|_| stopping.positions.is_none()) {
+                    stopping.fed.entry(source).or_insert(bytes);
+                }
             }
             JobChange::AskToSet(changes) if !self.state.is_final() => {
                 self.settings.extend_from_slice(changes)
@@ -439,7 +469,7 @@ impl Job {
                 (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
                 (self.usage, self.light, self.earlier_light) = (Some(usage.clone()), None, None);
                 if state.is_final() {
-                    (self.checkpoint, self.reached, self.settings_reached) = Default::default();
+                    (self.checkpoint, self.reached, self.settings_reached, self.used_up) = Default::default();
                 }
             }
         }

@@ -61,6 +61,10 @@ pub enum JobChange {
     Cancel,
     /// Something happened outside its runs.
     Report(Event),
+    /// A `gap` event, which raises [`Job::gaps_told`](super::Job::gaps_told) to these.
+    ReportGaps(Event, BTreeMap<String, u64>),
+    /// A live source has come to its end in this run.
+    InputUsed(RunId, ProcessId),
     /// Its journal cannot be written, or with `None`, nobody says so any more.
     JournalTrouble(Option<JournalTrouble>),
     /// A user asks for its sources to end, so that it finishes.
@@ -305,7 +309,7 @@ pub struct JournalTrouble {
 pub struct Stopping {
     /// When, in Unix seconds.
     pub asked_at: f64,
-    /// The bytes that each live source had acknowledged by then. It ends no sooner.
+    /// The bytes that each live source had acknowledged at some time after that, once known. It ends no sooner.
     pub fed: BTreeMap<ProcessId, u64>,
     /// Where the sources end, by name, once the leader has chosen that. It never changes.
     pub positions: Option<BTreeMap<String, StopPosition>>,

@@ -7,7 +7,7 @@ use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::PieceEntry;
-use kahn_protocol::ledger::{FOLLOWING_SECONDS, RunChange, RunId, Sink, output_folder};
+use kahn_protocol::ledger::{FOLLOWING_SECONDS, JobChange, RunChange, RunId, Sink, output_folder};
 use kahn_protocol::time::{SECOND, Time};
 
 use crate::io::{Io, Reply, Request, Requests, Ticket};
@@ -44,8 +44,8 @@ enum Step {
 #[derive(Default)]
 pub(super) struct Cleanup {
     requests: Requests<Step>,
-    /// The live sources that have come to their end, each with the last run in which it did.
-    pub ended_sources: BTreeMap<ProcessId, RunId>,
+    /// The live sources that have come to their end, which the log may not know yet.
+    ended_sources: BTreeSet<ProcessId>,
     /// A true deadlock may have dropped what they wrote.
     pub has_deadlock: bool,
     /// When it last began on old checkpoints, and how long that last took.
@@ -73,6 +73,13 @@ impl Cleanup {
         self.requests.retry(io);
     }
 
+    pub fn note_used_up(&mut self, scope: &mut Scope, source: ProcessId) {
+        self.ended_sources.insert(source);
+        if scope.job.used_up.get(&source) != Some(&scope.run) {
+            scope.commits.push(scope.name, JobChange::InputUsed(scope.run, source));
+        }
+    }
+
     /// A checkpoint with these pieces, in these objects, has been committed.
     pub fn follow_checkpoint(
         &mut self,
@@ -87,7 +94,7 @@ impl Cleanup {
             last.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX).collect();
         if !self.has_deadlock && scope.job.sinks.values().all(|sink| sink.ending != Some(Ending::Stuck)) {
             let over = last.fed.iter().filter(|(source, offset)| {
-                *offset == u64::MAX && self.ended_sources.get(source) == Some(&scope.run)
+                *offset == u64::MAX && scope.job.used_up.get(source) == Some(&scope.run)
             });
             used.extend(over.copied());
         }
@@ -153,8 +160,13 @@ impl Cleanup {
         let wait = if self.has_last_tails { FOLLOWING_SECONDS as Time * SECOND } else { 0 };
         self.tails_due = scope.io.now + wait;
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
-        let used =
-            self.ended_sources.keys().filter(|_| is_finished).map(|&source| (source, u64::MAX)).collect();
+        let used = self
+            .ended_sources
+            .iter()
+            .chain(scope.job.used_up.keys())
+            .filter(|_| is_finished)
+            .map(|&source| (source, u64::MAX))
+            .collect();
         self.begin(scope, (&used, &BTreeSet::new()), Obsolete::All);
         wait
     }

@@ -8,6 +8,7 @@ mod checkpoints;
 mod cleanup;
 mod costs;
 mod deaths;
+mod fed;
 mod findings;
 mod gauge;
 mod headway;
@@ -48,6 +49,7 @@ use self::checkpoints::Complete;
 use self::cleanup::Cleanup;
 pub(super) use self::deaths::PROBATION_DEATHS;
 use self::deaths::{Deaths, FATAL_DEATHS};
+use self::fed::Fed;
 use self::lifecycle::{Interruption, Lifecycle, Wait};
 use self::light::Whole;
 pub(super) use self::light::is_part_needed;
@@ -101,6 +103,7 @@ pub(super) struct Job {
     placement: Option<Placement>,
     manifests: Manifests,
     cleanup: Cleanup,
+    fed: Fed,
     retries: Retries,
     /// Between runs, what the last one has left for balancing.
     moves: History,
@@ -129,6 +132,7 @@ impl Job {
             placement: None,
             manifests: Manifests::default(),
             cleanup: Cleanup::default(),
+            fed: Fed::default(),
             retries: Retries::default(),
             moves: History::default(),
             audit: None,
@@ -236,18 +240,24 @@ impl Job {
     }
 
     pub fn owns(&self, ticket: Ticket) -> bool {
-        self.loader.owns(ticket) || self.manifests.owns(ticket) || self.cleanup.owns(ticket)
+        self.loader.owns(ticket)
+            || self.manifests.owns(ticket)
+            || self.cleanup.owns(ticket)
+            || self.fed.owns(ticket)
     }
 
     pub fn cancel_requests(&mut self, io: &mut Io) {
         self.loader.cancel(io);
         self.manifests.cancel(io);
         self.cleanup.cancel(io);
+        self.fed.cancel(io);
     }
 
     pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
         if self.cleanup.owns(ticket) {
             self.cleanup.take_answer(scope, ticket, result);
+        } else if self.fed.owns(ticket) {
+            self.fed.take_answer(scope, ticket, result);
         } else if self.manifests.owns(ticket) {
             if let Err(error) = self.manifests.take_answer(scope, ticket, result) {
                 self.manifests.damage = Some(format!("{error:#}"));
@@ -359,6 +369,9 @@ impl Job {
 
     pub fn advance(&mut self, scope: &mut Scope) {
         self.cleanup.advance(scope.io);
+        if matches!(self.state, State::Placed(_)) {
+            self.fed.advance(scope);
+        }
         if matches!(self.state, State::Placed(_) | State::Tidying(_)) {
             self.cleanup.drop_tails(scope);
         }
@@ -574,7 +587,7 @@ impl Job {
                 let planned = balance.after_reading(scope, &run.roster, placement, pieces);
                 self.make_move(scope, planned);
             }
-            Outcome::SourceEnded(source) => _ = self.cleanup.ended_sources.insert(source, self.run),
+            Outcome::SourceEnded(source) => self.cleanup.note_used_up(scope, source),
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
             Outcome::NoRoom(worker) => {
                 placement.note_full(worker);

@@ -80,9 +80,10 @@ impl Capture {
         let (journal, folder) = (Journal::new(client.store().clone()), job.submission.folder.clone());
         let (reporter, first) =
             (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
+        let sources = Vec::from_iter(capture.stations.values().cloned());
         let captured = with_stall_events(&reporter, (name, &first), &journal, capture.run(&journal, &folder));
         let outcome = tokio::select! {
-        captured = with_gap_events(&reporter, name, &journal, captured) => captured.map_err(blame),
+        captured = with_gap_events(&reporter, (name, &sources), &journal, captured) => captured.map_err(blame),
         finished = until_final(&mut client, name) => finished,
         };
         unless_removed(&mut client, name, &folder, outcome).await?;
