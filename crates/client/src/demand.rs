@@ -50,10 +50,7 @@ impl<'a> JobDemand<'a> {
         let mut sources = job.submission.live_sources.iter();
         let &(own, _) = sources.find(|(_, name)| name == self.source).context("the source was removed")?;
         let fed = job.stopping.iter().flat_map(|stopping| &stopping.fed);
-        let graph = match &job.submission.graph {
-            Some(stored) => kahn_protocol::graph::decode(&client.read_extent(&stored.extent).await?),
-            None => None,
-        };
+        let graph = client.stored_graph(job).await?;
         let token_bytes = |source| match graph.as_ref()?.process(source).role {
             Role::Live { token_bytes } => Some(token_bytes as u64),
             _ => None,

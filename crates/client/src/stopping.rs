@@ -47,16 +47,25 @@ impl Client {
                 )));
             }
         }
-        let progress = match submission.live_sources.is_empty() {
-            true => Default::default(),
-            false => Journal::new(self.store.clone()).progress(&submission.folder).await?,
-        };
+        let folder = submission.folder.clone();
+        let ask = |fed| Change::Job(name.into(), JobChange::AskToStop { fed });
+        self.change_job(name, |job| {
+            Ok((job.stopping.is_none() && !job.state.is_final()).then(|| ask(BTreeMap::new())))
+        })
+        .await?;
+        if !self.job(name)?.awaits_fed() {
+            return Ok(());
+        }
+        // Feeders rely on this coming after the request. The leader finds out what is unknown now.
+        let progress = Journal::new(self.store.clone()).exact_progress(&folder).await?;
         self.change_job(name, |job| {
             // A mend may have given the sources other ids by now.
-            let durable = |(id, name): &(_, String)| Some((*id, progress.get(name)?.durable));
+            let durable = |(id, name): &(_, String)| {
+                let progress = progress.get(name).copied().unwrap_or_default();
+                (!progress.is_unknown).then_some((*id, progress.durable))
+            };
             let fed = job.submission.live_sources.iter().filter_map(durable).collect();
-            let is_news = job.stopping.is_none() && !job.state.is_final();
-            Ok(is_news.then(|| Change::Job(name.into(), JobChange::AskToStop { fed })))
+            Ok((job.awaits_fed() && !job.state.is_final()).then(|| ask(fed)))
         })
         .await
     }

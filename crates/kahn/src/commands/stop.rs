@@ -37,6 +37,10 @@ impl Stop {
         if client.leader().is_some() && matches!(state, JobState::Waiting | JobState::Paused) {
             note(format!("job `{name}` is {}, and stops once it runs", state_name(state)));
         }
+        let job = client.job(name)?;
+        if job.awaits_fed() {
+            note("the workers that hold its antennas don't answer, so it ends where those are when they do");
+        }
         let shortfalls = client.end_live_streams(name).await?;
         self.end_silent_streams(&client, &shortfalls).await?;
         loop {

@@ -378,3 +378,22 @@ fn a_night_whose_antennas_never_sent_can_be_stopped() {
     assert!(night.scene.expect(0, "cat filled out_0").out == [0; TOKEN_BYTES as usize]);
     night.await_gap_events("filled");
 }
+
+#[test]
+fn a_stop_with_no_holder_up_keeps_what_was_released() {
+    let (mut night, start) = (Night::new(3, 3, ""), unix_second());
+    night.submit("night", start, None);
+    night.scene.expect(0, "cancel night");
+    night.send(2, "").expect(0);
+    let seconds = night.await_present("night", start);
+    night.workers.fill_with(|| None);
+    assert!(night.scene.status("night")["live_sources"]["antenna_0"]["durable"].is_null());
+    night.scene.expect(1, "export night input --input").complains_of(&["unknown"]);
+    night.scene.expect(0, "stop night").complains_of(&["don't answer"]);
+    night.start_all();
+    night.scene.expect(0, "submit network.toml");
+    night.scene.expect(0, "stop night --fill-gaps");
+    assert!(night.scene.expect(0, "cat night out_0").out.len() >= seconds * SECOND);
+    let (sent, saved) = night.sent_and_saved("night", 0);
+    assert!(saved.starts_with(&sent));
+}

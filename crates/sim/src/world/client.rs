@@ -75,6 +75,11 @@ impl World<'_> {
     }
 
     pub(super) fn ask_to_stop(&mut self, job: usize) {
+        self.change_job(job, JobChange::AskToStop { fed: Default::default() });
+        // The client may die here.
+        if self.now.is_multiple_of(3) {
+            return;
+        }
         let Workload { graph, feeds, .. } = &self.scenario.workloads[job];
         let durable = |(name, feed): (&String, &Feed)| {
             Some((graph.find(name)?, feed.arrivals.iter().rfind(|(time, _)| *time <= self.now)?.1))

@@ -101,8 +101,9 @@ impl Changes {
             // Nothing is left to stop, and a process that doesn't return must not keep the job from its end.
             return commit(scope, self.covered.drain(..).chain(self.uncovered.drain(..)).collect());
         }
-        let is_choosing =
-            job.stopping.is_some() && matches!(self.progress, Progress::Replaying | Progress::Replayed);
+        let is_choosing = job.stopping.is_some()
+            && !job.awaits_fed()
+            && matches!(self.progress, Progress::Replaying | Progress::Replayed);
         let is_due = is_choosing && scope.io.now >= self.ask_again_at || !self.uncovered.is_empty();
         if self.unanswered > 0 || !is_due {
             return;
