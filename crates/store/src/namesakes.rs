@@ -45,7 +45,14 @@ impl Site {
             return Ok(());
         }
         let theirs = self.bucket_at(&known, cluster).await;
-        let is_same = if let Some(theirs) = theirs { are_one(objects, &theirs).await? } else { Some(true) };
+        let is_same = match theirs {
+            Some(theirs) => match are_one(objects, &theirs).await? {
+                // A copy on a full disk takes no object, but its commands could still change the log.
+                None => are_one(&theirs, objects).await?,
+                known => known,
+            },
+            None => Some(true),
+        };
         // Keys that can only read run no job, and vouch for no address.
         let Some(is_same) = is_same else { return Ok(()) };
         if !is_same {

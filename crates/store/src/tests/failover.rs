@@ -14,23 +14,14 @@ use crate::error::Kind;
 
 #[tokio::test]
 async fn a_retry_after_a_lost_reply_finds_its_record() {
-    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
-    let log = fixture.store.log();
-    for (index, record, fault) in
-        [(1, noise(100), Behaviour::LoseReplies), (2, noise(1 << 20), Behaviour::LoseOutcomes)]
-    {
-        // A long request may break off on a connection that an earlier fault has spoilt.
-        let mut arrived = Vec::new();
-        for _ in 0..10 {
-            fixture.etcd_relays.iter().for_each(|relay| relay.set(fault));
-            assert!(log.append(index, record.clone()).await.unwrap_err().is_transient());
-            fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
-            arrived = fixture.reopen().await.log().read(index).await.unwrap().records;
-            if !arrived.is_empty() {
-                break;
-            }
-        }
-        assert!(arrived == [record.clone()]);
+    for (record, fault) in [(noise(100), Behaviour::LoseReplies), (noise(1 << 20), Behaviour::LoseOutcomes)] {
+        // A long request would break off on a connection that the first fault has spoilt.
+        let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+        let (log, index) = (fixture.store.log(), 1);
+        fixture.etcd_relays.iter().for_each(|relay| relay.set(fault));
+        assert!(log.append(index, record.clone()).await.unwrap_err().is_transient());
+        fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
+        assert!(fixture.reopen().await.log().read(index).await.unwrap().records == [record.clone()]);
         let retried = match log.append(index, record.clone()).await {
             // The first try may only find out that the connections are broken.
             Err(_) => log.append(index, record).await,
