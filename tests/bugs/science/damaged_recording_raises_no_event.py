@@ -1,0 +1,27 @@
+"""K72. One of two VDIF files lacks frames, and has invalid ones and junk.
+Right: `kahn events` tells of it, which it does not for whole files."""
+
+from _science import *
+
+
+def kinds(here, name):
+    kahn("observe", "--array", "array.toml", "--name", name, "--workers", 1, cwd=here)
+    lines = kahn("events", name, "--json", cwd=here).stdout.splitlines()
+    told = [
+        line for line in lines if any(word in line for word in ("0.vdif", "antenna_0", "damage", '"gap"'))
+    ]
+    print(f"{name}:", [json.loads(line)["event"] for line in lines])
+    return told
+
+
+with folder() as here:
+    sky = Sky(scattered(2, 50), [])
+    for antenna, stream in enumerate(sky.samples(2_000_000, deviation=0.5)):
+        sky.write_vdif(here / f"{antenna}.vdif", stream[None])
+    sky.array_file(here / "array.toml", ["0.vdif", "1.vdif"])
+    assert not kinds(here, "control"), "the control is off"
+    frames = np.fromfile(here / "0.vdif", "u1").reshape(-1, 8032)
+    frames[100:110, 3] |= 0x80
+    frames[200:210] = 0x55
+    np.delete(frames, range(300, 310), axis=0).tofile(here / "0.vdif")
+    verdict(not kinds(here, "damaged") and "30 frames were lost, and no event tells", "an event tells")
