@@ -147,8 +147,9 @@ impl<W: World> Holder<W> {
                     (&mut state.shelf(station).over_since, if is_retired { asked } else { Instant::now() });
                 known.insert(known.filter(|(id, _)| *id == epoch.id).unwrap_or((epoch.id, at))).1
             });
-            let mark =
-                if tail.has_witness || over_at.is_none() { 0 } else { self.world.mark(station).await? };
+            let waited = over_at.filter(|at| at.elapsed() >= DOUBT_AFTER);
+            let needs_mark = !tail.has_witness && (tail.is_proved(0) || waited.is_some());
+            let mark = if needs_mark { self.world.mark(station).await? } else { 0 };
             // A job that has followed a wrong clock proves nothing.
             let mark = if tail.unconfirmed.end < date + FAR && date + FAR < mark { 0 } else { mark };
             if self.proves(station, &history, &tail, mark).await? {
@@ -157,7 +158,7 @@ impl<W: World> Holder<W> {
             if self.read_history(station).await? != history {
                 continue;
             }
-            if let Some(over_at) = over_at.filter(|at| at.elapsed() >= DOUBT_AFTER) {
+            if let Some(over_at) = waited {
                 let released = tail.unconfirmed.start.max(mark);
                 return Ok(Some((history, Some(End::Unknown { released, over_at }))));
             }
@@ -304,6 +305,8 @@ fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, dat
     let is_awaited = hearing.whole(start).is_none() && hearing.awaited(history, start).is_some();
     let (first_sealed, doubt) = match over_at {
         Some(at) => {
+            // A listener that hears nothing is seconds behind.
+            let present = if date < present + FAR { present.max(date) } else { present };
             let then = present.saturating_sub(blocks(at.elapsed()));
             (then.max(start) + SKEW, Some(Doubt::Tail))
         }
