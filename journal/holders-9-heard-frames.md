@@ -10,4 +10,6 @@ Found by an independent tester (a model). Killing all workers lost up to 0.3 s. 
 
 **Cost.** Up to ten more syncs a second on each worker, and a draft that is repaired is written twice. Neither was measured.
 
+**What it broke.** Copying history one block at a time then waited for more syncs, and fell below its pace (seed 101 of the simulation). It now copies four at once.
+
 **Left.** The block that is being heard is only in memory.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{join, join_all};
 use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +25,8 @@ const LONGEST_EXILE: Duration = Duration::from_secs(300);
 const OWNERS_TRIAL: Duration = Duration::from_secs(10);
 const SLOWEST_PACE: f64 = 0.8;
 const IDLE: Duration = Duration::from_secs(3600);
+/// One at a time, each would wait for a sync of its own.
+const COPIES_AT_ONCE: u64 = 4;
 const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
 
 impl<W: World> Holder<W> {
@@ -223,8 +226,12 @@ impl<W: World> Holder<W> {
                 if block <= history[index].first_sealed {
                     block = history[index].start;
                 } else {
-                    block -= 1;
-                    is_whole &= self.copy_block(station, history, index, block).await;
+                    let first = history[index].first_sealed.max(self.lock().plan.keep);
+                    let blocks = first.clamp(block.saturating_sub(COPIES_AT_ONCE), block - 1)..block;
+                    block = blocks.start;
+                    let copies =
+                        join_all(blocks.map(|block| self.copy_block(station, history, index, block)));
+                    is_whole &= copies.await.into_iter().all(|is_done| is_done);
                 }
                 copied_from = if is_whole { block } else { copied_from };
             }
@@ -258,6 +265,6 @@ impl<W: World> Holder<W> {
                 }
             }
         };
-        futures_util::future::join(copy, sleep(BLOCK_TIME / 2)).await.0
+        join(copy, sleep(BLOCK_TIME / 2 * COPIES_AT_ONCE as u32)).await.0
     }
 }
