@@ -16,6 +16,9 @@ use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;
 use crate::usage::Usage;
 
+/// Built-in kinds that the first release lacked. In one of its jobs, such a name is that of a user's own kind.
+const LATER_KINDS: [&str; 6] = ["command", "python", "read_lines", "read_records", "tail", "write_file"];
+
 /// One entry of the log. A record with no changes shows that the leader is alive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -277,8 +280,11 @@ impl Submission {
     pub fn kind_with_other_code(&self, code: &BTreeMap<String, u64>) -> Option<&str> {
         let changed = self.code.iter().find(|&(kind, own)| code.get(kind) != Some(own)).map(|(kind, _)| kind);
         // A build's own kind may have the name of a built-in one. A job with no graph is older than fingerprints.
-        let is_replaced = |kind: &&String| code.contains_key(*kind) && !self.code.contains_key(*kind);
-        changed.or(self.kinds.keys().find(is_replaced).filter(|_| self.graph.is_some())).map(String::as_str)
+        let is_replaced = |kind: &&String| match self.graph {
+            Some(_) => code.contains_key(*kind) && !self.code.contains_key(*kind),
+            None => LATER_KINDS.contains(&kind.as_str()) && !code.contains_key(*kind),
+        };
+        changed.or(self.kinds.keys().find(is_replaced)).map(String::as_str)
     }
 }
 
@@ -522,4 +528,24 @@ pub struct Checkpoint {
     pub manifests: Vec<Extent>,
     /// The offset from which each live source reads after a restore. Earlier bytes are no longer needed.
     pub fed: Vec<(ProcessId, u64)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_build_must_have_the_jobs_own_kinds_and_no_others_in_their_place() {
+        let extent = Extent::whole(String::new(), &[]);
+        let first_release = serde_json::json!({
+            "folder": "", "network": extent, "kinds": {"add": 1, "read_lines": 1}, "sinks": [], "live_sources": [],
+        });
+        let mut job: Submission = serde_json::from_value(first_release).unwrap();
+        let (plain, own) = (BTreeMap::new(), BTreeMap::from([("read_lines".into(), 7)]));
+        assert_eq!([&plain, &own].map(|code| job.kind_with_other_code(code)), [Some("read_lines"), None]);
+        job.graph =
+            serde_json::from_value(serde_json::json!({"extent": extent, "processes": 0, "channels": 0}))
+                .unwrap();
+        assert_eq!([&plain, &own].map(|code| job.kind_with_other_code(code)), [None, Some("read_lines")]);
+    }
 }
