@@ -1,11 +1,9 @@
 //! Answering clients, from what the workers have already reported.
 
-use std::net::SocketAddr;
-
 use kahn_protocol::control::{Answer, Control, Overview, Question, WorkerView};
-use kahn_protocol::plan::Contact;
 
 use super::Leader;
+use super::leaving::Departure;
 use super::members::Member;
 use crate::io::{Io, Link};
 
@@ -13,7 +11,9 @@ impl Leader {
     pub(super) fn answer(&mut self, io: &mut Io, link: Link, question: Question) {
         let answer = match question {
             Question::Overview => Ok(Answer::Overview(self.overview())),
-            Question::MayLeave(address) => self.may_leave(io, address).map(Answer::MayLeave),
+            Question::MayLeave(address) => {
+                return self.departures.push(Departure { client: link, address, asked_at: io.now });
+            }
             Question::Why { job, process } => {
                 let asked = self.jobs.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
                 match asked.and_then(|asked| asked.ask_why(io, link, &job, &process)) {
@@ -23,24 +23,6 @@ impl Leader {
             }
         };
         io.send(link, Control::Answer(answer));
-    }
-
-    fn may_leave(&mut self, io: &mut Io, address: SocketAddr) -> Result<Option<Contact>, String> {
-        let found = self.members.iter().find(|(_, member)| member.contact().address == address);
-        let Some((link, contact)) = found.map(|(link, member)| (link, member.contact())) else {
-            return Ok(None);
-        };
-        let mut result = Ok(Some(contact));
-        self.with_jobs(
-            io,
-            |_, _| true,
-            |job, scope| {
-                if let Err(why) = job.check_without(scope, link) {
-                    result = Err(why);
-                }
-            },
-        );
-        result
     }
 
     fn overview(&self) -> Overview {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::limits::STORE_CUT_OFF;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Suspicion;
@@ -48,8 +48,6 @@ pub(super) struct Health {
     store: BTreeMap<WorkerId, StoreTrouble>,
     /// How long the store takes to answer the median worker that it has served lately.
     pub store_latency: Time,
-    /// Jobs whose workers keep dying run one at a time, which tells the culprit from its neighbours.
-    pub probation: Option<RunId>,
 }
 
 impl Health {

@@ -84,7 +84,7 @@ impl Commits {
     /// Drops what a job's runs have yet to append. Changes go by name, so they would otherwise fall on
     /// whatever has been submitted under that name since.
     pub fn withdraw(&mut self, job: &str) {
-        let is_withdrawn = |change: &Change| matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::InRun(..)) if name == job);
+        let is_withdrawn = |change: &Change| matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::Died(_) | JobChange::InRun(..)) if name == job);
         self.changes.retain(|change| !is_withdrawn(change));
         self.backlog.withdraw(job, is_withdrawn);
         self.refill();
@@ -192,9 +192,10 @@ impl Log {
         self.state == State::Broken || self.ledger.leader != Some(self.contact)
     }
 
-    /// A log that is always slow would be no quicker for another leader.
+    /// A log that is always slow would be no quicker for another leader. But the slow link may be this one's own.
     pub fn is_answering(&self, now: Time) -> bool {
-        !matches!(self.state, State::Busy(since) if now >= since + LEADER_DOUBT.max(2 * self.latency.timeout()))
+        let patience = (2 * self.latency.timeout()).clamp(LEADER_DOUBT, STALL);
+        !matches!(self.state, State::Busy(since) if now >= since + patience)
     }
 
     pub fn take_outage(&mut self) -> Option<(Time, String)> {

@@ -7,16 +7,14 @@ use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::light::{PartId, PartSummary};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
 use kahn_retry::Latency;
 
+use super::arrivals::{Arrivals, SHORTEST_SETTLING};
 use crate::election::Loss;
 use crate::io::{Io, Link};
 
-/// Workers have stopped arriving once none has for half as long as they have been, within these bounds.
-const SHORTEST_SETTLING: Time = 500 * MILLISECOND;
-const LONGEST_SETTLING: Time = 8 * SECOND;
 const LOSS_MEMORY: Time = 600 * SECOND;
 
 /// A worker's part of a run.
@@ -38,6 +36,8 @@ pub(super) struct Member {
     pub parts: BTreeMap<PartId, PartSummary>,
     /// When a run last let go of its memory here.
     pub released_at: Time,
+    /// Until then, a client that has been told that it may drain this worker is taken to do so.
+    may_leave_until: Time,
     heard_at: Time,
     status_at: Option<Time>,
     heartbeat_gap: Latency<Time>,
@@ -46,6 +46,11 @@ pub(super) struct Member {
 impl Member {
     pub fn contact(&self) -> Contact {
         self.profile.contact
+    }
+
+    /// Whether it is leaving, or is about to.
+    pub fn is_going(&self, now: Time) -> bool {
+        self.status.is_leaving || now < self.may_leave_until
     }
 
     pub fn other_runs(&self, run: RunId) -> impl Iterator<Item = &Share> {
@@ -71,8 +76,7 @@ pub(super) struct Members {
     heartbeat_at: Time,
     /// What the last heartbeat said.
     output_gap: Time,
-    /// When the first and the last of the latest group of workers joined.
-    arrivals: (Time, Time),
+    pub arrivals: Arrivals,
     /// When a run last let go of its memory anywhere.
     released_at: Time,
     /// The memory that the leader's own worker holds for each job's graph.
@@ -90,7 +94,7 @@ impl Members {
             reviewed_at: now,
             heartbeat_at: now,
             output_gap: 0,
-            arrivals: (now, now),
+            arrivals: Arrivals::new(now),
             released_at: now,
             leading: BTreeMap::new(),
         }
@@ -125,28 +129,27 @@ impl Members {
         self.lost.get(&id).map(|(loss, _)| *loss)
     }
 
-    /// Whether this leader has heard nothing of a worker, which may be on its way.
-    pub fn is_awaited(&self, id: WorkerId) -> bool {
-        !self.links.contains_key(&id) && !self.lost.contains_key(&id)
+    /// Whether some of these, of which this leader has heard nothing, may still be on their way. They get longer
+    /// if a run would be lost without them.
+    pub fn expects_more_of(&self, workers: &[Contact], now: Time, has_run: bool) -> bool {
+        workers
+            .iter()
+            .any(|worker| !self.links.contains_key(&worker.id) && !self.lost.contains_key(&worker.id))
+            && now < self.arrivals.expected_until(workers, has_run)
     }
 
-    pub fn joined_at(&self) -> Time {
-        self.arrivals.1
+    /// When every worker that is up can be taken to stay, and no more to come.
+    pub fn settled_at(&self) -> Time {
+        self.arrivals.settled_at().max(self.arrivals.last_at + SHORTEST_SETTLING)
     }
 
     /// When what there is to place on last changed.
     pub fn changed_at(&self) -> Time {
-        self.joined_at().max(self.released_at)
-    }
-
-    /// When workers can be taken to have stopped arriving. The longer they took, the longer the last may.
-    pub fn settled_at(&self) -> Time {
-        let (first, last) = self.arrivals;
-        last + ((last - first) / 2).clamp(SHORTEST_SETTLING, LONGEST_SETTLING)
+        self.arrivals.last_at.max(self.released_at)
     }
 
     pub fn join(&mut self, now: Time, link: Link, profile: Profile, runs: &[RunReport]) {
-        self.arrivals = (if now < self.settled_at() { self.arrivals.0 } else { now }, now);
+        self.arrivals.note(now, profile.contact.id, self.by_link.len() + 1);
         self.lost.remove(&profile.contact.id);
         self.links.insert(profile.contact.id, link);
         let share =
@@ -157,6 +160,7 @@ impl Members {
             runs: runs.iter().map(share).collect(),
             parts: BTreeMap::new(),
             released_at: now,
+            may_leave_until: 0,
             heard_at: now,
             status_at: None,
             heartbeat_gap: Latency::default(),
@@ -176,6 +180,10 @@ impl Members {
     /// Returns whether the link is a member's.
     pub fn hear(&mut self, link: Link, now: Time) -> bool {
         self.by_link.get_mut(&link).map(|member| member.heard_at = now).is_some()
+    }
+
+    pub fn expect_to_leave(&mut self, link: Link, until: Time) {
+        self.by_link.get_mut(&link).expect("only members leave").may_leave_until = until;
     }
 
     pub fn note_listening(&mut self, link: Link, listening: Listening) {

@@ -4,9 +4,11 @@
 //! worker can replace it and adopt its runs.
 
 mod answers;
+mod arrivals;
 mod backlog;
 mod health;
 mod job;
+mod leaving;
 mod log;
 mod members;
 mod output_gap;
@@ -23,7 +25,8 @@ use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
 use self::health::Health;
-use self::job::{Job, PROBATION_DEATHS};
+use self::job::Job;
+use self::leaving::Departure;
 use self::log::Log;
 use self::members::Members;
 use self::output_gap::OutputGap;
@@ -46,6 +49,7 @@ pub(crate) struct Leader {
     output_gap: OutputGap,
     /// One for each job that has not stopped, by name.
     jobs: BTreeMap<String, Job>,
+    departures: Vec<Departure>,
 }
 
 impl Leader {
@@ -64,6 +68,7 @@ impl Leader {
             log: Log::new(contact, ledger, io),
             output_gap: OutputGap::new(io.now),
             jobs: BTreeMap::new(),
+            departures: vec![],
         };
         let silence = predecessor.heard_at.map(|heard_at| io.now.saturating_sub(heard_at));
         leader.take_up_jobs(io, silence);
@@ -232,13 +237,6 @@ impl Leader {
                 jobs.insert(name.clone(), Job::new(scope, silence));
             }
         }
-        let is_tried = |run: &RunId| {
-            ledger
-                .jobs
-                .values()
-                .any(|job| job.run == *run && job.deaths >= PROBATION_DEATHS && !job.state.has_stopped())
-        };
-        health.probation = health.probation.filter(is_tried);
     }
 
     /// Only the log ends a run. A leader that has been replaced may not know yet, and must not stop what the next
@@ -285,6 +283,7 @@ impl Leader {
             self.members.send_heartbeats(io, heartbeat, |id| self.health.is_cut_off(id));
         }
         self.with_jobs(io, |_, _| true, Job::advance);
+        self.answer_departures(io);
         // A leader that can run nothing lets its heartbeat in the log lapse, so that workers cut off from it can try.
         let is_idle = self.jobs.values().any(Job::is_held) && !self.jobs.values().any(Job::is_placed);
         let due = self.log.advance(io, self.is_able(io.now) && !is_idle);

@@ -2,6 +2,7 @@
 //!
 //! One slow request says nothing of that, as some server of a store is always slow. So a worker that waits
 //! tries small objects under fresh keys, and goes on trying after its runs have gone, until one is answered.
+//! If those pass while a put keeps failing, it tries objects of that size, since a path may drop only large packets.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,8 @@ use crate::io::{Action, Io, Request, Ticket};
 const SHORTEST_GAP: Time = SECOND;
 const LONGEST_GAP: Time = 5 * SECOND;
 const MOST_OPEN: usize = 8;
+/// What the tries are made of.
+static FILLER: [u8; 4096] = [0; 4096];
 
 pub(super) struct Access {
     worker: WorkerId,
@@ -26,14 +29,27 @@ pub(super) struct Access {
     /// Since when it has tried in vain.
     trying_since: Option<Time>,
     tried_at: Time,
-    /// The tries under way, with their objects.
-    open: BTreeMap<Ticket, String>,
+    /// The size of the put that fails though the store answers. Only a try as large ends the trying.
+    failing_bytes: Option<usize>,
+    /// When such a try last passed.
+    cleared_at: Option<Time>,
+    /// The tries under way, with their objects and sizes.
+    open: BTreeMap<Ticket, (String, usize)>,
 }
 
 impl Access {
     pub fn new(worker: WorkerId) -> Self {
         let (latency, open) = Default::default();
-        Self { worker, latency, answered_at: None, trying_since: None, tried_at: 0, open }
+        Self {
+            worker,
+            latency,
+            answered_at: None,
+            trying_since: None,
+            tried_at: 0,
+            failing_bytes: None,
+            cleared_at: None,
+            open,
+        }
     }
 
     fn is_served(&self, now: Time) -> bool {
@@ -47,7 +63,8 @@ impl Access {
 
     /// The store has done what it was asked to at this time.
     pub fn note_answer(&mut self, now: Time, asked_at: Option<Time>) {
-        (self.answered_at, self.trying_since) = (Some(now), None);
+        self.answered_at = Some(now);
+        self.trying_since.take_if(|_| self.failing_bytes.is_none());
         if let Some(asked_at) = asked_at {
             self.latency.note(now - asked_at);
         }
@@ -60,12 +77,27 @@ impl Access {
         }
     }
 
+    /// This request has been failing for seconds.
+    pub fn note_failing(&mut self, now: Time, request: &Request) {
+        if let Request::Put { chunks, .. } | Request::PutUnique { chunks, .. } = request
+            && self.is_served(now)
+            && self.failing_bytes.is_none()
+            && self.cleared_at.is_none_or(|at| now >= at + LONGEST_GAP)
+        {
+            self.failing_bytes = Some(chunks.iter().map(Bytes::len).sum());
+            self.trying_since.get_or_insert(now);
+        }
+    }
+
     pub fn owns(&self, ticket: Ticket) -> bool {
         self.open.contains_key(&ticket)
     }
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, is_done: bool) {
-        if let Some(name) = self.open.remove(&ticket).filter(|_| is_done) {
+        if let Some((name, bytes)) = self.open.remove(&ticket).filter(|_| is_done) {
+            if self.failing_bytes.take_if(|failing| *failing <= bytes).is_some() {
+                self.cleared_at = Some(io.now);
+            }
             self.note_answer(io.now, None);
             let ticket = io.number();
             io.act(Action::Request(ticket, Request::Delete { names: vec![name] }));
@@ -77,6 +109,11 @@ impl Access {
         if io.now < self.tried_at + ((io.now - since) / 10).clamp(SHORTEST_GAP, LONGEST_GAP) {
             return;
         }
+        let bytes = self.failing_bytes.unwrap_or(1);
+        // Several large ones would add to the load of a store that is only slow.
+        if self.open.values().any(|&(_, open)| open > FILLER.len()) {
+            return;
+        }
         if self.open.len() == MOST_OPEN
             && let Some((oldest, _)) = self.open.pop_first()
         {
@@ -84,11 +121,10 @@ impl Access {
         }
         let ticket = io.number();
         let name = format!("tries/{:x}-{ticket}", self.worker);
-        io.act(Action::Request(
-            ticket,
-            Request::Put { name: name.clone(), chunks: vec![Bytes::from_static(b"?")] },
-        ));
-        self.open.insert(ticket, name);
+        let chunk = |start: usize| Bytes::from_static(&FILLER[..FILLER.len().min(bytes - start)]);
+        let chunks = (0..bytes).step_by(FILLER.len()).map(chunk).collect();
+        io.act(Action::Request(ticket, Request::Put { name: name.clone(), chunks }));
+        self.open.insert(ticket, (name, bytes));
         self.tried_at = io.now;
     }
 }

@@ -359,6 +359,11 @@ impl Worker {
         if self.requests.overdue(io.now, STORE_OVERDUE).next().is_some() {
             self.access.doubt(io.now);
         }
+        for (_, request, _) in
+            self.requests.overdue(io.now, STORE_OVERDUE).filter(|(.., error)| error.is_some())
+        {
+            self.access.note_failing(io.now, request);
+        }
         self.access.advance(io);
         if needs_light {
             self.drop_light(io);

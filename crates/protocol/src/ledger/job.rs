@@ -37,6 +37,9 @@ pub struct Job {
     /// The most workers that have died under any one of its processes since it last committed anything.
     #[serde(default)]
     pub deaths: u32,
+    /// Which those were, while there are any. One that is still up had only lost its connection.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dead: Vec<super::WorkerId>,
     /// The workers on which it last ran.
     pub workers: Vec<Contact>,
     /// The most workers that it has had since it was last submitted.
@@ -217,6 +220,7 @@ impl Job {
             paused_at: None,
             stall: None,
             deaths: 0,
+            dead: vec![],
             archive: None,
             workers: vec![],
             most_workers: 0,
@@ -318,6 +322,15 @@ impl Job {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
                 (self.run, self.stall) = (*run, None);
                 self.pause(time);
+            }
+            JobChange::Died(worker) if is_live => {
+                if self.deaths == 0 {
+                    self.dead.clear();
+                }
+                if !self.dead.contains(worker) {
+                    self.dead.push(*worker);
+                    self.deaths += 1;
+                }
             }
             JobChange::InRun(run, change) if is_live && *run == self.run => self.apply_in_run(change, time),
             // The chapter may be that of a job which has since been removed, and whose name this one has taken.

@@ -87,6 +87,8 @@ pub enum JobChange {
     Free(Vec<(ProcessId, u64)>),
     /// A new run begins, and the last can commit no more.
     Begin(RunId),
+    /// Its last run ended because this worker died or closed its connection.
+    Died(super::WorkerId),
     /// Something that counts only if this run is the latest.
     InRun(RunId, RunChange),
     /// The oldest of its recent history has moved to the store.
@@ -121,7 +123,7 @@ pub enum RunChange {
     Hold(String),
     /// This is its longest stall that lasts, or with `None`, it has none.
     Stalled(Option<Stall>),
-    /// The run before it ended because a worker's process died.
+    /// As [`JobChange::Died`], in logs before format 5.
     WorkerDied,
     /// The checkpoint cannot be read, so the job starts again from its beginning.
     DropCheckpoint,

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use kahn_network::placement::Slot;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::{News, RunReport};
-use kahn_protocol::limits::SILENCE;
 use kahn_protocol::time::Time;
 
 use super::lifecycle::Interruption;
@@ -56,12 +55,11 @@ impl Adoption {
     pub fn is_whole(&self, scope: &Scope, processes: Option<usize>) -> Result<bool, Interruption> {
         let (members, workers) = (&scope.members, &scope.job.workers);
         if !self.is_broken {
-            let is_late = scope.io.now >= members.settled_at().max(members.joined_at() + SILENCE);
             let Some(processes) = processes else { return Ok(false) };
             assert!(self.processes <= processes, "no process is on two workers");
             if self.processes == processes {
                 return Ok(true);
-            } else if !is_late && workers.iter().any(|worker| members.is_awaited(worker.id)) {
+            } else if members.expects_more_of(workers, scope.io.now, true) {
                 return Ok(false);
             }
         }

@@ -166,6 +166,10 @@ impl Balance {
         if !self.gauge.take(load, machines, cycle.max(2 * self.period).max(2 * self.start_time)) {
             return false;
         }
+        if !scope.job.options.balance {
+            self.read_at = now + CALM_PERIOD.max(self.period).max(4 * (now - self.gauge.latest().at));
+            return true;
+        }
         if let Some(warm_up) = &mut self.warm_up {
             self.read_at = now + self.period.max(4 * (now - self.gauge.latest().at));
             if let Some((length, lost)) = warm_up.review(now, &mut self.gauge) {
@@ -178,7 +182,7 @@ impl Balance {
                 (self.warm_up, self.start_time) = (None, self.start_time + length / 2);
                 self.gauge.start_afresh();
             }
-            return false;
+            return true;
         }
         self.judge(now, members().flatten().map(|member| member.profile.threads).sum());
         // The longer a reading takes to come in, the more it costs.
@@ -270,6 +274,9 @@ impl Balance {
         placement: &mut Placement,
         pieces: &[PieceEntry],
     ) -> Option<Move> {
+        if self.warm_up.is_some() || !scope.job.options.balance {
+            return None;
+        }
         let (now, window) = (scope.io.now, self.gauge.take_brief(BRIEF)?);
         let slow =
             window.holdup().filter(|&worker| placement.has_slowed(scope, &roster.layout, &window, worker));

@@ -1,28 +1,36 @@
-//! Telling a process that kills its workers without a word from workers that are killed from outside.
+//! Sparing the cluster a process that kills its workers without a word.
 //!
-//! Such a process kills whichever worker it is on, and only while it runs. So deaths are counted for each process,
-//! and before its last tries a job waits until workers have stopped dying without it.
+//! That looks just like workers that are killed from outside, so it never fails a job. Such a process kills whichever
+//! worker it is on. So deaths are counted for each process, and the more one has had, the more seldom its job is tried.
 
-use kahn_network::ProcessId;
-use kahn_protocol::time::{SECOND, Time};
+use kahn_network::{Graph, ProcessId};
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::time::{SECOND, Time, scramble};
 
-/// After a process has lost its worker so many times, while the job committed nothing, the job is tried apart from
-/// others like it. After so many, it fails.
-pub(in crate::leader) const PROBATION_DEATHS: u32 = 2;
-pub(super) const FATAL_DEATHS: u32 = 5;
-/// By the job's deaths: for how long no worker must have died before it is tried again.
-const CALM_BEFORE_TRY: [Time; FATAL_DEATHS as usize] = [0, 0, 0, SECOND, 10 * SECOND];
+use super::lifecycle::Wait;
+use crate::leader::scope::Scope;
+
+/// A process may lose its worker so many times, while the job commits nothing, at no cost.
+const FREE_DEATHS: u32 = 2;
+/// With one more, the job's runs begin up to this far apart. Each further death triples that.
+const FIRST_SPACING: Time = SECOND;
+const LONGEST_SPACING: Time = 600 * SECOND;
+/// The most processes that are named as suspects.
+const MOST_NAMED: usize = 4;
 
 /// The log has only the highest count. A new leader takes every process to have that one.
-#[derive(Default)]
 pub(super) struct Deaths {
     /// By process, in the present series of deaths: how far its count is below the job's.
     behind: Vec<u32>,
-    /// When any worker last died, in one of the job's runs or not.
-    pub last_at: Time,
+    /// When the job was last placed, or this leader took it up.
+    pub tried_at: Time,
 }
 
 impl Deaths {
+    pub fn new(now: Time) -> Self {
+        Self { behind: vec![], tried_at: now }
+    }
+
     /// Takes whether each process was on a worker that has died. Returns whether the job's count rises.
     pub fn note(&mut self, so_far: u32, is_hit: &[bool]) -> bool {
         if so_far == 0 {
@@ -37,13 +45,32 @@ impl Deaths {
     }
 
     /// The processes that have lost their worker most often.
-    pub fn suspects(&self) -> impl Iterator<Item = ProcessId> {
+    fn suspects(&self) -> impl Iterator<Item = ProcessId> {
         (0..).zip(&self.behind).filter(|(_, behind)| **behind == 0).map(|(process, _)| process)
     }
 
-    pub fn next_try_at(&self, so_far: u32) -> Time {
-        self.last_at + CALM_BEFORE_TRY[so_far as usize]
+    /// Says so, if it is too soon for another run.
+    pub fn awaited(&self, scope: &Scope, graph: &Graph) -> Option<Wait> {
+        // Only the connection of a worker that has come back was closed.
+        let alive = scope.job.dead.iter().filter(|&&id| scope.members.link_of(id).is_some()).count();
+        let deaths = scope.job.deaths.saturating_sub(alive as u32);
+        if scope.io.now >= self.tried_at + spacing(deaths, scope.run) {
+            return None;
+        }
+        let names = self.suspects().map(|id| format!("`{}`", graph.process(id).name));
+        let who = match Vec::from_iter(names.take(MOST_NAMED + 1)) {
+            names if (1..=MOST_NAMED).contains(&names.len()) => format!("process {}", names.join(" or ")),
+            _ => "one of its processes".into(),
+        };
+        Some(Wait::Deaths(deaths, who))
     }
+}
+
+/// Jobs that have lost the same workers are tried at different times, which parts the culprit from its neighbours.
+fn spacing(deaths: u32, run: RunId) -> Time {
+    let Some(triplings) = deaths.checked_sub(FREE_DEATHS + 1) else { return 0 };
+    let longest = FIRST_SPACING.saturating_mul(3_u64.saturating_pow(triplings)).min(LONGEST_SPACING);
+    longest - scramble(run) % (longest / 2)
 }
 
 #[cfg(test)]
@@ -52,12 +79,23 @@ mod tests {
 
     /// The job's count after workers with these of six processes have died, and who is suspected.
     fn after(victims: &[&[usize]]) -> (u32, Vec<ProcessId>) {
-        let (mut deaths, mut count) = (Deaths::default(), 0);
+        let (mut deaths, mut count) = (Deaths::new(0), 0);
         for victim in victims {
             let is_hit = Vec::from_iter((0..6).map(|process| victim.contains(&process)));
             count += u32::from(deaths.note(count, &is_hit));
         }
         (count, deaths.suspects().collect())
+    }
+
+    #[test]
+    fn runs_are_spaced_ever_further_and_differently_for_each_job() {
+        let spacings = |deaths| Vec::from_iter((1..=20).map(|run| spacing(deaths, run)));
+        assert_eq!(spacings(2), [0; 20]);
+        for (deaths, longest) in [(3, SECOND), (5, 9 * SECOND), (u32::MAX, LONGEST_SPACING)] {
+            let spacings = spacings(deaths);
+            let (least, most) = (*spacings.iter().min().unwrap(), *spacings.iter().max().unwrap());
+            assert!(longest / 2 < least && least + longest / 4 < most && most <= longest, "{spacings:?}");
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use kahn_protocol::ledger::{EventKind, JobState, RunChange};
-use kahn_protocol::limits::STALL;
+use kahn_protocol::limits::{STALL, START_OVERDUE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Time, milliseconds};
 
@@ -36,10 +36,13 @@ pub(super) enum Wait {
     TooFewWorkers(usize, String),
     /// Other jobs hold the memory that it needs, as this says.
     Memory(String),
-    /// Another job is being tried for the deaths of workers.
-    Probation,
-    /// Workers are dying one after another.
-    Calm,
+    /// It was submitted for this many workers, and has not had them yet.
+    Wanted(u32),
+    /// Some of its workers may be on their way to this leader.
+    OwnWorkers,
+    Newcomers,
+    /// So many workers have died under it, and this may be to blame.
+    Deaths(u32, String),
     /// A process has failed in this way, which may pass.
     Retry(String),
     /// It is on its workers, and this keeps it from saving.
@@ -78,10 +81,17 @@ impl fmt::Display for Wait {
                 write!(f, "it does not fit on the {workers} workers that are left: {why}")
             }
             Self::Memory(why) => write!(f, "it does not fit beside the other jobs: {why}"),
-            Self::Probation => {
-                write!(f, "its workers keep dying, and another job that they ran is being tried alone")
-            }
-            Self::Calm => write!(f, "workers keep dying, so it waits a moment for that to end"),
+            Self::Wanted(workers) => write!(
+                f,
+                "it was submitted to start on {workers} workers, and fewer are up; start more, or submit it for fewer"
+            ),
+            Self::OwnWorkers => write!(f, "a new leader waits for its workers, which are still reporting"),
+            Self::Newcomers => write!(f, "it starts once workers have stopped joining"),
+            Self::Deaths(deaths, who) => write!(
+                f,
+                "{deaths} runs lost a worker before it saved anything more, so {who} may be killing them; \
+                 it is tried again after a pause, or at once if it is submitted again"
+            ),
             Self::Retry(cause) => write!(f, "it will be tried again: {cause}"),
             Self::HeldUp(cause) => write!(f, "it is held up: {cause}"),
             Self::Starting => write!(f, "its workers are starting it"),
@@ -138,6 +148,8 @@ pub(super) struct Lifecycle {
     /// What the log says, and since when it has had some wait.
     wait: Option<(Wait, Time)>,
     outage: Option<Outage>,
+    /// The job has been submitted again while it ran, and its workers are on their way into the log once more.
+    is_recounting: bool,
 }
 
 impl Lifecycle {
@@ -154,7 +166,7 @@ impl Lifecycle {
         };
         let outage =
             Outage { reason, cause, lost: BTreeSet::new(), length: (length.unwrap_or(0), scope.io.now) };
-        Self { wait: None, outage: Some(outage) }
+        Self { outage: Some(outage), ..Self::default() }
     }
 
     pub fn waits_for(&self) -> Option<&Wait> {
@@ -172,6 +184,14 @@ impl Lifecycle {
             }
         }
         self.wait = Some((wait, self.wait.as_ref().map_or(scope.io.now, |(_, since)| *since)));
+    }
+
+    /// Logs a wait for workers that began at this time, unless it is as short as they usually are.
+    pub fn wait_for_workers(&mut self, scope: &mut Scope, wait: Wait, since: Time) {
+        // The state of a job that has yet to start says as much.
+        if scope.io.now >= since + START_OVERDUE && scope.job.state != JobState::Waiting {
+            self.wait(scope, wait);
+        }
     }
 
     /// The job is on its workers, which is an end to any wait for them.
@@ -192,7 +212,7 @@ impl Lifecycle {
         };
         tracing::info!("restarting {}: {cause}", scope.name);
         // What held the job up may be why the lead has passed on, and is likely to last.
-        if cause != NEW_LEADER || scope.job.cause.is_none() {
+        if cause != NEW_LEADER || scope.job.cause.is_none() || self.waits_for() == Some(&Wait::OwnWorkers) {
             scope.commit(RunChange::Hold(cause.clone()));
             if reason == Reason::Failure {
                 scope.record(EventKind::Failure { cause: cause.clone(), fatal: false });
@@ -249,9 +269,12 @@ impl Lifecycle {
 
     /// Keeps a job that is on its workers paused in the log, for just as long as something keeps it from saving.
     pub fn review(&mut self, scope: &mut Scope, pause_cause: Option<String>, running_on: Option<&[Contact]>) {
+        // Submitting it clears the count of its workers. It would wait for all of them after any outage.
+        let is_uncounted = scope.job.most_workers == 0 && scope.job.state == JobState::Running;
+        let must_recount = !std::mem::replace(&mut self.is_recounting, is_uncounted) && is_uncounted;
         match (pause_cause, running_on) {
             (Some(cause), _) => self.wait(scope, Wait::HeldUp(cause)),
-            (None, Some(workers)) if self.wait.is_some() || self.outage.is_some() => {
+            (None, Some(workers)) if self.wait.is_some() || self.outage.is_some() || must_recount => {
                 self.note_running(scope, workers)
             }
             (None, None) if self.wait.is_some() => self.wait(scope, Wait::Starting),

@@ -2,6 +2,7 @@
 //! move or the job's end. [`Job`] changes the state and routes between the parts, which do the rest.
 
 mod adoption;
+mod attendance;
 mod balance;
 mod changes;
 mod checkpoints;
@@ -20,8 +21,10 @@ mod moves;
 mod order;
 mod pausing;
 mod placement;
+mod queued;
 mod reads;
 mod retries;
+mod room;
 mod roster;
 mod run;
 mod settings;
@@ -47,9 +50,8 @@ use self::adoption::{Adopted, Adoption};
 use self::balance::History;
 use self::checkpoints::Complete;
 use self::cleanup::Cleanup;
-pub(super) use self::deaths::PROBATION_DEATHS;
-use self::deaths::{Deaths, FATAL_DEATHS};
 use self::fed::Fed;
+use self::deaths::Deaths;
 use self::lifecycle::{Interruption, Lifecycle, Wait};
 use self::light::Whole;
 pub(super) use self::light::is_part_needed;
@@ -58,6 +60,7 @@ use self::manifests::Manifests;
 use self::moves::Move;
 use self::placement::{Placement, Refusal, Shortage};
 use self::retries::Retries;
+pub(super) use self::room::Promised;
 use self::run::{Outcome, Run};
 use super::log::OnCommit;
 use super::scope::Scope;
@@ -65,8 +68,6 @@ use crate::election::Loss;
 use crate::io::{Io, Link, Reply, Ticket};
 use crate::worker::awaits_commit;
 
-/// The most processes that are named as suspects for the deaths of workers.
-const MOST_NAMED: usize = 4;
 /// A store may hang on an old object for minutes. What is left then stays until the job is removed.
 const TIDYING_TIMEOUT: Time = 3 * SECOND;
 const AUDIT_TIME: Time = 20 * SECOND;
@@ -138,12 +139,15 @@ impl Job {
             audit: None,
             deadlocks: BTreeSet::new(),
             last_usage: Usage::default(),
-            deaths: Deaths::default(),
+            deaths: Deaths::new(scope.io.now),
             spreads: 0,
             rescue: None,
             pause_until: None,
         };
         if scope.job.state == JobState::Waiting {
+            if scope.job.started_run > 0 {
+                job.retries.note_resubmission(scope.io.now);
+            }
             job.begin(scope);
         } else if scope.job.started_run != scope.run {
             job.restart(scope, Interruption::NewLeader);
@@ -224,18 +228,31 @@ impl Job {
         Ok(())
     }
 
-    /// Says why, if the job could not go on without this worker.
-    pub fn check_without(&self, scope: &Scope, link: Link) -> Result<(), String> {
-        let Some((run, placement)) = self
-            .placed()
-            .zip(self.placement.as_ref())
-            .filter(|(run, _)| run.roster.links.contains_key(&link))
-        else {
+    /// Whether it would have to find room, if this worker left along with those that are going.
+    fn must_move_for(&self, scope: &Scope, link: Link) -> bool {
+        let goes =
+            |&own: &Link| own == link || scope.members.get(own).is_some_and(|own| own.is_going(scope.io.now));
+        match &self.state {
+            State::Placed(run) => run.roster.links.keys().any(goes),
+            State::Tidying(_) | State::Stopping => false,
+            _ => scope.job.state != JobState::Waiting && !self.is_held(),
+        }
+    }
+
+    /// Whether it is known what memory the job would need, if this worker left.
+    pub fn is_known_without(&self, scope: &Scope, link: Link) -> bool {
+        !self.must_move_for(scope, link)
+            || self.placement.as_ref().is_some_and(|placement| placement.queued.is_steady)
+    }
+
+    /// Says why, if the job could not go on without this worker. Otherwise adds what it would take on the others.
+    pub fn check_without(&self, scope: &Scope, link: Link, promised: &mut Promised) -> Result<(), String> {
+        let Some(placement) = self.placement.as_ref().filter(|_| self.must_move_for(scope, link)) else {
             return Ok(());
         };
         let mut others = Placement::candidates(scope, true);
-        others.retain(|(other, _)| *other != link);
-        let fits = placement.check(scope, others, run.queued());
+        others.retain(|(other, member)| *other != link && !member.is_going(scope.io.now));
+        let fits = room::check(scope, placement, others, promised);
         fits.map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
     }
 
@@ -277,9 +294,6 @@ impl Job {
     }
 
     pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
-        if loss == Loss::Died {
-            self.deaths.last_at = scope.io.now;
-        }
         let is_hit = match &self.state {
             State::Placed(run) => run.roster.links.contains_key(&link),
             State::Adopting(adoption) => adoption.has(link),
@@ -422,25 +436,14 @@ impl Job {
                 self.lifecycle.note_placed();
                 news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
             }
-            (Ok(_), None, _) => {}
+            (Ok(false), None, Some(_)) => {
+                self.lifecycle.wait_for_workers(scope, Wait::OwnWorkers, scope.members.arrivals.took_over_at)
+            }
+            (Ok(_), None, None) => {}
         }
     }
 
     fn prepare(&mut self, scope: &mut Scope, since: Time) {
-        if scope.job.deaths >= FATAL_DEATHS {
-            let graph = self.placement.as_ref().map(Placement::graph);
-            let names =
-                self.deaths.suspects().filter_map(|id| Some(format!("`{}`", graph?.process(id).name)));
-            let who = match Vec::from_iter(names.take(MOST_NAMED + 1)) {
-                names if (1..=MOST_NAMED).contains(&names.len()) => format!("process {}", names.join(" or ")),
-                _ => "one of its processes".into(),
-            };
-            let cause = format!(
-                "{FATAL_DEATHS} runs lost a worker before the job saved anything more, so {who} may be killing them; \
-                 submit it again if not"
-            );
-            return self.fail(scope, cause);
-        }
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
         // An audit must pass again the firing that went wrong.
         let processes = self.placement.as_ref().filter(|_| self.audit.is_none());
@@ -452,8 +455,9 @@ impl Job {
             return self.lifecycle.wait(scope, Wait::Unlike(lacks));
         }
         let Some(placement) = &mut self.placement else { return };
+        let absent = attendance::awaited(scope, since);
         if light.is_none()
-            && Placement::has_its_workers(scope, since)
+            && absent.is_none()
             && let Some(damage) = self.manifests.damage.clone()
         {
             return self.lose_checkpoint(scope, &damage);
@@ -461,16 +465,15 @@ impl Job {
         let light_layout = || light.as_ref()?.layout(scope.job);
         placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
         let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
-        let Some(pieces) = pieces.filter(|_| Placement::has_its_workers(scope, since)) else { return };
-        if scope.io.now < self.deaths.next_try_at(scope.job.deaths) {
-            return self.lifecycle.wait(scope, Wait::Calm);
+        if let Some(wait) = absent {
+            return self.lifecycle.wait_for_workers(scope, wait, since);
+        }
+        let Some(pieces) = pieces else { return };
+        if let Some(wait) = self.deaths.awaited(scope, placement.graph()) {
+            return self.lifecycle.wait(scope, wait);
         }
         if let Some(cause) = self.retries.awaited(scope.io.now) {
             return self.lifecycle.wait(scope, Wait::Retry(cause));
-        }
-        let is_on_probation = scope.job.deaths >= PROBATION_DEATHS;
-        if is_on_probation && scope.health.probation.is_some() {
-            return self.lifecycle.wait(scope, Wait::Probation);
         }
         match placement.launch(scope, pieces, light.as_ref(), self.audit.is_some()) {
             Ok(roster) => {
@@ -483,7 +486,7 @@ impl Job {
                         scope.name
                     );
                 }
-                scope.health.probation = scope.health.probation.or(is_on_probation.then_some(self.run));
+                self.deaths.tried_at = scope.io.now;
                 self.state = State::Placed(Run::new(scope, roster).into());
                 self.lifecycle.note_placed();
             }
@@ -505,7 +508,7 @@ impl Job {
             scope.members.iter().map(|(_, member)| &member.profile).max_by_key(|profile| profile.memory);
         match (&wait, largest) {
             (&Wait::LeaderTooSmall(needed), Some(largest)) if largest.memory < needed => {
-                if Placement::has_its_workers(scope, since) {
+                if attendance::awaited(scope, since).is_none() {
                     let cause = format!("{wait}; try --memory {}MiB", largest.memory_for(2 * needed) >> 20);
                     self.stop(scope, JobState::OutOfMemory, Some(cause));
                 }
@@ -578,6 +581,7 @@ impl Job {
                 run.changes.commit_after_survey(RunChange::Checkpoint(checkpoint), Some(then));
             }
             Outcome::Reading => {
+                placement.queued.note_reading(now, run.queued().collect());
                 let (Some(balance), Some(pieces)) = (&mut run.balance, self.manifests.pieces()) else {
                     return;
                 };
@@ -623,7 +627,8 @@ impl Job {
             Outcome::Unreadable(error) => self.lose_checkpoint(scope, &error),
             Outcome::LightLost(why) => self.lose_light(scope, &why),
             Outcome::Failed { cause, is_temporary, is_sink }
-                if self.audit.is_none() && (is_temporary || is_sink && self.retries.may_have_zombie(now)) =>
+                if self.audit.is_none()
+                    && (is_temporary || is_sink && self.retries.may_be_locked(now, run.is_started())) =>
             {
                 self.retries.note_error(now, cause.clone());
                 self.restart(scope, Interruption::Failure(cause));
@@ -687,6 +692,7 @@ impl Job {
             self.moves = balance
                 .into_history(self.placement.as_ref().is_some_and(|placement| placement.wish.is_some()));
         }
+        self.placement.iter_mut().for_each(|placement| placement.queued.note_restart());
         self.run = scope.commits.new_run();
         scope.run = self.run;
         scope.commits.push(scope.name, JobChange::Begin(self.run));
@@ -700,13 +706,16 @@ impl Job {
         let layout = self.placed().map(|run| &run.roster.layout).filter(|_| !dead.is_empty());
         let is_hit = layout.map_or(vec![], |layout| layout.is_on(&dead));
         let counts = !dead.is_empty() && self.deaths.note(scope.job.deaths, &is_hit);
+        if self.placed().is_some_and(Run::is_started) || matches!(self.state, State::Adopting(_)) {
+            self.retries.note_end(scope.io.now);
+        }
         if interruption.may_leave_zombie() {
             self.retries.note_zombie(scope.io.now);
         }
         self.begin(scope);
         self.lifecycle.interrupt(scope, interruption);
         if counts {
-            scope.commit(RunChange::WorkerDied);
+            scope.commits.push(scope.name, JobChange::Died(dead[0].id));
         }
     }
 

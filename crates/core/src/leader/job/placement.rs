@@ -10,9 +10,8 @@ use kahn_network::Graph;
 use kahn_network::placement::{Host, Slot, bottleneck, is_on_holders, place, rebalance, station_of};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
-use kahn_protocol::ledger::JobState;
 use kahn_protocol::plan::{Contact, WorkerPlan};
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{SECOND, Time};
 
 use super::costs::{Costs, Machine, SLOW};
 use super::gauge::Window;
@@ -21,6 +20,8 @@ use super::light::Whole;
 use super::loading::Loaded;
 use super::moves;
 use super::order::Order;
+use super::queued::Queued;
+use super::room::{self, Promised};
 use super::roster::{Layout, Roster};
 use super::speeds;
 use crate::io::Link;
@@ -38,8 +39,6 @@ const NEARLY_AS_BUSY: f64 = 0.6;
 const GAIN_OVER_SPARES: f64 = 0.3;
 /// A job that could not be placed is tried again this often, and whenever workers or memory come.
 const RETRY: Time = SECOND;
-/// If most of a job's workers go at once, they get this long to come back.
-const RETURN_TIME: Time = 500 * MILLISECOND;
 
 pub(super) type Chosen<'a> = Vec<(Link, &'a Member)>;
 
@@ -76,6 +75,7 @@ pub(super) struct Placement {
     /// Whether it reads antennas that workers listen to.
     has_antennas: bool,
     pub costs: Costs,
+    pub queued: Queued,
     /// Where the last run's processes were, and where a move means to put them.
     pub last: Option<Layout>,
     pub wish: Option<Layout>,
@@ -89,7 +89,7 @@ impl Placement {
         let costs = Costs::new(&loaded.graph);
         let has_antennas = loaded.graph.processes.iter().any(|process| station_of(process).is_some());
         let (last, wish, shortage, order, tried_at) = Default::default();
-        Self { loaded, has_antennas, costs, last, wish, shortage, order, tried_at }
+        Self { loaded, has_antennas, costs, queued: Queued::default(), last, wish, shortage, order, tried_at }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -285,7 +285,9 @@ impl Placement {
             .enumerate()
             .for_each(|(index, bytes)| *bytes += window.process(index).queued / 2 * 3);
         let (workers, hosts) = (contacts(&chosen), self.hosts(scope, &chosen));
-        let has_spares = workers.len() == present.workers.len() && workers != present.workers;
+        let has_spares = workers.len() == present.workers.len()
+            && workers != present.workers
+            && present.slots.iter().all(|slot| slot.thread < hosts[slot.worker as usize].threads);
         let same = has_spares.then(|| present.slots.clone());
         // What it measured is no guide, since the time that it lost was charged to whatever ran.
         if let Some((worker, speed)) = starved(window, &self.machines(scope, present))
@@ -293,7 +295,7 @@ impl Placement {
             && workers[worker] != present.workers[worker]
         {
             let layout = Layout { workers: workers.clone(), slots: present.slots.clone() };
-            if self.fits(scope, &layout, pieces) {
+            if self.fits(scope, &layout, pieces) && room::has_room(scope, self, present, &layout) {
                 return Some((layout, 1.0 - speed));
             }
             tracing::debug!("a spare has no room for the share of a starved listener");
@@ -322,27 +324,8 @@ impl Placement {
             }
         }
         let layout = Layout { workers, slots: best.1? };
-        self.fits(scope, &layout, pieces).then(|| (layout, 1.0 - best.0 / before))
-    }
-
-    /// Whether the workers that the job can expect have all come. It was last interrupted at this time.
-    pub fn has_its_workers(scope: &Scope, since: Time) -> bool {
-        let (job, now) = (scope.job, scope.io.now);
-        let up = scope.members.iter().filter(|(_, member)| member.profile.can_run(job)).count();
-        let is_settled = now >= scope.members.settled_at();
-        match (job.most_workers, job.options.workers) {
-            (0, Some(wanted)) if !Self::has_started(scope) => up >= wanted as usize,
-            (0, None) if !Self::has_started(scope) => is_settled,
-            _ if 2 * up < job.workers.len() => is_settled && now >= since + RETURN_TIME,
-            // Spares must not take the places of workers that are on their way to a new leader.
-            _ => is_settled || !job.workers.iter().any(|worker| scope.members.is_awaited(worker.id)),
-        }
-    }
-
-    /// Whether the job was running when it was last submitted, on workers that are still up.
-    fn has_started(scope: &Scope) -> bool {
-        scope.job.state == JobState::Paused
-            && scope.job.workers.iter().any(|worker| scope.members.link_of(worker.id).is_some())
+        (self.fits(scope, &layout, pieces) && room::has_room(scope, self, present, &layout))
+            .then(|| (layout, 1.0 - best.0 / before))
     }
 
     /// Sends a run's plans to its workers, if it can be placed.
@@ -399,15 +382,19 @@ impl Placement {
         pieces: &[PieceEntry],
         is_audit: bool,
     ) -> Result<Plans, Refusal> {
-        let wished =
-            self.wish.as_ref().and_then(|wish| Some((among(&candidates, &wish.workers)?, &wish.slots)));
+        let wish = self.wish.as_ref().map(|wish| wish.with_live_idlers(scope));
+        let wished = wish.as_ref().and_then(|wish| Some((among(&candidates, &wish.workers)?, &wish.slots)));
         if let Some(plans) =
             wished.and_then(|(chosen, slots)| self.plan_exactly(scope, &chosen, slots, pieces))
         {
             return Ok(plans);
         }
-        let (usual, roomiest) = (self.choose(scope, candidates.clone()), self.roomiest(scope, candidates));
+        let (usual, roomiest) =
+            (self.choose(scope, candidates.clone()), self.roomiest(scope, candidates, &Promised::new()));
         let is_other = roomiest.iter().any(|(link, _)| !usual.iter().any(|(taken, _)| taken == link));
+        let holds = |chosen| room::try_on(scope, self, chosen, &Promised::new()).is_ok();
+        let needs_roomiest = is_other && !holds(&usual) && holds(&roomiest);
+        let (usual, roomiest) = if needs_roomiest { (roomiest, usual) } else { (usual, roomiest) };
         match self.plan_on(scope, usual, pieces, is_audit) {
             Err(refusal) if is_other => self
                 .plan_on(scope, roomiest, pieces, is_audit)
@@ -417,26 +404,24 @@ impl Placement {
     }
 
     /// Of these, the workers that a run would get if only their memory counted.
-    fn roomiest<'a>(&self, scope: &Scope, mut candidates: Chosen<'a>) -> Chosen<'a> {
-        let free = |member: &Member| {
-            member
-                .profile
-                .memory
-                .saturating_sub(member.other_runs(scope.run).map(|share| share.reserved).sum())
+    pub fn roomiest<'a>(&self, scope: &Scope, mut candidates: Chosen<'a>, promised: &Promised) -> Chosen<'a> {
+        let free = |(link, member): &(Link, &Member)| {
+            let taken: u64 = member.other_runs(scope.run).map(|share| share.reserved).sum();
+            member.profile.memory.saturating_sub(taken + promised.get(link).unwrap_or(&0))
         };
         let wanted = scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize);
-        candidates.sort_by_cached_key(|(_, member)| Reverse(free(member)));
+        candidates.sort_by_cached_key(|candidate| Reverse(free(candidate)));
         // Those that tie with the last stay, for the usual choice among them.
-        let least = candidates.get(wanted.saturating_sub(1)).map_or(0, |(_, member)| free(member));
+        let least = candidates.get(wanted.saturating_sub(1)).map_or(0, free);
         let (mut larger, mut tied): (Chosen, Chosen) =
-            candidates.into_iter().partition(|(_, member)| free(member) > least);
-        tied.retain(|(_, member)| free(member) == least);
+            candidates.into_iter().partition(|candidate| free(candidate) > least);
+        tied.retain(|candidate| free(candidate) == least);
         larger.extend(self.choose(scope, tied).into_iter().take(wanted - larger.len()));
         self.choose(scope, larger)
     }
 
     /// Whether these have no more to offer than the workers on which the job ran out of memory.
-    fn is_known_short(&self, scope: &Scope, chosen: &Chosen) -> bool {
+    pub fn is_known_short(&self, scope: &Scope, chosen: &Chosen) -> bool {
         matches!(self.shortage, Shortage::Workers(workers, memory)
             if chosen.len() <= workers && memory_of(scope, &contacts(chosen)) <= memory)
     }
@@ -554,6 +539,7 @@ impl Placement {
 
     /// Whether a run could be restored with just this layout. A move is only made to one that could.
     pub fn fits(&self, scope: &Scope, layout: &Layout, pieces: &[PieceEntry]) -> bool {
+        let layout = layout.with_live_idlers(scope);
         let chosen = among(&Self::candidates(scope, true), &layout.workers);
         chosen.is_some_and(|chosen| self.plan_exactly(scope, &chosen, &layout.slots, pieces).is_some())
     }
@@ -592,31 +578,24 @@ impl Placement {
                 && self.plan(scope, Self::candidates(scope, true), pieces, false).is_ok()
     }
 
+    /// Says why, if the job could not go on with only these workers.
+    pub fn check(
+        &self,
+        scope: &Scope,
+        candidates: Chosen,
+        _: impl Iterator<Item = u64>,
+    ) -> Result<(), String> {
+        room::check(scope, self, candidates, &mut Promised::new())
+    }
+
     /// Where the processes would go now, if that gives work to a worker that the last run didn't have.
     pub fn with_newcomers(&self, scope: &Scope, pieces: &[PieceEntry]) -> Option<Layout> {
         let (last, chosen) = (self.last.as_ref()?, self.choose(scope, Self::candidates(scope, false)));
         let workers = contacts(&chosen);
         let slots = slots_after(last, self.graph(), pieces, &workers, &self.hosts(scope, &chosen))?;
-        slots
-            .iter()
-            .any(|slot| slot.worker as usize >= last.workers.len())
-            .then_some(Layout { workers, slots })
-    }
-
-    /// Says why, if the job could not go on with only these workers. `queued` is by process.
-    pub fn check(
-        &self,
-        scope: &Scope,
-        candidates: Chosen,
-        queued: impl Iterator<Item = u64>,
-    ) -> Result<(), String> {
-        let chosen = self.choose(scope, candidates);
-        if self.is_known_short(scope, &chosen) {
-            return Err("its queues need more memory".into());
-        }
-        let mut memory = reservations(self.graph(), false);
-        memory.iter_mut().zip(queued).for_each(|(bytes, queued)| *bytes += queued);
-        place(self.graph(), &memory, &self.hosts(scope, &chosen)).map(drop).map_err(|why| why.to_string())
+        let has_newcomer = slots.iter().any(|slot| slot.worker as usize >= last.workers.len());
+        Some(Layout { workers, slots })
+            .filter(|layout| has_newcomer && room::has_room(scope, self, last, layout))
     }
 }
 

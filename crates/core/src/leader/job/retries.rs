@@ -10,11 +10,15 @@ const LONGEST_DELAY: Time = 8 * SECOND;
 /// A run that has lasted this long was a success, and the delay starts again.
 const CALM: Time = 60 * SECOND;
 /// A worker that was left for dead may only be paused, with its sinks' locks still held. For this long, any error of
-/// a sink is put down to that.
+/// a sink is put down to that. A live worker lets go of them only after their present firings, so an error in
+/// starting a sink is put down to that for as long.
 const ZOMBIE_TIME: Time = 120 * SECOND;
+/// A job that is submitted again may have been stopped a moment ago. But its user waits to hear whether it can start.
+const STOPPED_TIME: Time = 5 * SECOND;
 
 pub(super) struct Retries {
     zombie_until: Time,
+    lingering_until: Time,
     backoff: Backoff<Time>,
     /// The last error, and when the next run may be placed.
     last: Option<(String, Time)>,
@@ -22,7 +26,12 @@ pub(super) struct Retries {
 
 impl Default for Retries {
     fn default() -> Self {
-        Self { zombie_until: 0, backoff: Backoff::new(FIRST_DELAY, LONGEST_DELAY), last: None }
+        Self {
+            zombie_until: 0,
+            lingering_until: 0,
+            backoff: Backoff::new(FIRST_DELAY, LONGEST_DELAY),
+            last: None,
+        }
     }
 }
 
@@ -32,8 +41,19 @@ impl Retries {
         self.zombie_until = now + ZOMBIE_TIME;
     }
 
-    pub fn may_have_zombie(&self, now: Time) -> bool {
-        now < self.zombie_until
+    /// A run that had started has ended.
+    pub fn note_end(&mut self, now: Time) {
+        self.lingering_until = now + ZOMBIE_TIME;
+    }
+
+    /// The job had run, and has been submitted again.
+    pub fn note_resubmission(&mut self, now: Time) {
+        self.lingering_until = now + STOPPED_TIME;
+    }
+
+    /// Whether an earlier run may still hold what a sink has failed for, in a run that has started or not.
+    pub fn may_be_locked(&self, now: Time, is_started: bool) -> bool {
+        now < self.zombie_until || !is_started && now < self.lingering_until
     }
 
     pub fn note_error(&mut self, now: Time, cause: String) {

@@ -10,7 +10,9 @@ use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use serde::{Deserialize, Serialize};
 
+use super::placement::Placement;
 use crate::io::{Io, Link};
+use crate::leader::scope::Scope;
 
 /// Workers, and each process's slot among them. It is stored after a merged manifest.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +25,28 @@ impl Layout {
     /// By process: whether it is on one of these workers.
     pub fn is_on(&self, workers: &[Contact]) -> Vec<bool> {
         self.slots.iter().map(|slot| workers.contains(&self.workers[slot.worker as usize])).collect()
+    }
+
+    /// The loss of a worker that has no processes ends no run. This has a spare in the place of each, or else nobody.
+    pub fn with_live_idlers(&self, scope: &Scope) -> Self {
+        let live = BTreeSet::from_iter(
+            Placement::candidates(scope, true).iter().map(|(_, member)| member.contact()),
+        );
+        let (own, busy) = (
+            BTreeSet::from_iter(self.workers.iter().copied()),
+            BTreeSet::from_iter(self.slots.iter().map(|slot| slot.worker)),
+        );
+        let (mut spares, mut workers, mut indexes) = (live.difference(&own), vec![], vec![]);
+        for (index, worker) in (0..).zip(&self.workers) {
+            indexes.push(workers.len() as u32);
+            workers.extend(if busy.contains(&index) || live.contains(worker) {
+                Some(worker)
+            } else {
+                spares.next()
+            });
+        }
+        let slots = self.slots.iter().map(|&slot| Slot { worker: indexes[slot.worker as usize], ..slot });
+        Self { workers, slots: slots.collect() }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Each full queue of a branch can grow at either end. So every worker that has one of the branch's processes can hold
 //! part of its backlog, and a second process on the same worker adds nothing. Those go to workers that have room.
+//! A backlog that cannot be spread, as in a group, goes whole to a worker that has more room than its own could give.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ use kahn_protocol::finding::Cycle;
 use super::moves::Move;
 use super::placement::Placement;
 use super::roster::Layout;
+use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 
 /// Spreading one backlog can take the room of another, so a job is spread only so often between failures.
@@ -22,7 +24,7 @@ pub(super) const MOST_SPREADS: u32 = 8;
 /// A worker with this part of its budget free, in memory or on its disk, is worth a move.
 const ROOMY_PART: u64 = 4;
 
-/// A move that gives some of these parked cycles more workers.
+/// A move that gives some of these parked cycles more workers, or a larger one.
 pub(super) fn for_backlogs(
     scope: &Scope,
     present: &Layout,
@@ -30,6 +32,18 @@ pub(super) fn for_backlogs(
     pieces: &[PieceEntry],
     cycles: &[Arc<Cycle>],
 ) -> Option<Move> {
+    let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
+    let as_move = |layout: Layout, cause: &str| {
+        (layout != *present && placement.fits(scope, &layout, pieces))
+            .then(|| Move { cause: cause.into(), layout: Some(layout) })
+    };
+    as_move(spread(scope, present, graph, cycles), "a backlog needs the room of more workers").or_else(|| {
+        let layout = cycles.iter().find_map(|cycle| on_larger(scope, present, graph, cycle))?;
+        as_move(layout, "a backlog needs the room of a larger worker")
+    })
+}
+
+fn spread(scope: &Scope, present: &Layout, graph: &Graph, cycles: &[Arc<Cycle>]) -> Layout {
     let room = |(index, worker): (u32, &kahn_protocol::plan::Contact)| {
         let (_, member) = scope.members.find(worker.id).filter(|(_, member)| !member.status.is_leaving)?;
         let room = member.status.room + member.status.disk_room;
@@ -37,7 +51,7 @@ pub(super) fn for_backlogs(
     };
     let roomy = BTreeSet::from_iter((0..).zip(&present.workers).filter_map(room));
     let mut roomy = Vec::from_iter(roomy.into_iter().map(|(_, worker)| worker));
-    let (graph, mut layout) = (placement.graph(), present.clone());
+    let mut layout = present.clone();
     for cycle in cycles {
         let (taken, spare) = spare_processes(graph, &layout.slots, cycle);
         let others =
@@ -49,9 +63,43 @@ pub(super) fn for_backlogs(
         }
         roomy.rotate_left(others.len());
     }
-    let cause = "a backlog needs the room of more workers".into();
-    (layout != *present && placement.fits(scope, &layout, pieces))
-        .then_some(Move { cause, layout: Some(layout) })
+    layout
+}
+
+/// Takes a cycle's full queues from the smallest of their workers to the roomiest candidate, if that has more.
+fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> Option<Layout> {
+    let full = cycle.hops.iter().filter(|hop| hop.full.is_some()).map(|hop| graph.channel(hop.channel));
+    let ends = BTreeSet::from_iter(full.flat_map(|channel| [channel.writer, channel.reader]));
+    let size = |&process: &ProcessId| {
+        let index = present.slots[process as usize].worker;
+        let (_, member) = scope.members.find(present.workers[index as usize].id)?;
+        let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
+        Some((member.profile.memory.max(held), index))
+    };
+    let (size, from) = ends.iter().filter_map(size).min()?;
+    let others = Placement::candidates(scope, false).into_iter().map(|(_, member)| member);
+    let others = others.filter(|member| member.contact() != present.workers[from as usize]);
+    let room = |member: &&Member| member.status.room + member.status.disk_room;
+    let larger = others.max_by_key(room).filter(|member| room(member) > size)?;
+
+    let mut layout = present.clone();
+    let to = present.workers.iter().position(|&worker| worker == larger.contact());
+    if to.is_none() {
+        layout.workers[from as usize] = larger.contact();
+    }
+    let groups = BTreeSet::from_iter(ends.iter().filter_map(|&end| graph.process(end).group.as_ref()));
+    let goes = |process: ProcessId| {
+        to.is_none()
+            || ends.contains(&process)
+            || graph.process(process).group.as_ref().is_some_and(|group| groups.contains(group))
+    };
+    for (_, slot) in
+        (0..).zip(&mut layout.slots).filter(|(process, slot)| slot.worker == from && goes(*process))
+    {
+        *slot =
+            Slot { worker: to.map_or(from, |to| to as u32), thread: slot.thread % larger.profile.threads };
+    }
+    Some(layout)
 }
 
 /// The workers that a cycle's full queues touch, and the processes without which they would still touch them all.

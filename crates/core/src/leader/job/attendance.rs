@@ -1,0 +1,32 @@
+//! Whether the workers that a job can expect have come, so that it may be placed.
+
+use kahn_protocol::ledger::JobState;
+use kahn_protocol::limits::SILENCE;
+use kahn_protocol::time::{MILLISECOND, Time};
+
+use super::lifecycle::Wait;
+use crate::leader::scope::Scope;
+
+/// If most of a job's workers go at once, they get this long to come back.
+const RETURN_TIME: Time = 500 * MILLISECOND;
+
+/// What the job still waits for. It was last interrupted at this time.
+pub(super) fn awaited(scope: &Scope, since: Time) -> Option<Wait> {
+    let (job, members, now) = (scope.job, &scope.members, scope.io.now);
+    let up = members.iter().filter(|(_, member)| member.profile.can_run(job)).count();
+    let is_growing = now < members.arrivals.settled_at();
+    // One that was running when it was last submitted, on workers that are still up, has started.
+    let is_new = job.most_workers == 0
+        && !(job.state == JobState::Paused
+            && job.workers.iter().any(|worker| members.link_of(worker.id).is_some()));
+    match job.options.workers {
+        Some(wanted) if is_new => (up < wanted as usize).then_some(Wait::Wanted(wanted)),
+        None if is_new => is_growing.then_some(Wait::Newcomers),
+        // Spares must not take the places of workers that are on their way to a new leader.
+        _ if members.expects_more_of(&job.workers, now, false) => Some(Wait::OwnWorkers),
+        _ => {
+            let patience = if is_growing { SILENCE } else { RETURN_TIME };
+            (2 * up < job.workers.len() && now < since + patience).then_some(Wait::Newcomers)
+        }
+    }
+}

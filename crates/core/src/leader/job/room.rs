@@ -1,0 +1,77 @@
+//! Whether other workers have room for a job as it runs now, with its backlogs.
+
+use std::collections::BTreeMap;
+
+use kahn_network::placement::place;
+
+use super::placement::{Chosen, Placement};
+use super::roster::Layout;
+use crate::io::Link;
+use crate::leader::scope::Scope;
+use crate::plan::reservations;
+
+/// By worker: the memory that jobs which are about to move will take beyond what they have there.
+pub(in crate::leader) type Promised = BTreeMap<Link, u64>;
+
+/// By process.
+fn needs(placement: &Placement) -> Vec<u64> {
+    let reserved = reservations(placement.graph(), false).into_iter().enumerate();
+    reserved.map(|(process, bytes)| bytes + placement.queued.of(process)).collect()
+}
+
+/// Says why, if the job could not go on with only these workers. Otherwise adds what it would take.
+pub(super) fn check(
+    scope: &Scope,
+    placement: &Placement,
+    candidates: Chosen,
+    promised: &mut Promised,
+) -> Result<(), String> {
+    let usual = placement.choose(scope, candidates.clone());
+    let taken = try_on(scope, placement, &usual, promised)
+        .or_else(|_| try_on(scope, placement, &placement.roomiest(scope, candidates, promised), promised))?;
+    taken.into_iter().for_each(|(link, bytes)| *promised.entry(link).or_default() += bytes);
+    Ok(())
+}
+
+/// What the job would take on just these workers.
+pub(super) fn try_on(
+    scope: &Scope,
+    placement: &Placement,
+    chosen: &Chosen,
+    promised: &Promised,
+) -> Result<Promised, String> {
+    if placement.is_known_short(scope, chosen) {
+        return Err("its queues need more memory".into());
+    }
+    let (needs, mut hosts) = (needs(placement), placement.hosts(scope, chosen));
+    for (host, (link, member)) in hosts.iter_mut().zip(chosen) {
+        let queued: u64 = member.other_runs(scope.run).map(|share| share.queued).sum();
+        // It holds no more of that than the memory which is not free.
+        let unreserved = host.memory.saturating_sub(member.status.room);
+        host.memory = host.memory.saturating_sub(queued.min(unreserved) + promised.get(link).unwrap_or(&0));
+    }
+    let slots = place(placement.graph(), &needs, &hosts).map_err(|why| why.to_string())?;
+    let mut taken = vec![0; chosen.len()];
+    slots.iter().zip(needs).for_each(|(slot, bytes)| taken[slot.worker as usize] += bytes);
+    let beyond = |((link, member), bytes): (&(Link, &crate::leader::members::Member), u64)| {
+        let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
+        (*link, bytes.saturating_sub(held))
+    };
+    Ok(chosen.iter().zip(taken).map(beyond).collect())
+}
+
+/// Whether each worker to which a move brings processes has room for all of its share, in memory or on its disk.
+pub(super) fn has_room(scope: &Scope, placement: &Placement, present: &Layout, next: &Layout) -> bool {
+    let mut shares = vec![(0, false); next.workers.len()];
+    for ((slot, before), bytes) in next.slots.iter().zip(&present.slots).zip(needs(placement)) {
+        let (share, gains) = &mut shares[slot.worker as usize];
+        *share += bytes;
+        *gains |= next.workers[slot.worker as usize] != present.workers[before.worker as usize];
+    }
+    next.workers.iter().zip(shares).filter(|(_, (_, gains))| *gains).all(|(worker, (share, _))| {
+        scope.members.find(worker.id).is_some_and(|(_, member)| {
+            let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
+            share <= member.status.room + member.status.disk_room + held
+        })
+    })
+}
