@@ -33,8 +33,8 @@ pub enum Directive {
         number: u64,
         /// The earlier ones that are still needed.
         kept: crate::light::Kept,
-        /// Whether the copies go to the workers' second partners.
-        is_second: bool,
+        /// The worker that gets this one's copy, unless no other is up.
+        partner: Option<crate::plan::Contact>,
     },
     /// Give up this light checkpoint.
     AbandonLight(u64),

@@ -421,9 +421,7 @@ impl Run {
                     self.add_output(parts, output);
                 }
             }
-            Directive::Light { number, kept, is_second } => {
-                self.light.begin(io, parts, number, kept, is_second)
-            }
+            Directive::Light { number, kept, partner } => self.light.begin(io, parts, number, kept, partner),
             Directive::AbandonLight(number) => self.light.abandon(number),
             Directive::Checkpoint { number, committed, .. } => {
                 self.outbox.note_checkpoint(number);

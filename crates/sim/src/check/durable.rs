@@ -126,15 +126,6 @@ impl Checker<'_> {
             RunChange::Stop { state: JobState::Failed, cause: Some(cause), .. } if cause.contains(MISHAP) => {
                 self.tally.add("jobs failed by a panic", 1)
             }
-            RunChange::Stop { state: JobState::Failed, cause: Some(cause), .. }
-                if cause.contains("killing them") =>
-            {
-                assert!(
-                    self.scenario.traps.len() >= 5,
-                    "a job is blamed for fewer than five faults: {cause}"
-                );
-                self.tally.add("jobs failed as their workers kept dying", 1)
-            }
             RunChange::Stop { state, cause, .. } => {
                 assert!(state.is_final(), "the job is {state:?}: {cause:?}")
             }
@@ -173,6 +164,9 @@ impl Checker<'_> {
             }
             RunChange::Hold(cause) if cause.contains("workers that are left") => {
                 self.tally.add("waits for workers", 1)
+            }
+            RunChange::Hold(cause) if cause.starts_with("5 runs lost a worker") => {
+                self.tally.add("waits after five deaths", 1)
             }
             RunChange::Hold(_)
             | RunChange::Dropped(_)

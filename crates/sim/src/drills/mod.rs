@@ -3,6 +3,7 @@
 mod detection;
 mod growth;
 mod mends;
+mod recovery;
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;

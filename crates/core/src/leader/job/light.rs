@@ -8,11 +8,11 @@ use kahn_protocol::checkpoint::{PieceEntry, TokenSpan};
 use kahn_protocol::control::LightPart;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Checkpoint, Extent, Job, LightCheckpoint, RunId};
-use kahn_protocol::light::{PartId, PartSource};
+use kahn_protocol::light::{PartId, PartSource, partners};
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
-use super::roster::Layout;
+use super::roster::{Layout, Roster};
 use crate::io::Link;
 use crate::leader::scope::Scope;
 
@@ -49,6 +49,9 @@ pub(super) struct Lights {
     after: u64,
     /// Which partners get the next one's copies.
     is_second: bool,
+    /// The workers that can hold copies, and the partners of each.
+    holders: Vec<Contact>,
+    partners: BTreeMap<Contact, [Contact; 2]>,
     /// Until one is given up, which may be for lack of memory, the one before the last is kept too.
     keeps_two: bool,
     /// When it was ordered.
@@ -65,6 +68,8 @@ impl Lights {
             number: 0,
             after: 0,
             is_second: false,
+            holders: vec![],
+            partners: BTreeMap::new(),
             keeps_two: workers >= 4,
             began: 0,
         }
@@ -81,10 +86,12 @@ impl Lights {
     }
 
     /// `durable` is the number of the last durable checkpoint that was ordered.
-    pub fn due(&mut self, scope: &Scope, durable: u64, is_for_move: bool) -> Option<Directive> {
+    pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, durable: u64, is_for_move: bool) {
         let (now, job) = (scope.io.now, scope.job);
         match self.state {
-            State::Gathering(_) if now >= self.began + TIMEOUT => self.abandon(now, self.number),
+            State::Gathering(_) if now >= self.began + TIMEOUT => {
+                self.abandon(now, self.number).inspect(|directive| roster.direct(scope.io, directive));
+            }
             // Any other job can catch up at its leisure.
             State::Resting(due)
                 if now >= due && (is_for_move || job.is_paced || !job.submission.live_sources.is_empty()) =>
@@ -94,9 +101,24 @@ impl Lights {
                 let mut committed = job.lights().filter(|last| last.run == scope.run).map(|last| last.number);
                 let kept = [committed.next(), committed.next().filter(|_| self.keeps_two)]
                     .map(|number| number.unwrap_or(0));
-                Some(Directive::Light { number: self.number, kept, is_second: self.is_second })
+                self.pair(roster.layout.with_live_idlers(scope).workers);
+                roster.direct_each(scope.io, |index| {
+                    let partners = self.partners.get(&roster.layout.workers[index]);
+                    let partner = partners.map(|partners| partners[usize::from(self.is_second)]);
+                    Some(Directive::Light { number: self.number, kept, partner })
+                });
             }
-            _ => None,
+            _ => {}
+        }
+    }
+
+    fn pair(&mut self, holders: Vec<Contact>) {
+        if holders != self.holders {
+            let mut sorted = holders.clone();
+            sorted.sort_by_key(|holder| (holder.address, holder.id));
+            let pairs =
+                (0..).zip(&sorted).filter_map(|(index, &holder)| Some((holder, partners(&sorted, index)?)));
+            (self.partners, self.holders) = (pairs.collect(), holders);
         }
     }
 

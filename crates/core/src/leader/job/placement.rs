@@ -578,16 +578,6 @@ impl Placement {
                 && self.plan(scope, Self::candidates(scope, true), pieces, false).is_ok()
     }
 
-    /// Says why, if the job could not go on with only these workers.
-    pub fn check(
-        &self,
-        scope: &Scope,
-        candidates: Chosen,
-        _: impl Iterator<Item = u64>,
-    ) -> Result<(), String> {
-        room::check(scope, self, candidates, &mut Promised::new())
-    }
-
     /// Where the processes would go now, if that gives work to a worker that the last run didn't have.
     pub fn with_newcomers(&self, scope: &Scope, pieces: &[PieceEntry]) -> Option<Layout> {
         let (last, chosen) = (self.last.as_ref()?, self.choose(scope, Self::candidates(scope, false)));

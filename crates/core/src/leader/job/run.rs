@@ -22,6 +22,7 @@ use super::headway::Headway;
 use super::light::Lights;
 use super::pausing::Hangs;
 use super::placement::Placement;
+use super::room::{self, Promised};
 use super::roster::Roster;
 use super::settings::Settings;
 use super::store_waits::StoreWaits;
@@ -387,18 +388,13 @@ impl Run {
             {
                 self.roster.direct(scope.io, &directive);
             }
-            if now >= self.lights.began + super::checkpoints::least_period(scope.jobs)
-                && let Some(directive) = self.lights.due(
-                    scope,
-                    self.checkpoints.last(),
-                    self.balance.as_ref().is_some_and(Balance::wants_checkpoint),
-                )
-            {
-                self.roster.direct(scope.io, &directive);
+            if now >= self.lights.began + super::checkpoints::least_period(scope.jobs) {
+                let is_for_move = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
+                self.lights.advance(scope, &self.roster, self.checkpoints.last(), is_for_move);
             }
             self.changes.advance(scope, &self.roster, graph);
             self.settings.advance(scope, &self.roster, graph);
-            if let Some(balance) = self.balance.as_mut().filter(|_| scope.job.options.balance) {
+            if let Some(balance) = &mut self.balance {
                 balance.advance(scope, &self.roster, graph);
             }
         }
@@ -439,7 +435,7 @@ impl Run {
         };
         let cause =
             self.roster.links.keys().filter(is_cut_off).find_map(|&link| self.store_waits.cause_on(link))?;
-        placement.check(scope, Placement::candidates(scope, false), self.queued()).ok()?;
+        room::check(scope, placement, Placement::candidates(scope, false), &mut Promised::new()).ok()?;
         Some(cause.to_owned())
     }
 }

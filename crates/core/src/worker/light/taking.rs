@@ -8,7 +8,7 @@ use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::control::{LightPart, News};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::ledger::{RunId, Segment, SinkPosition};
-use kahn_protocol::light::{Item, Kept, PartId, PartSummary, partners};
+use kahn_protocol::light::{Item, Kept, PartId, PartSummary};
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, Time};
 use kahn_shard::Output;
@@ -21,7 +21,7 @@ use crate::io::Io;
 struct Open {
     number: u64,
     kept: Kept,
-    is_second: bool,
+    partner: Option<Contact>,
     began: Time,
     unfinished_shards: usize,
     contents: Contents,
@@ -57,7 +57,6 @@ pub(in crate::worker) struct Taking {
     run: RunId,
     worker: u32,
     shards: usize,
-    partners: Option<[Contact; 2]>,
     unsaved: Unsaved,
     open: Option<Open>,
     /// The call that carries the copy, and what the leader is told after it.
@@ -70,18 +69,17 @@ impl Taking {
             run: plan.run,
             worker: plan.index,
             shards: plan.shards.len(),
-            partners: partners(&plan.workers, plan.index),
             unsaved: Unsaved::new(plan),
             open: None,
             copying: None,
         }
     }
 
-    pub fn begin(&mut self, io: &Io, parts: &mut Parts, number: u64, kept: Kept, is_second: bool) {
+    pub fn begin(&mut self, io: &Io, parts: &mut Parts, number: u64, kept: Kept, partner: Option<Contact>) {
         parts.supersede(self.run, number, kept);
         self.unsaved.is_kept = !parts.is_abstaining(io.now);
         let (began, unfinished_shards) = (io.now, self.shards);
-        self.open = Some(Open { number, kept, is_second, began, unfinished_shards, ..Open::default() });
+        self.open = Some(Open { number, kept, partner, began, unfinished_shards, ..Open::default() });
     }
 
     pub fn abandon(&mut self, number: u64) {
@@ -140,7 +138,7 @@ impl Taking {
         let Open { number, contents, written, .. } = &mut open;
         let has_output = self.unsaved.is_kept
             && written.iter().all(|&(process, written)| self.unsaved.add_to(contents, process, written));
-        let Some(partners) = self.partners.filter(|_| has_output) else { return Some(spoiled(*number)) };
+        let Some(partner) = open.partner.filter(|_| has_output) else { return Some(spoiled(open.number)) };
         open.log(io.now);
         let summary = PartSummary {
             id: PartId { run: self.run, number: open.number, worker: self.worker },
@@ -148,10 +146,7 @@ impl Taking {
             tokens: open.tokens.into_iter().map(|((id, channel), weight)| (id, channel, weight)).collect(),
         };
         let part = LightPart { number: open.number, bytes: open.contents.bytes(), fed: open.fed };
-        self.copying = Some((
-            parts.share(io, (summary, open.contents), partners[usize::from(open.is_second)], open.kept),
-            part,
-        ));
+        self.copying = Some((parts.share(io, (summary, open.contents), partner, open.kept), part));
         None
     }
 }
