@@ -12,11 +12,12 @@ fn a_job_outlasts_any_number_of_deaths() {
     let kill = Trap {
         occasion: Occasion::Ready,
         skips: 0,
-        delay: 5 * MILLISECOND,
+        delay: 30 * MILLISECOND,
         fault: Fault::Crash,
         length: SECOND / 10,
     };
-    let runs = (0..10).map(|seed| drill(seed, 3, AMPLE_MEMORY, &[Pipelines::light(1, 20)], &[kill; 8]));
+    let job = Pipelines { firing_time: 200 * MILLISECOND, ..Pipelines::light(1, 20) };
+    let runs = (0..10).map(|seed| drill(seed, 1, AMPLE_MEMORY, &[job], &[kill; 6]));
     let tally = runs.fold(Tally::default(), Tally::merge);
     assert!(tally.count("jobs finished") == 10 && tally.count("waits after five deaths") > 0, "{tally}");
 }

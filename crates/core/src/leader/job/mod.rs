@@ -176,8 +176,11 @@ impl Job {
         matches!(self.state, State::Placed(_) | State::Adopting(_))
     }
 
+    /// Whether it waits for more than workers that may be on their way.
     pub fn is_held(&self) -> bool {
-        !self.is_placed() && self.lifecycle.waits_for().is_some()
+        let is_for_arrivals =
+            |wait: &Wait| matches!(wait, Wait::Wanted(_) | Wait::OwnWorkers | Wait::Newcomers);
+        !self.is_placed() && self.lifecycle.waits_for().is_some_and(|wait| !is_for_arrivals(wait))
     }
 
     pub fn needs_other_leader(&self) -> bool {

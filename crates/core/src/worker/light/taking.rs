@@ -135,7 +135,7 @@ impl Taking {
         }
         let is_whole = |open: &Open| open.unfinished_shards == 0 && self.copying.is_none();
         let mut open = self.open.take_if(|open| is_whole(open) || !self.unsaved.is_kept)?;
-        let Open { number, contents, written, .. } = &mut open;
+        let Open { contents, written, .. } = &mut open;
         let has_output = self.unsaved.is_kept
             && written.iter().all(|&(process, written)| self.unsaved.add_to(contents, process, written));
         let Some(partner) = open.partner.filter(|_| has_output) else { return Some(spoiled(open.number)) };
