@@ -8,7 +8,7 @@ use crate::faults::{Fault, Occasion, Trap};
 use crate::scenario::AMPLE_MEMORY;
 
 #[test]
-fn a_job_outlasts_any_number_of_deaths() {
+fn a_job_outlasts_six_deaths_in_a_row() {
     let kill = Trap {
         occasion: Occasion::Ready,
         skips: 0,

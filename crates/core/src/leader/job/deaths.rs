@@ -12,7 +12,7 @@ use crate::leader::scope::Scope;
 
 /// A process may lose its worker so many times, while the job commits nothing, at no cost.
 const FREE_DEATHS: u32 = 2;
-/// With one more, the job's runs begin up to this far apart. Each further death triples that.
+/// With one more, the job's runs begin up to this far apart. Each further death doubles that.
 const FIRST_SPACING: Time = SECOND;
 const LONGEST_SPACING: Time = 600 * SECOND;
 /// The most processes that are named as suspects.
@@ -68,8 +68,8 @@ impl Deaths {
 
 /// Jobs that have lost the same workers are tried at different times, which parts the culprit from its neighbours.
 fn spacing(deaths: u32, run: RunId) -> Time {
-    let Some(triplings) = deaths.checked_sub(FREE_DEATHS + 1) else { return 0 };
-    let longest = FIRST_SPACING.saturating_mul(3_u64.saturating_pow(triplings)).min(LONGEST_SPACING);
+    let Some(doublings) = deaths.checked_sub(FREE_DEATHS + 1) else { return 0 };
+    let longest = FIRST_SPACING.saturating_mul(2_u64.saturating_pow(doublings)).min(LONGEST_SPACING);
     longest - scramble(run) % (longest / 2)
 }
 
@@ -91,7 +91,7 @@ mod tests {
     fn runs_are_spaced_ever_further_and_differently_for_each_job() {
         let spacings = |deaths| Vec::from_iter((1..=20).map(|run| spacing(deaths, run)));
         assert_eq!(spacings(2), [0; 20]);
-        for (deaths, longest) in [(3, SECOND), (5, 9 * SECOND), (u32::MAX, LONGEST_SPACING)] {
+        for (deaths, longest) in [(3, SECOND), (5, 4 * SECOND), (u32::MAX, LONGEST_SPACING)] {
             let spacings = spacings(deaths);
             let (least, most) = (*spacings.iter().min().unwrap(), *spacings.iter().max().unwrap());
             assert!(longest / 2 < least && least + longest / 4 < most && most <= longest, "{spacings:?}");

@@ -7,6 +7,7 @@ use kahn_network::placement::place;
 use super::placement::{Chosen, Placement};
 use super::roster::Layout;
 use crate::io::Link;
+use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 use crate::plan::reservations;
 
@@ -17,6 +18,14 @@ pub(in crate::leader) type Promised = BTreeMap<Link, u64>;
 fn needs(placement: &Placement) -> Vec<u64> {
     let reserved = reservations(placement.graph(), false).into_iter().enumerate();
     reserved.map(|(process, bytes)| bytes + placement.queued.of(process)).collect()
+}
+
+/// What each of the job's workers has set aside beyond its processes' own, such as for the tokens of a firing.
+fn overhead(scope: &Scope, placement: &Placement) -> u64 {
+    let shares = scope.members.iter().filter_map(|(_, member)| member.runs.get(&scope.run));
+    let (reserved, workers) =
+        shares.fold((0, 0), |(bytes, count), share| (bytes + share.reserved, count + 1));
+    reserved.saturating_sub(reservations(placement.graph(), false).iter().sum()) / u64::max(workers, 1)
 }
 
 /// Says why, if the job could not go on with only these workers. Otherwise adds what it would take.
@@ -44,18 +53,23 @@ pub(super) fn try_on(
         return Err("its queues need more memory".into());
     }
     let (needs, mut hosts) = (needs(placement), placement.hosts(scope, chosen));
+    let overhead = overhead(scope, placement);
     for (host, (link, member)) in hosts.iter_mut().zip(chosen) {
         let queued: u64 = member.other_runs(scope.run).map(|share| share.queued).sum();
         // It holds no more of that than the memory which is not free.
         let unreserved = host.memory.saturating_sub(member.status.room);
-        host.memory = host.memory.saturating_sub(queued.min(unreserved) + promised.get(link).unwrap_or(&0));
+        let promised = promised.get(link).copied().unwrap_or(0);
+        // A job that is alone may overdraw for that.
+        let is_shared = promised > 0 || member.other_runs(scope.run).next().is_some();
+        let taken = queued.min(unreserved) + promised + if is_shared { overhead } else { 0 };
+        host.memory = host.memory.saturating_sub(taken);
     }
     let slots = place(placement.graph(), &needs, &hosts).map_err(|why| why.to_string())?;
     let mut taken = vec![0; chosen.len()];
     slots.iter().zip(needs).for_each(|(slot, bytes)| taken[slot.worker as usize] += bytes);
-    let beyond = |((link, member), bytes): (&(Link, &crate::leader::members::Member), u64)| {
+    let beyond = |((link, member), bytes): (&(Link, &Member), u64)| {
         let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
-        (*link, bytes.saturating_sub(held))
+        (*link, if bytes > 0 { (bytes + overhead).saturating_sub(held) } else { 0 })
     };
     Ok(chosen.iter().zip(taken).map(beyond).collect())
 }
