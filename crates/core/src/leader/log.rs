@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use kahn_network::ProcessId;
 use kahn_protocol::ledger::{self, Change, Event, Extent, JobChange, Ledger, Record, RunChange, RunId};
-use kahn_protocol::limits::{HEARTBEAT, IDLE_HEARTBEAT, LEADER_DOUBT, SILENCE, STALL};
+use kahn_protocol::limits::{HEARTBEAT, IDLE_HEARTBEAT, LEADER_DOUBT, STALL};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 use kahn_retry::Latency;
@@ -194,7 +194,7 @@ impl Log {
 
     /// A log that is always slow would be no quicker for another leader. But the slow link may be this one's own.
     pub fn is_answering(&self, now: Time) -> bool {
-        let patience = (2 * self.latency.timeout()).clamp(LEADER_DOUBT, SILENCE);
+        let patience = (2 * self.latency.timeout()).clamp(LEADER_DOUBT, 2 * LEADER_DOUBT);
         !matches!(self.state, State::Busy(since) if now >= since + patience)
     }
 
