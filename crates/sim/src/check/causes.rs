@@ -83,7 +83,9 @@ fn judge_headway(picture: &mut Picture, &Grew { channel: id, from, to, .. }: &Gr
     let (channel, token) = (&mut picture.channels[id as usize], picture.graph.channel(id).sizes.heaviest());
     let ((used_at, capacity, regrowths), written) = (channel.last_growth, channel.ends[0].pushed);
     let regrowths = if from < capacity && written < used_at { regrowths + 1 } else { 0 };
-    channel.last_growth = (written + (to - from) / token / 8, to, regrowths);
+    // A queue that was draining to a lower capacity gains no room by what it held already.
+    let room = to.saturating_sub(from.max(channel.fill()));
+    channel.last_growth = (written + room / token / 8, to, regrowths);
     assert!(
         regrowths <= MOST_REGROWTHS,
         "the job crawls, while channel {id} grows again and again: {picture}"

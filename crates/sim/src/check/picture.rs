@@ -351,6 +351,11 @@ impl Episode {
 }
 
 impl Channel {
+    /// The weight in memory at its ends.
+    pub fn fill(&self) -> u64 {
+        self.ends[0].weight + if self.is_local { 0 } else { self.ends[1].weight }
+    }
+
     /// Whether a blocked writer would stay so when everything in flight has arrived.
     fn is_full(&self) -> bool {
         let [writer, reader] = &self.ends;
