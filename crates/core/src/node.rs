@@ -187,6 +187,11 @@ impl Node {
         self.is_leaving && self.worker.is_idle() && !is_needed
     }
 
+    /// The most memory that any run on its worker waits for, in order to start.
+    pub fn awaited_memory(&self) -> u64 {
+        self.worker.awaited_memory()
+    }
+
     /// The next thing for the driver to do.
     pub fn action(&mut self) -> Option<Action> {
         self.actions.pop_front()

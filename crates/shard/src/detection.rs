@@ -290,7 +290,11 @@ impl Queues for View<'_> {
                 leaves_room,
                 spared,
             };
-            self.capacity.raise(self.now, self.channels, index, raise, self.outbox)?;
+            let share = self.capacity.raise(self.now, self.channels, index, raise, self.outbox);
+            if share.is_none() && claim == Claim::Needed {
+                self.capacity.budget().disk.call_to_repay();
+            }
+            share?;
         }
         self.note_growth(index);
         Some(self.queue(channel).share)

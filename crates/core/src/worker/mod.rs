@@ -268,6 +268,13 @@ impl Worker {
         }
     }
 
+    /// The most that any run waits to reserve.
+    pub fn awaited_memory(&self) -> u64 {
+        let awaited =
+            |run: &Run| if let Phase::Reserving { plan, .. } = &run.phase { to_reserve(plan) } else { 0 };
+        self.runs.values().map(awaited).max().unwrap_or(0)
+    }
+
     /// Gives back the memory of light checkpoints, as something else needs it.
     pub fn drop_light(&mut self, io: &mut Io) {
         if self.budget.light() > 0 {
@@ -378,6 +385,11 @@ impl Worker {
     }
 }
 
+/// What the budget must have free for a run to start.
+fn to_reserve(plan: &WorkerPlan) -> u64 {
+    plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>() - plan.overdraft
+}
+
 impl Run {
     fn new(now: Time, plan: Box<WorkerPlan>, budget: &Budget) -> Self {
         let ids = |shard: &ShardPlan| {
@@ -473,8 +485,7 @@ impl Run {
     fn try_to_start(&mut self, io: &mut Io, id: RunId, budget: &Arc<Budget>) {
         let Phase::Reserving { plan, .. } = &mut self.phase else { return };
         let mut account = Account::new(budget);
-        let reserved = plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>();
-        if !account.try_reserve(reserved - plan.overdraft) {
+        if !account.try_reserve(to_reserve(plan)) {
             return;
         }
         account.overdraw(plan.overdraft);

@@ -18,6 +18,7 @@ pub struct DiskRoom {
     exists: AtomicBool,
     is_failing: AtomicBool,
     calls_to_shed: AtomicU64,
+    calls_to_repay: AtomicU64,
 }
 
 impl DiskRoom {
@@ -50,10 +51,16 @@ impl DiskRoom {
         self.calls_to_shed.fetch_add(1, SeqCst);
     }
 
-    /// How often they have been asked.
+    /// Asks them to give back some of what they have borrowed and not used, if the disk has little else to lend.
+    pub fn call_to_repay(&self) {
+        let unused = self.lent().saturating_sub(self.used());
+        self.calls_to_repay.fetch_add(u64::from(unused > self.room_for(Claim::Needed)), SeqCst);
+    }
+
+    /// How often they have been asked to shed, and to repay.
     #[inline]
-    pub fn calls_to_shed(&self) -> u64 {
-        self.calls_to_shed.load(SeqCst)
+    pub fn calls(&self) -> (u64, u64) {
+        (self.calls_to_shed.load(SeqCst), self.calls_to_repay.load(SeqCst))
     }
 
     /// How much may be lent in all.

@@ -63,8 +63,8 @@ const SHEDDING_PART: u64 = 64;
 #[derive(Default)]
 pub(crate) struct Spills {
     queues: BTreeMap<QueueIndex, Spill>,
-    /// How many of the worker's calls to shed it has answered.
-    calls_to_shed: u64,
+    /// How many of the worker's calls to shed, and to repay, it has answered.
+    calls: (u64, u64),
     /// What the worker's queues had on its disk at the last review, and how many seconds it will last.
     used_before: u64,
     pub seconds_left: Option<u64>,
@@ -72,7 +72,7 @@ pub(crate) struct Spills {
 
 impl Spills {
     pub fn new(budget: &Budget) -> Self {
-        Self { calls_to_shed: budget.disk.calls_to_shed(), ..Self::default() }
+        Self { calls: budget.disk.calls(), ..Self::default() }
     }
 
     #[inline]

@@ -90,6 +90,13 @@ impl Spill {
         has_room
     }
 
+    /// Gives back half of the loan that it has not used. It keeps room for some chunks, or a fork's branches could take
+    /// each other's loans for ever.
+    pub fn repay(&mut self) {
+        let unused = self.loan.bytes().saturating_sub(self.loan.used());
+        self.loan.lower(self.loan.used() + (unused / 2).max(2 * self.sizes.chunk));
+    }
+
     /// The sizes that it would have in half of its memory, unless tokens are on their way into that.
     pub fn halved(&self, footprint: Footprint) -> Option<Sizes> {
         (self.asked == 0).then(|| self.sizes.halved(footprint))

@@ -3,7 +3,7 @@
 use kahn_protocol::directive::Notice;
 use kahn_protocol::finding::Finding;
 
-use super::{DiskReply, DiskRequest};
+use super::{DiskReply, DiskRequest, Spill};
 use crate::alarms::Alarm;
 use crate::index::QueueIndex;
 use crate::processes::Wait;
@@ -14,8 +14,8 @@ impl Shard {
     /// Moves every spilling queue's tokens on. It is done between turns, so that firings pay nothing for it.
     #[inline]
     pub(crate) fn attend_spills(&mut self) {
-        if self.spills.calls_to_shed != self.capacity.budget().disk.calls_to_shed() {
-            self.shed();
+        if self.spills.calls != self.capacity.budget().disk.calls() {
+            self.answer_calls();
         }
         if !self.spills.is_empty() && matches!(self.phase, Phase::Running { .. }) {
             let indexes = Vec::from_iter(self.spills.queues.keys().copied());
@@ -24,8 +24,18 @@ impl Shard {
     }
 
     #[cold]
+    fn answer_calls(&mut self) {
+        let (sheds, repayments) =
+            std::mem::replace(&mut self.spills.calls, self.capacity.budget().disk.calls());
+        if repayments != self.spills.calls.1 {
+            self.spills.queues.values_mut().for_each(Spill::repay);
+        }
+        if sheds != self.spills.calls.0 {
+            self.shed();
+        }
+    }
+
     fn shed(&mut self) {
-        self.spills.calls_to_shed = self.capacity.budget().disk.calls_to_shed();
         for index in self
             .channels
             .indexes()

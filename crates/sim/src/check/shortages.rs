@@ -26,7 +26,7 @@ impl Shortages {
 }
 
 impl Checker<'_> {
-    /// `wanted` is what the worker has been refused.
+    /// `wanted` is what the worker has been refused, or must find to start a run.
     pub fn note_room(&mut self, now: Time, budget: &Budget, wanted: u64) {
         if budget.room() < wanted.max(self.shortages.light.1).max(budget.limit() / 16) {
             self.shortages.short_at = Some(now);

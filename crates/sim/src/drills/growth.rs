@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::{run, run_with_disks};
 use crate::backlogs::Draft;
+use crate::scenario::Workload;
 
 const MEMORY: u64 = 4 << 20;
 
@@ -77,14 +78,27 @@ fn a_ring_whose_branches_do_not_all_fit_grows_only_one() {
 #[test]
 fn a_large_backlog_leaves_others_the_memory_with_which_to_spill() {
     for first in [300, 160] {
-        let (mut draft, counts) = (Draft::new(vec![]), [&[first][..], &[15; 14]].concat());
-        let tokens = counts.iter().sum::<u64>() + 1;
-        let source = draft.add("count", json!({ "tokens": tokens, "size": 16384 }), &[]);
-        let deal = draft.add("deal", json!({ "counts": ([&counts[..], &[1]].concat()) }), &[source]);
-        let inputs = [ports(&deal, 15..16), ports(&deal, 0..15)].concat();
-        let all = draft.add("gather", json!({ "counts": ([&[1], &counts[..]].concat()) }), &inputs);
-        let tally =
-            run_with_disks(1, 1, (MEMORY, 1 << 30), vec![draft.finish(&[all], 1, MICROSECOND, 1)], &[]);
+        let workload = in_turn(&[&[first][..], &[15; 14]].concat(), 16384);
+        let tally = run_with_disks(1, 1, (MEMORY, 1 << 30), vec![workload], &[]);
         assert_eq!(tally.count("submitted again with more memory"), 0, "{first}: {tally}");
     }
+}
+
+#[test]
+fn a_loan_of_the_disk_that_is_unused_goes_to_the_next_backlog() {
+    for first in [900, 1050, 1200, 1350, 1500] {
+        let tally =
+            run_with_disks(1, 1, (MEMORY / 4, 2 * MEMORY), vec![in_turn(&[first, 2000 - first], 4096)], &[]);
+        assert_eq!(tally.count("submitted again with more memory"), 0, "{first}: {tally}");
+    }
+}
+
+/// Backlogs of so many tokens, one after another, none of which is read until all are whole.
+fn in_turn(counts: &[u64], size: u64) -> Workload {
+    let (mut draft, last) = (Draft::new(vec![]), counts.len() as u64);
+    let source = draft.add("count", json!({ "tokens": counts.iter().sum::<u64>() + 1, "size": size }), &[]);
+    let deal = draft.add("deal", json!({ "counts": ([counts, &[1]].concat()) }), &[source]);
+    let inputs = [ports(&deal, last..last + 1), ports(&deal, 0..last)].concat();
+    let all = draft.add("gather", json!({ "counts": ([&[1], counts].concat()) }), &inputs);
+    draft.finish(&[all], 1, MICROSECOND, 1)
 }

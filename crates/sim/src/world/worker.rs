@@ -164,6 +164,7 @@ impl World<'_> {
             }
         }
         let due = worker.node.advance(moment);
+        let wanted = wanted.max(worker.node.awaited_memory());
         self.note_room(index, wanted);
         while let Some(action) = self.worker(index).node.action() {
             trace!(trace, now, "w{index} does {:.300}", format!("{action:?}"));
