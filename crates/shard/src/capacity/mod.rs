@@ -306,8 +306,10 @@ impl Capacity {
 
     /// Gives a queue back the share that it started with, once memory is no longer short.
     fn restore_base(&mut self, channels: &mut Channels, index: QueueIndex) -> bool {
-        let base = self.grants[index].base;
+        let Grant { base, pinned, .. } = self.grants[index];
+        // One that spills has the rest of its capacity on the disk.
         channels[index].share < base
+            && pinned == 0
             && !channels[index].closed
             && !self.budget().is_short()
             && self.set_share(channels, index, base, Some(Claim::Unclaimed))
