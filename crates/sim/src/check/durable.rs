@@ -50,8 +50,9 @@ impl Checker<'_> {
                 .get(&self.workload.network.name)
                 .is_some_and(|job| job.state.has_stopped() && !job.state.is_final())
         {
-            // Only the leader knows of them, until the job stops. It hears of them again if a run ends them again.
-            self.used_up.clear();
+            // The news may be lost until it is in the log. It comes again if a run ends them again.
+            let logged = self.ledger.jobs.get(&self.workload.network.name).map(|job| &job.used_up);
+            self.used_up.retain(|source, _| logged.is_some_and(|logged| logged.contains_key(source)));
         }
         let mut has_checkpoint = false;
         for change in changes {
