@@ -30,7 +30,7 @@ pub struct ProcessLoad {
     pub firings: u64,
     /// Time spent in them, by the clock.
     pub nanoseconds: Time,
-    /// The weight now in its inputs, and in its own ends of channels to other shards, and what it holds undeclared.
+    /// The weight now in its inputs, and in its own ends of channels to other shards, in memory or on disk, and what it holds undeclared.
     pub queued: u64,
 }
 

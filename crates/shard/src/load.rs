@@ -21,8 +21,9 @@ pub(crate) fn measure(shard: &Shard) -> Load {
         processes[firing.index()].1.nanoseconds += now - shard.processes[firing].since;
     }
     let mut written = vec![];
-    for (end, queue) in shard.channels.iter().filter(|(end, _)| end.is_channel()) {
-        processes[end.owner().index()].1.queued += queue.weight();
+    let queues = shard.channels.indexes().zip(shard.channels.iter());
+    for (index, (end, queue)) in queues.filter(|(_, (end, _))| end.is_channel()) {
+        processes[end.owner().index()].1.queued += queue.weight() + shard.spills.stored(index);
         written.extend(end.writer.map(|_| (end.channel, queue.written_weight())));
     }
     let is_late = |process: &Process| match process.inputs().next().map(|queue| &shard.channels[queue].far) {

@@ -14,7 +14,7 @@ use super::picture::{Picture, from_least};
 const DEADLOCK_LIMIT: Time = 5 * SECOND;
 /// Five seconds, and time for the last inquiry and for the log.
 const STALL_LIMIT: Time = 6 * SECOND;
-const MANY_STALLS: usize = 8;
+const MANY_STALLS: usize = 24;
 /// How much later the event that counts the rest of them may come.
 const FOLD: Time = SECOND;
 

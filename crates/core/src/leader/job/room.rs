@@ -64,6 +64,12 @@ pub(super) fn try_on(
         let taken = queued.min(unreserved) + promised + if is_shared { overhead } else { 0 };
         host.memory = host.memory.saturating_sub(taken);
     }
+    // Only backlogs can go to a disk.
+    if chosen.iter().any(|(_, member)| member.status.disk_room > 0) {
+        place(placement.graph(), &reservations(placement.graph(), false), &hosts)
+            .map_err(|why| why.to_string())?;
+        hosts.iter_mut().zip(chosen).for_each(|(host, (_, member))| host.memory += member.status.disk_room);
+    }
     let slots = place(placement.graph(), &needs, &hosts).map_err(|why| why.to_string())?;
     let mut taken = vec![0; chosen.len()];
     slots.iter().zip(needs).for_each(|(slot, bytes)| taken[slot.worker as usize] += bytes);
