@@ -29,6 +29,10 @@ debug = false
 """
 
 
+def builds_of(site):
+    return Path(os.environ.get("KAHN_BUILDS", site.dir))
+
+
 def source_of(builds, release):
     if not release:
         return SOURCE
@@ -42,7 +46,7 @@ def source_of(builds, release):
 
 def build(site, name, main, release=None):
     """`main` is the text of src/main.rs."""
-    builds = Path(os.environ.get("KAHN_BUILDS", site.dir))
+    builds = builds_of(site)
     crate = builds / f"crate-{release or 'now'}"
     (crate / "src").mkdir(parents=True, exist_ok=True)
     with open(crate / "turn", "w") as turn:
