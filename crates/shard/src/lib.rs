@@ -165,7 +165,7 @@ impl Shard {
                 plan.slot,
                 channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
             )),
-            spills: Spills::new(&budget),
+            spills: Spills::default(),
             channels,
             processes,
             alarms: Alarms::default(),

@@ -1,6 +1,7 @@
 //! One holder's part of a budget.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::{Budget, Claim};
@@ -14,6 +15,8 @@ pub struct Account {
     transient: u64,
     contenders: u64,
     has_overdrawn: bool,
+    /// Shared with the accounts that are split from it, as are those of one run.
+    calls_to_shed: Arc<AtomicU64>,
 }
 
 impl Account {
@@ -26,6 +29,7 @@ impl Account {
             transient: 0,
             contenders: 0,
             has_overdrawn: false,
+            calls_to_shed: Arc::default(),
         }
     }
 
@@ -87,7 +91,19 @@ impl Account {
         self.reserved = self.reserved.checked_sub(bytes).expect("only what is reserved is split off");
         let mut part = Self::new(&self.budget);
         (part.reserved, part.has_overdrawn) = (bytes, self.has_overdrawn);
+        part.calls_to_shed = self.calls_to_shed.clone();
         part
+    }
+
+    /// Asks its run's large queues to move some of their tokens to the disk, since another lacks the memory to spill.
+    pub fn call_to_shed(&self) {
+        self.calls_to_shed.fetch_add(1, SeqCst);
+    }
+
+    /// How often they have been asked to shed, and to [repay](super::DiskRoom::call_to_repay).
+    #[inline]
+    pub fn calls(&self) -> (u64, u64) {
+        (self.calls_to_shed.load(SeqCst), self.budget.disk.calls_to_repay())
     }
 
     /// Notes that one queue's grant has changed.

@@ -17,7 +17,6 @@ pub struct DiskRoom {
     /// It has been offered, and the last offer was withdrawn for a failure.
     exists: AtomicBool,
     is_failing: AtomicBool,
-    calls_to_shed: AtomicU64,
     calls_to_repay: AtomicU64,
 }
 
@@ -46,21 +45,16 @@ impl DiskRoom {
         }
     }
 
-    /// Asks the worker's large queues to move some of their tokens here, since another lacks the memory to spill.
-    pub fn call_to_shed(&self) {
-        self.calls_to_shed.fetch_add(1, SeqCst);
-    }
-
-    /// Asks them to give back some of what they have borrowed and not used, if the disk has little else to lend.
+    /// Asks queues to give back some of what they have borrowed and not used, if the disk has little else to lend.
     pub fn call_to_repay(&self) {
         let unused = self.lent().saturating_sub(self.used());
         self.calls_to_repay.fetch_add(u64::from(unused > self.room_for(Claim::Needed)), SeqCst);
     }
 
-    /// How often they have been asked to shed, and to repay.
+    /// How often they have been asked.
     #[inline]
-    pub fn calls(&self) -> (u64, u64) {
-        (self.calls_to_shed.load(SeqCst), self.calls_to_repay.load(SeqCst))
+    pub fn calls_to_repay(&self) -> u64 {
+        self.calls_to_repay.load(SeqCst)
     }
 
     /// How much may be lent in all.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kahn_protocol::budget::Budget;
+use kahn_protocol::budget::{Account, Budget};
 
 use super::Capacity;
 use crate::channels::Channels;
@@ -15,6 +15,11 @@ pub(super) const SPILLING_PART: u64 = 16;
 const MOST_GAINED: u64 = 64 << 20;
 
 impl Capacity {
+    #[inline]
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
     pub fn shared_budget(&self) -> &Arc<Budget> {
         self.account.budget()
     }

@@ -4,7 +4,7 @@
 //! worker's disk. Whenever the share is nearly full, tokens leave for the queue's [hole](Queue::hole), and they come
 //! back shortly before the reader wants them. So only what doesn't fit in memory passes through the disk.
 //!
-//! A queue needs some memory in order to spill. If one lacks that, the worker's large queues *shed* half of theirs.
+//! A queue needs some memory in order to spill. If one lacks that, its run's large queues on that worker *shed* half of theirs.
 //!
 //! The disk is a cache: nothing there is synced or checkpointed, and a failure to read it ends the run.
 //!
@@ -17,7 +17,7 @@ mod sizes;
 use std::collections::BTreeMap;
 
 use kahn_process::engine::{Batch, Queue};
-use kahn_protocol::budget::{Budget, Claim, Loan};
+use kahn_protocol::budget::{Claim, Loan};
 use kahn_protocol::time::{SECOND, Time};
 
 use self::queue::Spill;
@@ -63,7 +63,7 @@ const SHEDDING_PART: u64 = 64;
 #[derive(Default)]
 pub(crate) struct Spills {
     queues: BTreeMap<QueueIndex, Spill>,
-    /// How many of the worker's calls to shed, and to repay, it has answered.
+    /// How many of the calls to shed, and to repay, it has answered.
     calls: (u64, u64),
     /// What the worker's queues had on its disk at the last review, and how many seconds it will last.
     used_before: u64,
@@ -71,10 +71,6 @@ pub(crate) struct Spills {
 }
 
 impl Spills {
-    pub fn new(budget: &Budget) -> Self {
-        Self { calls: budget.disk.calls(), ..Self::default() }
-    }
-
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
@@ -121,7 +117,7 @@ impl Spills {
             let (least, budget) =
                 (Sizes::least(end.footprint.sizes.heaviest(), end.footprint), capacity.budget());
             if claim == Claim::Needed && least < budget.limit() {
-                budget.disk.call_to_shed();
+                capacity.account().call_to_shed();
             }
             return false;
         };

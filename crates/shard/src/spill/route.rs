@@ -14,7 +14,7 @@ impl Shard {
     /// Moves every spilling queue's tokens on. It is done between turns, so that firings pay nothing for it.
     #[inline]
     pub(crate) fn attend_spills(&mut self) {
-        if self.spills.calls != self.capacity.budget().disk.calls() {
+        if self.spills.calls != self.capacity.account().calls() {
             self.answer_calls();
         }
         if !self.spills.is_empty() && matches!(self.phase, Phase::Running { .. }) {
@@ -25,8 +25,7 @@ impl Shard {
 
     #[cold]
     fn answer_calls(&mut self) {
-        let (sheds, repayments) =
-            std::mem::replace(&mut self.spills.calls, self.capacity.budget().disk.calls());
+        let (sheds, repayments) = std::mem::replace(&mut self.spills.calls, self.capacity.account().calls());
         if repayments != self.spills.calls.1 {
             self.spills.queues.values_mut().for_each(Spill::repay);
         }

@@ -476,7 +476,7 @@ impl Placement {
                 Ok(Plans::new(&chosen, planned))
             }
             Err(Unfit(why)) if is_short_handed => wait(Wait::TooFewWorkers(chosen.len(), why)),
-            Err(Unfit(why)) => match is_shared.then(|| Self::plan_alone(scope, &chosen, planner)) {
+            Err(Unfit(why)) => match is_shared.then(|| Self::plan_alone(scope, &chosen, planner, None)) {
                 Some(Ok(())) => wait(Wait::Memory(why)),
                 alone => {
                     let why = alone.and_then(Result::err).map_or(why, |Unfit(why)| why);
@@ -490,7 +490,12 @@ impl Placement {
     }
 
     /// Whether the job would fit on these workers if they had no other.
-    fn plan_alone(scope: &Scope, chosen: &Chosen, planner: Planner) -> Result<(), Unfit> {
+    fn plan_alone(
+        scope: &Scope,
+        chosen: &Chosen,
+        planner: Planner,
+        wish: Option<&[Slot]>,
+    ) -> Result<(), Unfit> {
         let whole = |(&(link, member), host): (&(Link, &Member), &Host)| {
             let leading = scope.members.leading.get(scope.name).filter(|_| link == Link::Own);
             Host {
@@ -499,7 +504,7 @@ impl Placement {
             }
         };
         let hosts = Vec::from_iter(chosen.iter().zip(planner.hosts).map(whole));
-        Planner { hosts: &hosts, may_overdraw: true, ..planner }.plan(None).map(drop)
+        Planner { hosts: &hosts, may_overdraw: true, ..planner }.plan(wish).map(drop)
     }
 
     fn planner<'a>(
@@ -566,14 +571,16 @@ impl Placement {
         let members: Chosen =
             layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
         let (workers, hosts) = (contacts(&members), self.hosts(scope, &members));
-        let planner = Planner {
-            may_overdraw: !is_shared(scope, &members),
-            ..self.planner(scope, &workers, &hosts, pieces)
-        };
         let places = kept(layout, &workers).into_iter().zip(&layout.slots);
         let slots: Option<Vec<_>> =
             places.map(|(worker, slot)| Some(Slot { worker: worker? as u32, ..*slot })).collect();
-        planner.plan(slots.as_deref()).is_ok()
+        // A restore waits for what other jobs hold, and a job that doesn't fit with no tokens gains nothing by a refusal.
+        let fits = |pieces| {
+            Self::plan_alone(scope, &members, self.planner(scope, &workers, &hosts, pieces), slots.as_deref())
+                .is_ok()
+        };
+        fits(pieces)
+            || !fits(&[])
             || moves::leaver(scope, roster).is_some()
                 && self.plan(scope, Self::candidates(scope, true), pieces, false).is_ok()
     }
