@@ -389,18 +389,26 @@ impl Placement {
         {
             return Ok(plans);
         }
-        let (usual, roomiest) =
-            (self.choose(scope, candidates.clone()), self.roomiest(scope, candidates, &Promised::new()));
+        let (usual, roomiest) = (
+            self.choose(scope, candidates.clone()),
+            self.roomiest(scope, candidates.clone(), &Promised::new()),
+        );
         let is_other = roomiest.iter().any(|(link, _)| !usual.iter().any(|(taken, _)| taken == link));
         let holds = |chosen| room::try_on(scope, self, chosen, &Promised::new()).is_ok();
         let needs_roomiest = is_other && !holds(&usual) && holds(&roomiest);
         let (usual, roomiest) = if needs_roomiest { (roomiest, usual) } else { (usual, roomiest) };
-        match self.plan_on(scope, usual, pieces, is_audit) {
+        let planned = match self.plan_on(scope, usual, pieces, is_audit) {
             Err(refusal) if is_other => self
                 .plan_on(scope, roomiest, pieces, is_audit)
                 .map_err(|other| if matches!(refusal, Refusal::Unfit(_)) { other } else { refusal }),
             planned => planned,
-        }
+        };
+        let Err(Refusal::Unfit(_)) = planned else { return planned };
+        // Larger workers may only be busy with other jobs.
+        let mut largest = candidates;
+        largest.sort_by_key(|(_, member)| Reverse(member.profile.memory));
+        largest.truncate(scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize));
+        self.plan_on(scope, self.choose(scope, largest), pieces, is_audit)
     }
 
     /// Of these, the workers that a run would get if only their memory counted.
