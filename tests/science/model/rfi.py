@@ -70,6 +70,7 @@ def _is_sweep(channels: NDArray[np.intp], power: NDArray[np.float32]) -> bool:
 def _is_train(channels: NDArray[np.intp], excess: NDArray[np.float64]) -> bool:
     profiles = excess - excess.mean(axis=1, keepdims=True)
     profiles /= np.linalg.norm(profiles, axis=1, keepdims=True)
+    is_falling = False
     for distance in 4 ** np.arange(6):
         lower, higher = (profiles[np.isin(channels + step, channels)] for step in (distance, -distance))
         if len(lower) >= 8:
@@ -77,7 +78,13 @@ def _is_train(channels: NDArray[np.intp], excess: NDArray[np.float64]) -> bool:
             late, early = np.array(
                 [[products.diagonal(way * lag).mean() for lag in range(25)] for way in (-1, 1)]
             )
-            if (late >= np.maximum(early, max(late[0], 0.25)) + 0.25)[2:].any():
+            lead, least = late - early, max(late[0], 0.25) + 0.25
+            stands_out = (np.maximum(late, early) >= least) & (abs(lead) >= 0.25) & (least <= 1)
+            if stands_out.any() and not is_falling:
+                if lead[abs(lead) >= abs(lead).max() / 3][0] < 0:
+                    return False
+                is_falling = True
+            if (stands_out & (lead > 0))[2:].any():
                 return True
     return False
 

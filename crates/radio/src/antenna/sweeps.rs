@@ -65,6 +65,7 @@ fn is_train(channels: &[usize], bursts: &[Bursts]) -> bool {
     };
     let profiles = Vec::from_iter(bursts.iter().map(profile));
     let mut distances = std::iter::successors(Some(1), |distance| Some(4 * distance)).take(6);
+    let mut is_falling = None;
     distances.any(|distance| {
         let pair =
             |(channel, lower)| Some((lower, &profiles[channels.binary_search(&(channel + distance)).ok()?]));
@@ -83,11 +84,20 @@ fn is_train(channels: &[usize], bursts: &[Bursts]) -> bool {
                 / (pairs.len() as f64 * overlap * UNIT * UNIT)
         };
         let least = LEAST_LIKENESS.max(likeness(0, 0) + LEAST_ADVANTAGE);
-        let is_late = |lag| {
-            let late = likeness(lag, 0);
-            late >= least && late >= likeness(0, lag) + LEAST_ADVANTAGE
-        };
-        pairs.len() >= FEWEST_PAIRS && least <= 1.0 && LAGS.into_iter().any(is_late)
+        if is_falling == Some(false) || pairs.len() < FEWEST_PAIRS || least > 1.0 {
+            return false;
+        }
+        let lags = Vec::from_iter((0..=*LAGS.end()).map(|lag| (likeness(lag, 0), likeness(0, lag))));
+        let beats = |one: f64, other: f64| one >= least.max(other + LEAST_ADVANTAGE);
+        // In a signal that repeats, a channel that is a little early is also nearly a period late. So the direction is
+        // that of the first lag that is lopsided, between the nearest channels that show one.
+        if is_falling.is_none() && lags.iter().any(|&(late, early)| beats(late, early) || beats(early, late))
+        {
+            let mut leads = lags.iter().map(|(late, early)| late - early);
+            let most = leads.clone().map(f64::abs).fold(0.0, f64::max);
+            is_falling = leads.find(|lead| lead.abs() >= most / 3.0).map(|lead| lead > 0.0);
+        }
+        is_falling == Some(true) && lags[LAGS].iter().any(|&(late, early)| beats(late, early))
     })
 }
 
@@ -120,7 +130,7 @@ mod tests {
     }
 
     #[test]
-    fn a_train_of_pulses_is_cleared_and_one_of_bursts_is_not() {
+    fn a_train_of_pulses_is_cleared_and_one_of_bursts_or_rising_chirps_is_not() {
         for (period, slope) in
             [20, 37, 54, 64].into_iter().flat_map(|it| [0.3, 1.0, 4.4].map(|slope| (it, slope)))
         {
@@ -131,6 +141,8 @@ mod tests {
                 "{period}, {slope}"
             );
             assert_eq!(cleared(|_, time| time % period < 3), 0);
+            let rising = cleared(|channel, time| (time + delay(255 - channel)) % period < 3);
+            assert_eq!(rising, 0, "{period}, {slope}");
         }
         let mut random = fastrand::Rng::with_seed(2);
         assert_eq!(cleared(|_, _| random.u8(..20) == 0), 0);
