@@ -26,6 +26,9 @@ GOOD_ERROR = np.float32(0.1)
 GAIN_JUMP = 0.2
 """An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""
 
+HINDSIGHT_SECONDS, HINDSIGHT_BYTES = 600, 32 << 20
+"""How far ahead, at most, the fits that bear a gain out are looked for: two of the solver's longest sums."""
+
 
 def observation_network(
     cluster: Cluster,
@@ -49,19 +52,42 @@ def truth(cluster: Cluster, **flags: object) -> dict[str, Any]:
     return dict(json.loads(cluster.binary.call("observe", truth=True, **flags)))
 
 
-def _held(gains: NDArray[np.complex64], qualities: NDArray[np.void]) -> NDArray[np.bool_]:
-    """For all but the last `SOLUTION_DELAY` solutions: whether the integration that it was applied to bore it out."""
-    is_solved = np.isfinite(qualities["error"])
-    applied, own = slice(-SOLUTION_DELAY), slice(SOLUTION_DELAY, None)
-    both = is_solved[applied] & is_solved[own]
-    change = gains[own] / gains[applied]
+def _judges(
+    gains: NDArray[np.complex64], errors: NDArray[np.float32], count: int, reach: int
+) -> list[NDArray[np.intp]]:
+    """The solutions that judge each of the first `count` gains, starting with that of the integration it was applied to.
+
+    While the solver adds up a faint calibrator it repeats its last gain, which bears nothing out. Then the next fit
+    judges too, and the one after, since the first may straddle a jump.
+    """
+    is_repeat = np.zeros(gains.shape, bool)
+    is_repeat[1:] = (errors[1:] > errors[:-1]) & np.isclose(abs(gains[1:]), abs(gains[:-1]), 1e-5, 0)
+    numbers, end = np.broadcast_to(np.arange(len(gains))[:, None, None], gains.shape), len(gains)
+    rows = slice(SOLUTION_DELAY, SOLUTION_DELAY + count)
+    own, is_summed = numbers[rows], is_repeat[rows] | is_repeat[rows.start - 1 : rows.stop - 1]
+    if not is_summed.any():
+        return [own]
+    next_fit = np.full((end + 2, *gains.shape[1:]), end)
+    next_fit[:end] = np.minimum.accumulate(np.where(is_repeat, end, numbers)[::-1])[::-1]
+    fits = next_fit[rows], np.take_along_axis(next_fit, next_fit[rows] + 1, axis=0)
+    return [own, *(np.where(is_summed & (fit < end) & (fit <= own + reach), fit, own) for fit in fits)]
+
+
+def _held(
+    gains: NDArray[np.complex64], qualities: NDArray[np.void], judges: NDArray[np.intp]
+) -> NDArray[np.bool_]:
+    """For each of the first solutions: whether the one that judges it bore it out."""
+    applied = slice(len(judges))
+    own_errors = np.take_along_axis(qualities["error"], judges, axis=0)
+    both = np.isfinite(qualities["error"][applied]) & np.isfinite(own_errors)
+    change = np.take_along_axis(gains, judges, axis=0) / gains[applied]
     # The phase that the antennas share means nothing. Those that jumped have little say in it.
     turn = np.exp(1j * np.angle((change / abs(change) * both).sum(axis=1, keepdims=True)))
     for _ in range(3):
         turn = np.exp(
             1j * np.angle((both * change / (0.01 + abs(change - turn) ** 2)).sum(axis=1, keepdims=True))
         )
-    error = np.hypot(qualities["error"][applied], qualities["error"][own])
+    error = np.hypot(qualities["error"][applied], own_errors)
     is_good = (qualities["weight"][applied] == 1) & (qualities["error"][applied] <= GOOD_ERROR)
     return np.asarray(both & is_good & (abs(change - turn) <= np.maximum(GAIN_JUMP, 5 * error)))
 
@@ -191,13 +217,16 @@ class Observation:
         result = np.zeros((len(integrations), *self._gains_row.shape), bool)
         later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
         if later and len(self.manifest.sources):
-            rows = later.start - SOLUTION_DELAY, later.stop
+            seconds = self.manifest.integration_blocks * self.manifest.block_seconds
+            reach = min(int(HINDSIGHT_SECONDS / seconds), HINDSIGHT_BYTES // self._gains_row.itemsize)
+            rows = later.start - SOLUTION_DELAY, min(later.stop + reach, self.integrations)
             result[-len(later) :] = True
             if "gain_quality" in self.status.sinks:
                 gains, qualities = self.solved_gains(*rows), self.gain_qualities(*rows)
                 for polarisation in range(self.manifest.polarisations):
                     own = slice(polarisation, None, self.manifest.polarisations)
-                    result[-len(later) :, own] = _held(gains[:, own], qualities[:, own])
+                    for judges in _judges(gains[:, own], qualities["error"][:, own], len(later), reach):
+                        result[-len(later) :, own] &= _held(gains[:, own], qualities[:, own], judges)
         return result
 
     def beam_sinks(self, beam: int, *, stokes: bool = False) -> list[str]:
