@@ -167,6 +167,10 @@ impl Checker<'_> {
                 self.tally.add("waits for workers", 1)
             }
             RunChange::Hold(cause) if cause.starts_with("5 runs lost a worker") => {
+                assert!(
+                    self.scenario.traps.len() >= 5,
+                    "a job is blamed for fewer than five faults: {cause}"
+                );
                 self.tally.add("waits after five deaths", 1)
             }
             RunChange::Hold(_)

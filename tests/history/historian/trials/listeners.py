@@ -183,7 +183,8 @@ def lose_all_but(array: Array, survivor: int) -> list[Evidence]:
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(array.send)
         comes_true(lambda: min(map(len, array.saved(array.site))) >= 3 * SECOND_BYTES)
-        before, released = array.saved(array.site), array.released()
+        before = array.saved(array.site)
+        released = max(array.released(), min(map(len, before)) // FRAME_BYTES)
         array.cut_power(array.workers, wiped=array.workers[:survivor] + array.workers[survivor + 1 :])
         for worker in array.workers:
             worker.start()
