@@ -26,7 +26,8 @@ pub async fn give_up_absent(cluster: &impl Cluster, station: Station, blocks: Ra
             match ends.iter().find(|(id, _)| *id == epoch.id) {
                 Some(&(_, end)) if epoch.doubt == Some(Doubt::Tail) => epoch.follow_tail(end),
                 _ if epoch.doubt == Some(Doubt::Tail) => continue,
-                _ => epoch.doubt = Some(Doubt::Frames),
+                // A stretch that is still to come waits for no machine, and later nights need it.
+                _ => {}
             }
             epoch.gives_up = true;
         }

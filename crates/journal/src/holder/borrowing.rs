@@ -12,7 +12,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 2;
 
 impl<W: World> Holder<W> {
-    /// A station's end counts once it has been seen to advance, and never beyond this machine's date.
+    /// A station's end counts once it has been seen to advance, and never beyond what the lender has heard
+    /// or this machine's date.
     pub(super) async fn borrow_time(&self) {
         let (mut lender, mut seen) = (None, None);
         loop {
@@ -33,7 +34,11 @@ impl<W: World> Holder<W> {
                 let Ok(Reply::Status(status)) = self.ask(address, Request::Status(0..0)).await else {
                     return None;
                 };
-                Some((status.stations.values().map(|station| station.released).max()?, address))
+                let (from, &station) = status.stations.iter().map(|(id, it)| (it.released, id)).max()?;
+                // An epoch may have been begun by the date alone, which says nothing of the antennas' time.
+                let request = Request::Drafts { station, term: None, from, until: from };
+                let Ok(Reply::Drafts(drafts)) = self.ask(address, request).await else { return None };
+                Some((from.min(drafts.heard.max(drafts.heard_before)), address))
             };
             let asked = (0..ASKED_AT_ONCE).filter_map(pick).chain(lender);
             let Some((released, address)) = join_all(asked.map(ask)).await.into_iter().flatten().max() else {

@@ -53,6 +53,7 @@ impl<W: World> Holder<W> {
                 rest.follow_tail(tail.unconfirmed.end);
             }
             (Some(Doubt::Future), _) if epoch.first_sealed <= self.world.date() => rest.leave(epoch.start),
+            (Some(Doubt::Frames), _) if epoch.leaps(self.world.date()) => rest.doubt = Some(Doubt::Future),
             (Some(Doubt::Frames), _) => {
                 let blank = Epoch { id: self.world.random(), holders, doubt: None, ..epoch.clone() };
                 let (sealed, end) = self.seal_piece(station, &history[..=index], blank).await;
