@@ -128,6 +128,7 @@ impl Reader {
         keepers[..holders].rotate_left(1);
         keepers.sort_by_key(|&keeper| (Some(keeper) != self.here, Some(keeper) != helper));
         let (epoch, is_final, mut failure) = (history[index].id, index + 1 < history.len(), None);
+        let mut fenced = 0;
         for keeper in keepers {
             match ask(cluster, keeper, Request::Read { station, epoch, block, is_final }).await {
                 Ok(Reply::Block { content, released }) => {
@@ -139,12 +140,17 @@ impl Reader {
                 }
                 Ok(Reply::NotYet) => return Ok(None),
                 Ok(Reply::Fenced) if failure.is_none() && self.ends(cluster, epoch).await => return Ok(None),
-                Ok(Reply::Fenced) => _ = failure.get_or_insert("its holders are being changed".into()),
+                Ok(Reply::Fenced) => {
+                    fenced += 1;
+                    failure.get_or_insert("its holders are being changed".into());
+                }
                 Ok(_) => {}
                 Err(error) => failure = Some(format!("{error:#}")),
             }
         }
         match failure {
+            // Most of its holders are up, and release nothing until their change is over.
+            Some(_) if fenced >= 2 && block >= self.known().released => Ok(None),
             Some(why) => bail!("no copy of station {station} at Unix second {second} is within reach: {why}"),
             None => bail!(
                 "station {station} at Unix second {second} is lost: no holder has a copy. Bring its disks back, or run `kahn give-up`"
