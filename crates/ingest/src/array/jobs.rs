@@ -45,17 +45,20 @@ impl Jobs {
         *self.ledger.lock().await = Ledger::default();
     }
 
-    /// The block after the last of a station's that any job's checkpoint has used, or whose gaps its events have.
+    /// The block after the last of a station's that any job's checkpoint has used, or whose gaps are in the events of
+    /// a job that still reads.
     pub async fn mark(&self, array: &Array, station: Station) -> Result<Block> {
         let (ledger, log) = (self.ledger().await?, array.log().await?);
         log.refresh().await?;
         let array = &log.view().state;
-        let mark = |(folder, Bound { binding, logged, .. }): (&String, &Bound)| {
+        let mark = |(folder, Bound { binding, logged, needed }): (&String, &Bound)| {
             let (_, job) = in_folder(&ledger, folder)?;
             let sources = job.submission.live_sources.iter();
             let readers = sources.filter(|(_, name)| binding.stations.get(name) == Some(&station));
             let tokens = readers.map(|(id, _)| job.reached.get(id).copied().unwrap_or(0)).max()?;
-            let bytes = tokens.checked_mul(binding.token_bytes).unwrap_or(0).max(logged.to);
+            // Once a job needs nothing, its log may pass over blocks that were never released.
+            let told = needed.map_or(0, |_| logged.to);
+            let bytes = tokens.checked_mul(binding.token_bytes).unwrap_or(0).max(told);
             let bytes = array.cut(folder, station).map_or(bytes, |cut| cut.at.min(bytes));
             (bytes > 0).then(|| binding.blocks(bytes).end)
         };
