@@ -76,6 +76,8 @@ pub struct Shelf {
     pub astray_since: Option<Instant>,
     /// See [`Drafts::refused`](crate::message::Drafts::refused).
     pub refused: Range<Block>,
+    /// How far the listener had heard when it last refused a frame.
+    refused_at: Block,
     /// How the listener last chose between two senders, and when.
     pub choice: Option<(Choice, Instant)>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
@@ -110,6 +112,12 @@ impl Shelf {
     }
 
     pub fn note_draft(&mut self, block: Block, checksum: u32) {
+        // A listener believes a jump once it has lasted as long as it is wide. So one that ended well before that has
+        // left no drafts to outvote, and must not count against the right frames when their time comes.
+        let Range { start, end } = self.refused;
+        if block > self.refused_at && 2 * (end - start) < end.saturating_sub(self.refused_at) {
+            self.refused = 0..0;
+        }
         self.drafted = self.drafted.max(block + 1);
         self.newest.insert(block, checksum);
         if self.newest.len() > MOST_NEWEST {
@@ -143,6 +151,7 @@ impl Shelf {
         let Range { start, end } = self.refused;
         self.refused =
             if (start..end + FAR).contains(&block) { start..end.max(block + 1) } else { block..block + 1 };
+        self.refused_at = self.heard();
     }
 
     pub fn note_lacking(&mut self, bytes: u32, of: &Digest) {
@@ -276,5 +285,25 @@ impl Shelf {
                 .extend(versions.filter(|it| common(gaps, &it.gaps) != *gaps).map(|it| (block, it.clone())));
         }
         others
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_brief_jump_that_is_over_is_forgotten() {
+        for (length, is_right_again, left) in
+            [(10, true, 0..0), (10, false, 1050..1060), (60, true, 1050..1110)]
+        {
+            let mut shelf = Shelf::default();
+            for now in 1000..1000 + length {
+                shelf.note_over(Some(now), now);
+                shelf.note_refused(now + 50);
+            }
+            shelf.note_draft(if is_right_again { 1000 + length } else { 999 }, 0);
+            assert_eq!(shelf.refused, left);
+        }
     }
 }
