@@ -48,6 +48,8 @@ struct Pace {
 /// Frames whose times agree with each other and with the time that passed between them.
 struct Timeline {
     stations: BTreeMap<Station, Pace>,
+    /// [`SPREAD`] in bytes.
+    spread: u64,
     first: (u64, Duration),
     heard_at: Duration,
     heard_bytes: u64,
@@ -57,17 +59,18 @@ struct Timeline {
 }
 
 impl Timeline {
-    fn new(arrival: &Arrival) -> Self {
+    fn new(rate: Rate, arrival: &Arrival) -> Self {
         let first = (arrival.frame.position, arrival.at);
         let (stations, waiting) = Default::default();
-        Self { stations, first, heard_at: arrival.at, heard_bytes: 0, waiting, waiting_bytes: 0 }
+        let spread = rate.bytes(SPREAD);
+        Self { stations, spread, first, heard_at: arrival.at, heard_bytes: 0, waiting, waiting_bytes: 0 }
     }
 
     fn admits(&self, rate: Rate, Arrival { frame, at, .. }: &Arrival) -> bool {
         let Some(Pace { last: (end, then), ceiling, .. }) = self.stations.get(&frame.station) else {
-            return self.running(rate, *at).abs_diff(frame.end()) <= rate.bytes(SPREAD);
+            return self.running(rate, *at).abs_diff(frame.end()) <= self.spread;
         };
-        frame.end() + rate.bytes(SPREAD) >= *end
+        frame.end() + self.spread >= *end
             && frame.position <= ceiling + rate.bytes(at.saturating_sub(*then) + LEEWAY)
     }
 
@@ -91,10 +94,13 @@ impl Timeline {
     }
 
     /// The lower quartile of its stations, since running late only delays a gap and running early makes one.
+    /// One that is far behind most others has no say, however few they are.
     fn reading(&self) -> u64 {
         let mut ends: Vec<_> = self.heard_since(self.heard_at.saturating_sub(RECENT)).collect();
-        let rank = (ends.len() - 1) / 4;
-        *ends.select_nth_unstable(rank).1
+        let last = ends.len() - 1;
+        let median = *ends.select_nth_unstable(last / 2).1;
+        let behind = ends.iter().filter(|&&end| end + self.spread < median).count();
+        *ends.select_nth_unstable(behind.max(last / 4)).1
     }
 
     fn running(&self, rate: Rate, now: Duration) -> u64 {
@@ -145,7 +151,7 @@ impl Clock {
                 self.rivals.sort_by_key(strength);
                 self.rivals.remove(0);
             }
-            self.rivals.push(Timeline::new(&arrival));
+            self.rivals.push(Timeline::new(rate, &arrival));
             self.rivals.len() - 1
         });
         let rival = &mut self.rivals[index];

@@ -142,6 +142,17 @@ fn one_station_with_a_wrong_clock_costs_the_others_nothing() {
 }
 
 #[test]
+fn a_clock_that_steps_back_among_few_gives_gaps() {
+    for (stations, step) in [(3, -SECOND), (4, -SECOND), (4, -2 * SECOND), (5, -2 * SECOND)] {
+        let mut night = Night::new(stations, 0, true);
+        night.run(10 * SECOND, |station, now| Some(if station == 0 && now >= 300 { step } else { 0 }));
+        let (gaps, wrong) = night.flaws(0);
+        assert_eq!((gaps.first(), wrong), (Some(&300), vec![]), "{stations} stations, a step of {step}");
+        night.assert_lacks(1, 0..0);
+    }
+}
+
+#[test]
 fn the_clock_coasts_through_silence_and_the_antennas_come_back_in_time() {
     let mut night = Night::new(2, 99 * HOUR, false);
     night.run(40 * SECOND, |_, now| (now < 500).then_some(0));
