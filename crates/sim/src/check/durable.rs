@@ -166,12 +166,13 @@ impl Checker<'_> {
             RunChange::Hold(cause) if cause.contains("workers that are left") => {
                 self.tally.add("waits for workers", 1)
             }
-            RunChange::Hold(cause) if cause.starts_with("5 runs lost a worker") => {
+            RunChange::Hold(cause) if let Some((runs, _)) = cause.split_once(" runs lost a worker") => {
+                let runs: usize = runs.parse().expect("the cause begins with their number");
                 assert!(
-                    self.scenario.traps.len() >= 5,
-                    "a job is blamed for fewer than five faults: {cause}"
+                    self.scenario.traps.len() >= runs,
+                    "a job is blamed for more faults than it had: {cause}"
                 );
-                self.tally.add("waits after five deaths", 1)
+                self.tally.add("waits after five deaths", (runs == 5).into())
             }
             RunChange::Hold(_)
             | RunChange::Dropped(_)
