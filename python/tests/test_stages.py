@@ -119,9 +119,6 @@ def test_a_stage_that_blocks_has_its_queue_grown(shared):
     assert any(event["event"] == "grow" for event in job.events())
 
 
-LEAKED = []
-
-
 class Faulty(kahn.Stage):
     words = kahn.In(np.uint64, WORDS)
     out = kahn.Out(np.uint64, WORDS)
@@ -140,7 +137,7 @@ class Faulty(kahn.Stage):
             case "kills_itself":
                 os.kill(os.getpid(), signal.SIGKILL)
             case "leaks":
-                LEAKED.append(np.ones(1 << 17))
+                ctypes.pythonapi.Py_IncRef(ctypes.py_object(np.ones(1 << 17)))
             case "gorges":
                 np.ones(1 << 28).sum()
             case "hoards":

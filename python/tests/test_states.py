@@ -334,12 +334,36 @@ class Doubler(Plugin):
     pass
 
 
-@pytest.mark.xfail(reason="only the code that a stage names is sent")
-def test_code_that_is_found_by_reflection_is_sent():
+def test_subclasses_that_would_not_be_sent_are_refused():
     class Plugins(kahn.Stage):
-        out = kahn.Out("i8", 2)
+        out = kahn.Out("i8", 1)
 
         def fire(self, state):
-            self.out.write([len(Plugin.__subclasses__()), "Doubler" in globals()])
+            self.out.write(len(Plugin.__subclasses__()))
 
-    assert kahn.Trial(Plugins(), most_firings=1).run()["out"][0].tolist() == [1, 1]
+    with pytest.raises(kahn.StageError, match=r"Plugin.__subclasses__\(\)` would differ"):
+        kahn.Trial(Plugins())
+    Plugins.known = [Doubler]
+    assert kahn.Trial(Plugins(), most_firings=1).run()["out"][0].tolist() == [1]
+
+
+def test_globals_that_are_looked_up_by_a_text_are_sent(tmp_path):
+    (tmp_path / "stage.py").write_text("""
+import kahn
+
+GAIN = 3
+
+def step_double(x):
+    return 2 * x
+
+class Steps(kahn.Stage):
+    out = kahn.Out("i8", 1)
+
+    def fire(self, state):
+        steps = [step for name, step in globals().items() if name.startswith("step_")]
+        self.out.write(sum(step(globals().get("GAIN", 1)) for step in steps))
+
+if __name__ == "__main__":
+    print(kahn.Trial(Steps(), most_firings=1).run()["out"][0][0])
+""")
+    assert subprocess.check_output([sys.executable, tmp_path / "stage.py"]) == b"6\n"

@@ -48,15 +48,20 @@ impl Client {
         let mut absolute =
             network.with_pinned_files(registry).map_err(|why| bad_input(format!("{why:#}")))?;
         self.refresh().await?;
-        if let Some(job) =
-            self.ledger().jobs.get(&network.name).filter(|job| absolute.is_some() && !job.state.is_final())
-        {
+        let mut earlier = Vec::new();
+        if let Some(job) = self.ledger().jobs.get(&network.name) {
+            let old = self.network(job).await?;
             // A file may have grown since. One that is another is told of below, as a different network.
-            let resumed = network.with_pins_of(&self.network(job).await?, |_| false, registry);
-            if let Ok(resumed) = resumed {
+            if absolute.is_some()
+                && !job.state.is_final()
+                && let Ok(resumed) = network.with_pins_of(&old, |_| false, registry)
+            {
                 absolute = Some(resumed.with_pinned_files(registry)?.unwrap_or(resumed));
             }
+            earlier = old.processes;
         }
+        let summed = absolute.as_ref().unwrap_or(network).with_file_sums(&earlier, registry);
+        let absolute = summed.map_err(|why| bad_input(format!("{why:#}")))?.or(absolute);
         let absolute = match absolute {
             Some(network) => Some((network.resolve(registry).map_err(bad_input)?, network)),
             None => None,

@@ -25,15 +25,16 @@ impl Client {
         self.refresh().await?;
         let job = self.job(name)?.clone();
         let is_afresh = |process: &str| Difference::is_named(afresh, process);
-        let network = network.with_pins_of(&self.network(&job).await?, is_afresh, registry).map_err(|why| {
+        let earlier = self.network(&job).await?;
+        let network = network.with_pins_of(&earlier, is_afresh, registry).map_err(|why| {
             bad_input(format!(
                 "job `{name}` cannot be mended: {why:#}\nto read this file from its beginning, add --afresh with that process"
             ))
         })?;
-        let mut network = network
-            .with_pinned_files(registry)
-            .map_err(|why| bad_input(format!("{why:#}")))?
-            .unwrap_or(network);
+        let bad_file = |why| bad_input(format!("{why:#}"));
+        let network = network.with_pinned_files(registry).map_err(bad_file)?.unwrap_or(network);
+        let kept = earlier.processes.iter().filter(|process| !is_afresh(&process.name));
+        let mut network = network.with_file_sums(kept, registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
         let (graph, json) = (network.resolve(registry).map_err(bad_input)?, Bytes::from(network.to_json()));
         let old = &job.submission;

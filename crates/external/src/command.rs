@@ -8,12 +8,13 @@ use std::path::PathBuf;
 use std::process;
 
 use kahn_network::ByteSize;
+use kahn_process::Stamp;
 use kahn_process::engine::Scope;
 use kahn_process::prelude::*;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::child::{Child, Fate};
-use crate::files::{Identity, Stamp};
+use crate::files::Identity;
 
 /// The end of a command's standard error is in the cause if it fails.
 const MESSAGE_BYTES: usize = 2000;

@@ -27,6 +27,7 @@ pub mod changes;
 mod checked;
 mod error;
 mod file;
+mod file_sums;
 mod graph;
 pub mod limits;
 mod names;

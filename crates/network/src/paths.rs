@@ -123,7 +123,11 @@ impl<'a> NamedFiles<'a> {
 }
 
 /// Most processes name no file, and are not asked.
-fn declare_with_file(kind: &KindEntry, params: &Params, connected: PortCounts) -> Result<Declaration> {
+pub(crate) fn declare_with_file(
+    kind: &KindEntry,
+    params: &Params,
+    connected: PortCounts,
+) -> Result<Declaration> {
     let may_name_file = |value: &Value| value.is_string() || value[0].is_string();
     match params.values().any(may_name_file) {
         true => guarded(|| (kind.declare)(params, connected)),

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::FileSum;
 use crate::{Element, FED, In, Out, Params, SAVED};
 
 /// How many ports of a process the network connects.
@@ -127,11 +128,22 @@ pub struct Declaration {
     pub pinned: Params,
     /// A file that it reads, which no process of its network may write.
     pub reads_file: Option<PathBuf>,
+    /// Files that are read whole when a job is submitted, each up to a length. The kind is then given
+    /// [their sums](crate::FileSum::PARAMETER).
+    pub summed_files: Vec<(PathBuf, u64)>,
     /// A file that it writes, which no other process of its network may read or write.
     pub writes_file: Option<PathBuf>,
 }
 
 impl Declaration {
+    /// Asks for the sums of files, and pins those that it has been given.
+    pub fn sum_files(&mut self, files: Vec<(PathBuf, u64)>, given: &[FileSum]) {
+        self.summed_files = files;
+        if !given.is_empty() {
+            self.pinned.insert(FileSum::PARAMETER.into(), serde_json::json!(given));
+        }
+    }
+
     /// Declares one input.
     pub fn input<T: Element>(&mut self, port: In<T>) -> &mut InputDeclaration {
         let declared =

@@ -61,6 +61,9 @@ pub struct Description {
     pub truncation: Option<String>,
     /// Of the length and a few parts of the file, and of those that follow it.
     pub checksum: u32,
+    /// That file and those that follow it, with their lengths.
+    #[serde(skip)]
+    pub files: Vec<(PathBuf, u64)>,
 }
 
 impl Description {

@@ -1,11 +1,13 @@
 //! The `recording` kind.
 
+use std::fs::File;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use jiff::Timestamp;
 use kahn_process::prelude::*;
+use kahn_process::{FileGuard, FileSum};
 
 use crate::reader::BUFFER_BYTES;
 use crate::{BLOCK_SAMPLES, Faults, Player, Progress, Reader, Sample, Selection};
@@ -64,9 +66,15 @@ pub struct Recording {
     /// Tells the file from another of its name. It is filled in when a job is submitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,
+    /// Checksums of all of the file, and of those that follow it. They are filled in then too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub file_sums: Vec<FileSum>,
     /// Set when the process opens.
     #[serde(skip)]
     pub player: Option<Player>,
+    /// So are these, one for each of `file_sums`.
+    #[serde(skip)]
+    pub guards: Vec<FileGuard>,
 }
 
 /// A recording's state.
@@ -117,6 +125,15 @@ impl Recording {
 
     fn player(&self) -> &Player {
         self.player.as_ref().expect("a process is opened before it runs")
+    }
+
+    fn check_files(&mut self) -> Result<()> {
+        let files = self.player.iter().flat_map(|player| &player.description().files);
+        for ((path, length), guard) in files.zip(&mut self.guards) {
+            let checked = File::open(path).and_then(|file| guard.check(&file, 0..*length));
+            checked.with_context(|| path.display().to_string())?;
+        }
+        Ok(())
     }
 
     fn is_same_file(&self, state: &Playing) -> bool {
@@ -183,6 +200,7 @@ impl Kind for Recording {
             );
         }
         declare.pinned.insert("checksum".into(), description.checksum.into());
+        declare.sum_files(description.files.clone(), &self.file_sums);
         let block_bytes = BLOCK_SAMPLES * size_of::<Sample>();
         declare.output(SAMPLES, Size::Exactly(block_bytes)).traffic(rate * size_of::<Sample>() as f64);
         declare.scratch_bytes = BUFFER_BYTES + if description.complex { 0 } else { 2 * block_bytes };
@@ -191,7 +209,13 @@ impl Kind for Recording {
     }
 
     fn open(&mut self) -> Result<()> {
-        self.player = Some(self.open_player()?);
+        let player = self.open_player()?;
+        let guard = |((path, _), sum): (&(PathBuf, u64), &FileSum)| {
+            File::open(path).and_then(|file| sum.guard(&file)).with_context(|| path.display().to_string())
+        };
+        self.guards =
+            player.description().files.iter().zip(&self.file_sums).map(guard).collect::<Result<_>>()?;
+        self.player = Some(player);
         Ok(())
     }
 
@@ -205,6 +229,7 @@ impl Kind for Recording {
         state.checksum = Some(self.player().description().checksum);
         let mut block = Token::zeroed(BLOCK_SAMPLES);
         let holes = self.player().play_with_holes(&mut state.progress, block.make_mut())?;
+        self.check_files()?;
         if let Some(least) = self.least_gap.map(usize::from) {
             for hole in holes {
                 let start = hole.start.min(BLOCK_SAMPLES - least);

@@ -1,7 +1,7 @@
 //! Telling the file that a job was submitted with from another of its name.
 
-use std::fs::{self, File, Metadata};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use kahn_process::prelude::*;
@@ -27,19 +27,14 @@ impl Identity {
 
     /// Opens a file of data. It may have grown since it was `pinned`.
     pub(crate) fn of_data(path: &Path, pinned: Option<Self>) -> Result<(File, Self)> {
-        let (file, _) = open(path)?;
-        Self::of_open_data(&file, path, pinned).map(|own| (file, own))
-    }
-
-    pub(crate) fn of_open_data(file: &File, path: &Path, pinned: Option<Self>) -> Result<Self> {
-        let length = file.metadata()?.len();
-        let own = Self::of(file, pinned.map_or(length, |pinned| pinned.length.min(length)), SAMPLED_PIECES)?;
+        let (file, length) = open(path)?;
+        let own = Self::of(&file, pinned.map_or(length, |pinned| pinned.length.min(length)), SAMPLED_PIECES)?;
         ensure!(
             pinned.is_none_or(|pinned| pinned == own),
             "{} is not the file that the job was submitted with; put that back, or start a new job",
             path.display()
         );
-        Ok(own)
+        Ok((file, own))
     }
 
     fn of(file: &File, length: u64, most_pieces: u64) -> Result<Self> {
@@ -50,16 +45,6 @@ impl Identity {
             crc.update(&piece);
         }
         Ok(Self { length, checksum: crc.finalize() })
-    }
-}
-
-/// While this stays the same, a file has been neither written nor replaced, and need not be summed again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Stamp([i64; 4]);
-
-impl From<Metadata> for Stamp {
-    fn from(file: Metadata) -> Self {
-        Self([file.ino() as i64, file.len() as i64, file.ctime(), file.ctime_nsec()])
     }
 }
 

@@ -6,6 +6,5 @@ mod read;
 mod write;
 
 pub use identity::Identity;
-pub(crate) use identity::Stamp;
 pub use read::{ReadLines, ReadRecords};
 pub use write::WriteFile;

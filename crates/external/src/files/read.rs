@@ -7,17 +7,24 @@ use std::path::{Path, PathBuf};
 
 use kahn_network::ByteSize;
 use kahn_process::prelude::*;
+use kahn_process::{FileGuard, FileSum};
 
-use super::{Identity, Stamp};
+use super::Identity;
 
 const BUFFER_BYTES: usize = 64 << 10;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 /// Pins the file, and returns its length.
-fn declare_file(path: &Path, pinned: Option<Identity>, declare: &mut Declaration) -> Result<u64> {
+fn declare_file(
+    path: &Path,
+    pinned: Option<Identity>,
+    sums: &[FileSum],
+    declare: &mut Declaration,
+) -> Result<u64> {
     let identity = pinned.map_or_else(|| Identity::of_data(path, None).map(|(_, own)| own), Ok)?;
     declare.pinned.insert("identity".into(), serde_json::to_value(identity)?);
     declare.reads_file = Some(path.into());
+    declare.sum_files(vec![(path.into(), identity.length)], sums);
     declare.table_bytes = BUFFER_BYTES;
     Ok(identity.length)
 }
@@ -27,18 +34,14 @@ fn declare_file(path: &Path, pinned: Option<Identity>, declare: &mut Declaration
 struct Unchanged {
     file: File,
     path: PathBuf,
-    identity: Identity,
-    /// From before it was last summed.
-    stamp: Option<Stamp>,
+    guard: FileGuard,
 }
 
 impl io::Read for Unchanged {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        let (count, stamp) = (self.file.read(bytes)?, Some(self.file.metadata()?.into()));
-        if stamp != self.stamp {
-            Identity::of_open_data(&self.file, &self.path, Some(self.identity)).map_err(io::Error::other)?;
-            self.stamp = stamp;
-        }
+        let (start, count) = (self.file.stream_position()?, self.file.read(bytes)?);
+        let checked = self.guard.check(&self.file, start..start + count as u64);
+        checked.map_err(|why| io::Error::other(format!("{}: {why}", self.path.display())))?;
         Ok(count)
     }
 }
@@ -58,10 +61,11 @@ struct Reader {
 }
 
 impl Reader {
-    fn open(path: &Path, pinned: Option<Identity>) -> Result<Self> {
-        let stamp = std::fs::metadata(path).ok().map(Stamp::from);
-        let (file, identity) = Identity::of_data(path, pinned)?;
-        let (file, length) = (Unchanged { file, path: path.into(), identity, stamp }, identity.length);
+    fn open(path: &Path, pinned: Option<Identity>, sums: &[FileSum]) -> Result<Self> {
+        let (file, Identity { length, .. }) = Identity::of_data(path, pinned)?;
+        let sum = sums.first().copied().map_or_else(|| FileSum::of(&file, length), Ok);
+        let guard = sum.and_then(|sum| sum.guard(&file)).with_context(|| path.display().to_string())?;
+        let file = Unchanged { file, path: path.into(), guard };
         Ok(Self { buffered: BufReader::with_capacity(BUFFER_BYTES, file), position: 0, length })
     }
 
@@ -103,6 +107,9 @@ pub struct ReadLines {
     pub skip: u64,
     /// What the file must be on every worker. It is filled in when the job is submitted.
     pub identity: Option<Identity>,
+    /// A checksum of all of it, which is filled in then too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub file_sums: Vec<FileSum>,
     #[serde(skip)]
     reader: Option<Reader>,
 }
@@ -128,7 +135,15 @@ impl ReadLines {
 
     /// One line to a token.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), lines: 1, size: usual_size(), skip: 0, identity: None, reader: None }
+        Self {
+            path: path.into(),
+            lines: 1,
+            size: usual_size(),
+            skip: 0,
+            identity: None,
+            file_sums: Vec::new(),
+            reader: None,
+        }
     }
 
     /// Puts a line in `line`, and returns its length in the file.
@@ -174,7 +189,7 @@ impl Kind for ReadLines {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         ensure!(self.lines > 0, "`lines` must be at least 1");
         ensure!(self.size.0 > 0, "`size` must be at least 1");
-        declare_file(&self.path, self.identity, declare)?;
+        declare_file(&self.path, self.identity, &self.file_sums, declare)?;
         if self.identity.is_none() {
             self.check_text()?;
         }
@@ -184,7 +199,7 @@ impl Kind for ReadLines {
     }
 
     fn open(&mut self) -> Result<()> {
-        self.reader = Some(Reader::open(&self.path, self.identity)?);
+        self.reader = Some(Reader::open(&self.path, self.identity, &self.file_sums)?);
         Ok(())
     }
 
@@ -228,6 +243,9 @@ pub struct ReadRecords {
     pub skip: ByteSize,
     /// What the file must be on every worker. It is filled in when the job is submitted.
     pub identity: Option<Identity>,
+    /// A checksum of all of it, which is filled in then too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub file_sums: Vec<FileSum>,
     #[serde(skip)]
     reader: Option<Reader>,
 }
@@ -239,7 +257,15 @@ impl ReadRecords {
     /// One record to a token.
     pub fn new(path: impl Into<PathBuf>, size: u64) -> Self {
         let (size, skip) = (ByteSize(size), ByteSize(0));
-        Self { path: path.into(), size, records: 1, skip, identity: None, reader: None }
+        Self {
+            path: path.into(),
+            size,
+            records: 1,
+            skip,
+            identity: None,
+            file_sums: Vec::new(),
+            reader: None,
+        }
     }
 
     fn token_bytes(&self) -> u64 {
@@ -256,7 +282,8 @@ impl Kind for ReadRecords {
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         ensure!(self.size.0 > 0, "`size` must be at least 1");
         ensure!(self.records > 0, "`records` must be at least 1");
-        let (length, path) = (declare_file(&self.path, self.identity, declare)?, self.path.display());
+        let (length, path) =
+            (declare_file(&self.path, self.identity, &self.file_sums, declare)?, self.path.display());
         let rest = length.checked_sub(self.skip.0);
         let over =
             rest.with_context(|| format!("`skip` is more than the {length} bytes of {path}"))? % self.size.0;
@@ -266,7 +293,7 @@ impl Kind for ReadRecords {
     }
 
     fn open(&mut self) -> Result<()> {
-        self.reader = Some(Reader::open(&self.path, self.identity)?);
+        self.reader = Some(Reader::open(&self.path, self.identity, &self.file_sums)?);
         Ok(())
     }
 

@@ -90,6 +90,8 @@ impl Input {
                     pace: plan.pace.or(given.pace),
                     checkpoint_blocks: NonZeroU64::new(integration),
                     player: None,
+                    file_sums: Vec::new(),
+                    guards: Vec::new(),
                     ..**given
                 };
                 return network.add(name, recording);

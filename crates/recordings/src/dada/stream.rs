@@ -74,10 +74,12 @@ impl Stream {
             segments: Vec::new(),
             truncation: None,
         };
+        let mut files = vec![(file.path.clone(), file.bytes)];
         this.add_file(file, selection)?;
         for path in sequels {
             let added = SourceFile::new(&path).and_then(|file| {
                 checksum = checksum.rotate_left(1) ^ file.checksum;
+                files.push((path.clone(), file.bytes));
                 this.add_file(file, selection)
             });
             added.with_context(|| format!("its sequel {}", path.display()))?;
@@ -99,6 +101,7 @@ impl Stream {
             objection: this.first.tuning.clone().err(),
             truncation: this.truncation.take(),
             checksum,
+            files,
         };
         Ok((this, description))
     }

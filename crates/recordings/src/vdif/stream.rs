@@ -78,6 +78,7 @@ impl Stream {
             objection: None,
             truncation,
             checksum: file.checksum,
+            files: vec![(file.path.clone(), file.bytes)],
         };
         Ok((Self { file, format, thread, channel: selection.channel, extent, first_offset }, description))
     }

@@ -7,7 +7,7 @@ import hashlib
 import io
 import pickle
 import zlib
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -33,6 +33,7 @@ class Code:
         """The installed modules that it takes something from."""
         self.classes = unpacker.classes
         """By the id with which each was packed."""
+        self.functions = [made for made in unpacker.made if isinstance(made, FunctionType)]
         self._parts: dict[Name, Any] = {}
         # No `id` among the names may pass to another object.
         self._kept: list[object] = []
@@ -49,6 +50,9 @@ class Code:
     def add(self, name: Name, part: object) -> None:
         self._parts[name], self.names[id(part)] = part, name
         self._kept.append(part)
+
+    def parts(self) -> Iterable[tuple[Name, Any]]:
+        return self._parts.items()
 
     def _add_namesakes(self, name: Name, parts: list[Any]) -> None:
         if name[0] == "code":
@@ -87,15 +91,15 @@ def _parts_of(made: Any) -> Iterator[tuple[Name, object]]:
         module = made.__globals__.get("__name__")
         yield ("function", made.__qualname__, module), made
         yield ("module", module), made.__globals__
-        for code in _with_inner(made.__code__):
+        for code in with_inner(made.__code__):
             yield ("code", code.co_qualname, module, code.co_freevars), code
     else:
         yield ("class", made.__qualname__, made.__module__), made
 
 
-def _with_inner(code: CodeType) -> list[CodeType]:
+def with_inner(code: CodeType) -> list[CodeType]:
     inner = [constant for constant in code.co_consts if isinstance(constant, CodeType)]
-    return [code, *(it for constant in inner for it in _with_inner(constant))]
+    return [code, *(it for constant in inner for it in with_inner(constant))]
 
 
 def _digest(code: CodeType) -> bytes:

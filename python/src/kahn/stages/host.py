@@ -25,6 +25,7 @@ import numpy as np
 from ..errors import StageError
 from . import environment, shipping
 from .instance import Array, Instance
+from .outside import Outside, Scratch
 
 ALIGNMENT = 64
 REMEMBERED_REQUESTS = 256
@@ -71,6 +72,7 @@ class Hosted:
         self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = False, 0
         self._is_restored, self._is_checked, self._saved_bytes = False, False, 0
+        self._outside: Outside | None = None
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
         self._free = 0
@@ -99,13 +101,18 @@ class Hosted:
         if self._has_room(read + 3 * written + len(saved) + self.instance.stage.table_bytes):
             twin = self._opened()
             twin.restore(saved)
+            scratch = Scratch(twin.code)
             is_same = twin.fire_apart(tokens) == self._copies(writes) and twin.reads == self.instance.reads
             if not is_same:
                 raise self.instance.unrepeatable(self._firings)
+            if name := scratch.carried(self.instance.code):
+                raise self.instance.left_outside(name)
+            self._check_outside()
         return writes
 
     def save(self) -> bytes:
         """A state that is too large fails the next firing, so that a checkpoint can still be taken for a mend."""
+        self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
         self._is_checked, self._saved_bytes = True, len(saved)
         return saved
@@ -113,6 +120,10 @@ class Hosted:
     def restore(self, saved: bytes) -> None:
         self.instance.restore(saved)
         self._is_restored, self._saved_bytes = True, 0
+
+    def _check_outside(self) -> None:
+        if self._outside and self.instance.reads is not None and (name := self._outside.changed()):
+            raise self.instance.left_outside(name)
 
     def _checked_save(self) -> bytes:
         saved = self.instance.save()
@@ -145,6 +156,9 @@ class Hosted:
         lent, self._writes, self._free = self._lent, [], free
         give = np.ndarray.copy if self._keeps_inputs else np.ndarray.view
         self.instance.fire(lent.numbers, list(map(give, lent.arrays)), self._allocate)
+        if self._outside is None:
+            # Every instance has a first firing, in which it may still build tables.
+            self._outside = Outside(self.instance.code, vars(self.instance.state))
         if lent.is_kept():
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True

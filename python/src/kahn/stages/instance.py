@@ -28,8 +28,8 @@ class Instance:
     """Unpacks a stage, which gets ports of its own, and gives it its first state."""
 
     def __init__(self, code: str) -> None:
-        self._code = Code(code)
-        stage, self.imports = self._code.stage, self._code.imports
+        self.code = Code(code)
+        stage, self.imports = self.code.stage, self.code.imports
         self.stage, self.name = stage, type(stage).__name__
         self.inputs: list[In] = []
         self.outputs: list[Out] = []
@@ -71,7 +71,7 @@ class Instance:
     def _bind(self, declared: Port, name: str) -> Port:
         port = copy.copy(declared)
         port.name = name
-        self._code.add(("port", name), port)
+        self.code.add(("port", name), port)
         if isinstance(port, In):
             self.inputs.append(port)
         elif isinstance(port, Out):
@@ -199,8 +199,8 @@ class Instance:
 
     def save(self) -> bytes:
         try:
-            whole = vars(self.state), self._longest_read, self.reads, self._code.identity
-            return saving.dumps(whole, self._code)
+            whole = vars(self.state), self._longest_read, self.reads, self.code.identity
+            return saving.dumps(whole, self.code)
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
             raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
@@ -218,7 +218,7 @@ class Instance:
     def check_saved(self, saved: bytes) -> None:
         """That the state, which has just been saved so, would come back as it is."""
         restored, *_ = self._load(saved)
-        if place := saving.difference(self.state, restored, self._code):
+        if place := saving.difference(self.state, restored, self.code):
             fix = "keep it in plain arrays, containers and classes"
             raise self.mistake(f"`{place}` would be different after a recovery; {fix}")
 
@@ -230,7 +230,7 @@ class Instance:
             return
         if not self._chooses:
             self.reads = self._every_input
-        elif identity not in ([], [self._code.identity]):
+        elif identity not in ([], [self.code.identity]):
             self._read_as_mended(saved)
 
     def _read_as_mended(self, saved: bytes) -> None:
@@ -240,20 +240,24 @@ class Instance:
             reads = None
         # A `reads` that changes the state has had its say for this firing.
         before, *_ = self._load(saved)
-        if saving.difference(self.state, before, self._code):
+        if saving.difference(self.state, before, self.code):
             self.state = before
         else:
             self.reads = reads
 
     def _load(self, saved: bytes) -> tuple[Any, ...]:
         try:
-            attributes, *rest = saving.loads(saved, self._code)
+            attributes, *rest = saving.loads(saved, self.code)
         except saving.Gone as gone:
             fix = "mend it again, with that back or with `--afresh`"
             raise self.mistake(
                 f"its state holds {gone}, which its code no longer has as it was; {fix}"
             ) from None
         return State(**attributes), *rest
+
+    def left_outside(self, name: str) -> StageError:
+        fix = "keep it in `state`, or if it is only a cache, build it in `open` or use `functools.cache`"
+        return self.mistake(f"its firings change {name}, which a recovery would lose; {fix}", "fire")
 
     def unrepeatable(self, firing: int) -> StageError:
         return self.mistake(

@@ -10,6 +10,7 @@ import inspect
 import io
 import os
 import pickle
+import re
 import runpy
 import site
 import sys
@@ -25,6 +26,7 @@ import numpy as np
 from ..errors import StageError
 from . import environment
 from .arrays import Arrays
+from .code import with_inner
 from .instance import Instance
 from .ports import In, Out
 from .stage import Stage
@@ -154,6 +156,8 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         self._arrays = arrays
         self._modules: set[str] = set()
         self._own: list[ModuleType] = []
+        self._sent: dict[type, None] = {}
+        self._lists_subclasses = False
         self._sets: dict[int, _SortedSet] = {}
 
     def pack(self, stage: Stage) -> tuple[bytes, set[str]]:
@@ -165,7 +169,17 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         finally:
             for module in self._own:
                 cloudpickle.unregister_pickle_by_value(module)
+        self._check_subclasses()
         return self._file.getvalue(), self._modules
+
+    def _check_subclasses(self) -> None:
+        """On a worker, `__subclasses__` lists the classes that were sent, in the order that they were."""
+        for base in self._sent if self._lists_subclasses else []:
+            if type.__subclasses__(base) != [it for it in self._sent if base in it.__bases__]:
+                raise StageError(
+                    f"`{base.__name__}.__subclasses__()` would differ on workers, which get only the classes "
+                    "that the stage names; put them in a list, and use that"
+                )
 
     def persistent_id(self, value: object) -> object:
         """The only hook that sees a set, whose own order differs from one run of a script to the next."""
@@ -184,6 +198,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return make, arguments if make is getattr else (*arguments[:-1], None)
         if isinstance(value, CodeType):
             self._note_imports(value)
+            self._lists_subclasses |= "__subclasses__" in value.co_names
             return self._with_file_name(value)
         if isinstance(value, ModuleType):
             self._note(value.__name__)
@@ -192,9 +207,12 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(value, functools._lru_cache_wrapper) and self._is_by_value(value.__wrapped__):
             return _cached, (value.__wrapped__, value.cache_parameters())
         reduced = super().reducer_override(value)
+        if isinstance(value, FunctionType) and reduced is not NotImplemented:
+            reduced[2][1]["__globals__"].update(_reflected(value))
         if isinstance(value, type) and reduced is not NotImplemented:
             # cloudpickle gives each class a random name.
             self._classes += 1
+            self._sent[value] = None
             random = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
             steady = f"{self._identity}-{self._classes}"
             arguments = tuple(steady if it is random else it for it in reduced[1])
@@ -238,6 +256,21 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
                         "its code is sent to the workers"
                     )
                 self._modules.add(name)
+
+
+def _reflected(function: FunctionType) -> dict[str, object]:
+    """The globals that a function may look up by a text: its file's code, and whatever its texts name."""
+    codes, names = with_inner(function.__code__), function.__globals__
+    loaded = {it.argval for code in codes for it in dis.get_instructions(code) if it.opname == "LOAD_GLOBAL"}
+    if not loaded & {"globals", "eval", "exec"} - names.keys():
+        return {}
+    texts = [it for code in codes for it in code.co_consts if isinstance(it, str) and it != function.__doc__]
+    words = set(re.findall(r"\w+", " ".join(texts)))
+    return {
+        name: value
+        for name, value in names.items()
+        if name in words or isinstance(value, FunctionType | type) and value.__module__ == function.__module__
+    }
 
 
 class _SortedSet:

@@ -1,0 +1,164 @@
+//! Holding a file to the bytes that it had when its job was submitted.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+const PIECE_BYTES: u64 = 1 << 20;
+const BUFFER_BYTES: u64 = 64 << 10;
+
+/// While this stays the same, a file has been neither written nor replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Stamp {
+    inode: i64,
+    length: u64,
+    modified: (i64, i64),
+    changed: (i64, i64),
+}
+
+impl From<Metadata> for Stamp {
+    fn from(file: Metadata) -> Self {
+        let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
+        Self { inode: file.ino() as i64, length: file.len(), modified, changed }
+    }
+}
+
+impl Stamp {
+    /// Whether it is of the same file, or of a copy that has kept its time.
+    fn vouches_for(self, other: Self) -> bool {
+        self == other
+            || self.inode != other.inode && (self.length, self.modified) == (other.length, other.modified)
+    }
+}
+
+/// A checksum of all of a file's first bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FileSum {
+    length: u64,
+    /// A CRC-32 of the CRC-32s of its pieces.
+    sum: u32,
+    stamp: Stamp,
+}
+
+impl FileSum {
+    /// The parameter in which a kind is given those of its [`summed_files`](crate::Declaration::summed_files).
+    pub const PARAMETER: &str = "file_sums";
+
+    /// Reads them all.
+    pub fn of(file: &File, length: u64) -> io::Result<Self> {
+        let stamp = file.metadata()?.into();
+        Ok(Self { length, sum: sum_of(&pieces_of(file, 0..length)?), stamp })
+    }
+
+    /// Starts to check a file, which is read whole unless its stamp vouches for it.
+    pub fn guard(self, file: &File) -> io::Result<FileGuard> {
+        let stamp = file.metadata()?.into();
+        let checked = (stamp, 0..if self.stamp.vouches_for(stamp) { self.length } else { 0 });
+        let mut guard = FileGuard { sum: self, pieces: Vec::new(), checked };
+        guard.check(file, 0..self.length).map(|()| guard)
+    }
+}
+
+/// Tells whether what has been read from a file is what its [`FileSum`] was made of.
+#[derive(Debug)]
+pub struct FileGuard {
+    sum: FileSum,
+    /// Once the file has been read whole. A file that keeps growing need not be read so again.
+    pieces: Vec<u32>,
+    /// Bytes that are right while the file has this stamp.
+    checked: (Stamp, Range<u64>),
+}
+
+impl FileGuard {
+    /// Call it after reading these bytes, and before using them.
+    pub fn check(&mut self, file: &File, bytes: Range<u64>) -> io::Result<()> {
+        let (stamp, length) = (file.metadata()?.into(), self.sum.length);
+        let (start, end) = (bytes.start, bytes.end.min(length));
+        if start >= end
+            || stamp == self.checked.0 && self.checked.1.start <= start && end <= self.checked.1.end
+        {
+            return Ok(());
+        }
+        let first = start / PIECE_BYTES;
+        let span = match self.pieces.is_empty() {
+            true => 0..length,
+            false => first * PIECE_BYTES..end.next_multiple_of(PIECE_BYTES).min(length),
+        };
+        let changed = || {
+            let why = "it is not the file that the job was submitted with; put that back, or start a new job";
+            Err(io::Error::other(why))
+        };
+        if file.metadata()?.len() < span.end {
+            return changed();
+        }
+        let found = pieces_of(file, span.clone())?;
+        if self.pieces.is_empty() && sum_of(&found) == self.sum.sum {
+            self.pieces = found;
+        } else if self.pieces.is_empty() || !self.pieces[first as usize..].starts_with(&found) {
+            return changed();
+        }
+        self.checked = (stamp, span);
+        Ok(())
+    }
+}
+
+fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {
+    let mut buffer = vec![0; BUFFER_BYTES as usize];
+    let piece = |start: u64| {
+        let (mut crc, end) = (crc32fast::Hasher::new(), bytes.end.min(start + PIECE_BYTES));
+        for offset in (start..end).step_by(BUFFER_BYTES as usize) {
+            let part = &mut buffer[..BUFFER_BYTES.min(end - offset) as usize];
+            file.read_exact_at(part, offset)?;
+            crc.update(part);
+        }
+        Ok(crc.finalize())
+    };
+    bytes.clone().step_by(PIECE_BYTES as usize).map(piece).collect()
+}
+
+fn sum_of(pieces: &[u32]) -> u32 {
+    crc32fast::hash(&Vec::from_iter(pieces.iter().flat_map(|piece| piece.to_le_bytes())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LENGTH: u64 = 3 * PIECE_BYTES + 5;
+
+    fn summed() -> (File, FileSum) {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(LENGTH).unwrap();
+        let sum = FileSum::of(&file, LENGTH).unwrap();
+        // A file's times are coarse.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        (file, sum)
+    }
+
+    #[test]
+    fn any_changed_byte_is_found_even_if_the_time_is_put_back() {
+        for at in [0, PIECE_BYTES + 100_001, LENGTH - 1] {
+            let (file, sum) = summed();
+            let (mut guard, time) = (sum.guard(&file).unwrap(), file.metadata().unwrap().modified().unwrap());
+            file.write_all_at(&[1], at).unwrap();
+            file.set_modified(time).unwrap();
+            assert!(guard.check(&file, at..at + 1).is_err() && sum.guard(&file).is_err());
+        }
+    }
+
+    #[test]
+    fn a_file_that_has_grown_is_good_until_its_old_bytes_change() {
+        let (file, sum) = summed();
+        file.write_all_at(&[1], LENGTH).unwrap();
+        let mut guard = sum.guard(&file).unwrap();
+        file.write_all_at(&[1], LENGTH + 1).unwrap();
+        file.write_all_at(&[1], 2 * PIECE_BYTES).unwrap();
+        guard.check(&file, 5..2 * PIECE_BYTES).unwrap();
+        guard.check(&file, 3 * PIECE_BYTES..LENGTH + 2).unwrap();
+        assert!(guard.check(&file, 2 * PIECE_BYTES - 1..2 * PIECE_BYTES + 1).is_err());
+    }
+}

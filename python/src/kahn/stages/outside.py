@@ -1,0 +1,163 @@
+"""Finding what firings leave outside the state, which a recovery would lose."""
+
+import array
+import collections
+import contextlib
+import enum
+import functools
+import inspect
+import itertools
+import pickle
+import random
+import zlib
+from collections.abc import Iterator
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from .arrays import Array
+from .code import Code
+
+WATCHED_BYTES = 1 << 20
+"""Of a larger value, only so much and its length are watched. A larger array is watched by a sample."""
+
+# Any other object of an installed package may keep caches of its own, and is not looked into.
+DATA = (
+    *(dict, list, tuple, set, collections.deque, array.array, SimpleNamespace, itertools.count),
+    *(complex, np.generic, np.dtype, random.Random, np.random.Generator, np.random.BitGenerator),
+    np.random.RandomState,
+)
+
+
+class Outside:
+    """The stage's attributes, and its code's globals, class attributes, closures and defaults. Arrays among them may
+    be scratch space, so only `Scratch` looks at their values."""
+
+    def __init__(self, code: Code, state: object) -> None:
+        self._code = code
+        # What `start` has put in the state changes with it.
+        kept = _Digest(code, state).changeable()
+        digests = ((name, _Digest(code, value)) for name, value in _values(code))
+        self._sums = {name: None if kept & it.changeable() else it.sum for name, it in digests}
+
+    def changed(self) -> str | None:
+        """The name of something that is no longer as it was."""
+        for name, value in _values(self._code):
+            if (before := self._sums.get(name, ())) is not None and _Digest(self._code, value).sum != before:
+                return name[0]
+        return None
+
+
+class Scratch:
+    """The arrays outside a new instance's state, before its first firing."""
+
+    def __init__(self, code: Code) -> None:
+        self._code, self._before = code, _samples(code)
+
+    def carried(self, older: Code) -> str | None:
+        """After that firing, the name of an array to which an older instance has written something else in it."""
+        others = _samples(older)
+        for place, after in _samples(self._code).items():
+            before, other = self._before.get(place, after), others.get(place, after)
+            is_alike = len({(it.shape, it.dtype) for it in (before, after, other)}) == 1
+            if is_alike and ((before != after) & (other != after)).any():
+                return place[0]
+        return None
+
+
+def _samples(code: Code) -> dict[tuple[str, int], Array]:
+    named: dict[str, list[Array]] = collections.defaultdict(list)
+    for (name, _), value in _values(code):
+        named[name] += _Digest(code, value).arrays
+    arrays = {(name, number): it for name, found in named.items() for number, it in enumerate(found)}
+    most = max(WATCHED_BYTES // max(len(arrays), 1), 1)
+    return {
+        place: np.frombuffer(found.flat[:: found.nbytes // most + 1].tobytes(), f"V{found.itemsize}")
+        for place, found in arrays.items()
+        if found.nbytes
+    }
+
+
+def _values(code: Code) -> Iterator[tuple[tuple[str, int], object]]:
+    """Each with its name, and a number that tells it from namesakes."""
+    yield from (((f"`self.{name}`", 0), value) for name, value in _attributes(code.stage).items())
+    for (sort, title, *_), part in code.parts():
+        if sort == "module":
+            yield from (((f"the global `{name}`", id(part)), it) for name, it in _plain(part).items())
+        elif sort == "class":
+            yield from (((f"`{title}.{name}`", id(part)), it) for name, it in _plain(vars(part)).items())
+    for function in code.functions:
+        title = function.__qualname__
+        own = function.__defaults__, function.__kwdefaults__, _plain(vars(function))
+        yield (f"a default or attribute of `{title}`", id(function)), own
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+            with contextlib.suppress(ValueError):
+                yield (f"the variable `{name}` around `{title}`", id(cell)), cell.cell_contents
+
+
+def _plain(names: Any) -> dict[str, object]:
+    """Without what Python itself keeps there."""
+    return {name: it for name, it in names.items() if not (name.startswith("_") and name.endswith("_"))}
+
+
+def _attributes(value: object) -> dict[str, object]:
+    kind = type(value)
+    slots = [
+        name for owner in kind.__mro__ for name, it in vars(owner).items() if inspect.ismemberdescriptor(it)
+    ]
+    names = getattr(value, "__dict__", {}) | {name: getattr(value, name, None) for name in slots}
+    return {
+        name: it
+        for name, it in _plain(names).items()
+        if not isinstance(getattr(kind, name, None), functools.cached_property)
+    }
+
+
+class _Enough(Exception):
+    pass
+
+
+class _Digest(pickle.Pickler):
+    def __init__(self, code: Code, value: object) -> None:
+        super().__init__(self)
+        self._names, self._crc, self._bytes = code.names, 0, 0
+        self.arrays: list[Array] = []
+        with contextlib.suppress(_Enough, RecursionError):
+            self.dump(value)
+        self.sum = self._crc, len(value) if isinstance(value, dict | list | set | collections.deque) else 0
+
+    def write(self, data: Any) -> None:
+        self._crc, self._bytes = zlib.crc32(data, self._crc), self._bytes + memoryview(data).nbytes
+        if self._bytes > WATCHED_BYTES:
+            raise _Enough
+
+    def changeable(self) -> set[int]:
+        """The `id`s of the containers and objects in it."""
+        return {
+            key
+            for key, (_, it) in self.memo.copy().items()
+            if key not in self._names
+            and (self._is_own(it) or isinstance(it, DATA) and not isinstance(it, tuple | np.dtype))
+        }
+
+    def _is_own(self, value: object) -> bool:
+        return id(type(value)) in self._names and not isinstance(value, enum.Enum | type)
+
+    def reducer_override(self, value: Any) -> Any:
+        if value is tuple:
+            return NotImplemented
+        if isinstance(value, np.ndarray) and not value.dtype.hasobject:
+            self.arrays.append(value)
+            return tuple, (), value.shape
+        if self._is_own(value) and id(value) not in self._names:
+            items = [base(value) for base in (dict, list, set) if isinstance(value, base)]
+            return tuple, (), (_attributes(value), items)
+        if isinstance(value, np.random.Generator | np.random.RandomState | np.random.BitGenerator):
+            holder: Any = getattr(value, "bit_generator", None) or getattr(value, "_bit_generator", value)
+            return tuple, (), repr(holder.state)
+        if isinstance(value, np.generic | np.dtype | itertools.count):
+            return tuple, (), repr(value)
+        if isinstance(value, DATA):
+            return NotImplemented
+        return tuple, (), id(value) if isinstance(value, enum.Enum) else type(value).__name__

@@ -1,0 +1,118 @@
+"""What a stage leaves outside its state fails it before a save, and scratch space and tables do not."""
+
+import mmap
+import runpy
+
+import pytest
+
+import kahn
+from kahn.stages.host import Hosted
+from kahn.stages.shipping import pack
+
+STAGE = """
+import collections, dataclasses, enum, functools, itertools, logging, random, warnings
+import kahn
+import numpy as np
+
+seen, table, count, ids = set(), None, 0, itertools.count()
+log = logging.getLogger("own")
+
+class Mode(enum.Flag):
+    A, B = 1, 2
+
+@dataclasses.dataclass(slots=True)
+class Tally:
+    total: int = 0
+
+class Track:
+    made = 0
+
+@functools.cache
+def square(n):
+    return n * n
+
+def remember(n, known=[]):
+    known.append(n)
+
+def counter():
+    calls = 0
+    def call():
+        nonlocal calls
+        calls += 1
+    return call
+
+tick = counter()
+
+class Own(kahn.Stage):
+    out = kahn.Out("i8", 1)
+    memory = 1 << 40
+
+    def open(self):
+        self.array, self.recent, self.tally = np.zeros(4), collections.deque(), Tally()
+        self.noise, self.dice, self.large = np.random.default_rng(1), random.Random(1), list(range(10**6))
+
+    def __init__(self):
+        self.first = []
+
+    def start(self, state):
+        state.n, state.list = 0, self.first
+
+    def fire(self, state):
+        global table, count
+        n = state.n = state.n + 1
+        LINE
+        self.out.write(n)
+"""
+
+
+def fire_and_save(folder, line, firings, may_try):
+    (folder / "own.py").write_text(STAGE.replace("LINE", line))
+    names = runpy.run_path(str(folder / "own.py"), run_name="own")
+    hosted = Hosted(mmap.mmap(-1, 4096), pack(names["Own"]())[0], 1 << 20, may_try)
+    hosted.is_tried = may_try
+    for _ in range(firings):
+        hosted.fire([], 0)
+    hosted.save()
+
+
+@pytest.mark.parametrize(
+    "line, name",
+    [
+        ("seen.add(n)", "the global `seen`"),
+        ("count += n == 70", "the global `count`"),
+        ("next(ids)", "the global `ids`"),
+        ("Track.made += 1", "`Track.made`"),
+        ("remember(n)", "of `remember`"),
+        ("tick()", "the variable `calls`"),
+        ("self.recent.append(n)", "`self.recent`"),
+        ("self.tally.total += n", "`self.tally`"),
+        ("self.noise.random()", "`self.noise`"),
+        ("self.dice.random()", "`self.dice`"),
+        ("self.large.append(n)", "`self.large`"),
+    ],
+)
+def test_what_a_recovery_would_lose_is_named_at_a_save(tmp_path, line, name):
+    with pytest.raises(kahn.StageError, match=name):
+        fire_and_save(tmp_path, line, 80, may_try=False)
+
+
+def test_an_array_that_adds_up_is_named_at_a_trial(tmp_path):
+    with pytest.raises(kahn.StageError, match="`self.array`"):
+        fire_and_save(tmp_path, "self.array += n", 2, may_try=True)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "self.array[: n % 4] = n",
+        "self.array[:] = n; self.array *= 2",
+        "table = table or {1: 2}",
+        "square(n)",
+        "state.list.append(n)",
+        "n > 3 and Mode.A | Mode.B",
+        "log.info('%s', n); n > 3 and warnings.warn('late')",
+    ],
+)
+@pytest.mark.filterwarnings("ignore:late")
+def test_scratch_space_and_caches_pass(tmp_path, line):
+    fire_and_save(tmp_path, line, 10, may_try=True)
