@@ -6,5 +6,4 @@
 - **Fix:** After each read its length and change time are looked at, and it is summed again if they have moved, before the bytes
   are used.
 - **Test:** `tests/bugs/clients/input_rewritten_in_place_is_spliced.py`.
-- **What failed, and what is left:** The sum still covers only 4 MiB of a longer file (K22). A log that keeps growing is summed
-  again at each read that follows an append.
+- **What failed, and what is left:** That sum covered only 4 MiB of a longer file; see [K22](known-22-small-change-spliced.md).
