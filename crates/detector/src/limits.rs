@@ -66,6 +66,8 @@ pub const STILL_AFTER: Time = STALL_AFTER - PERIOD;
 pub const ANSWER_TIMEOUT: Time = STALL_AFTER - 2 * PERIOD;
 /// A cause that is usually brief, such as tokens in flight, must be found for this long to explain a stall.
 pub const LASTING_AFTER: Time = 2 * SECOND;
+/// A lap that took longer than this for each wait was delayed by something other than the chain's length.
+pub const LONGEST_LAP_PER_WAIT: Time = 20 * MILLISECOND;
 
 const _: () = {
     assert!(EAGER_DELAY < SCOUT_DELAY && SCOUT_DELAY < FIRST_INQUIRY && FIRST_INQUIRY < PERIOD);

@@ -1,5 +1,7 @@
 //! Scenarios with backlogs that take most of a worker's memory, or more.
 
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;
@@ -7,18 +9,20 @@ use kahn_protocol::time::{MICROSECOND, MILLISECOND, Time};
 use serde_json::{Value, json};
 
 use crate::faults::Trap;
+use crate::networks::Feed;
 use crate::scenario::{Hardware, Scenario, Workload};
 use crate::{pick, spread};
 
 pub struct Draft {
     network: Network,
     groups: Vec<Option<String>>,
+    pub feeds: BTreeMap<String, Feed>,
 }
 
 impl Draft {
     /// Its processes take the groups from the end, while there are any.
     pub fn new(groups: Vec<Option<String>>) -> Self {
-        Self { network: Network::new("0"), groups }
+        Self { network: Network::new("0"), groups, feeds: BTreeMap::new() }
     }
 
     pub fn add(&mut self, kind: &str, params: Value, inputs: &[String]) -> String {
@@ -46,7 +50,7 @@ impl Draft {
         let zip = self.add("zip", json!({ "counts": vec![gulp; streams.len()] }), streams);
         self.add("sink", json!({}), &[zip]);
         let options = JobOptions { workers: Some(workers), ..JobOptions::default() };
-        Workload::with_even_pace(self.network, firing_time, options)
+        Workload::with_even_pace(self.network, self.feeds, firing_time, options)
     }
 }
 

@@ -16,6 +16,7 @@ macro_rules! trace {
 }
 
 mod backlogs;
+mod calm;
 mod check;
 mod detours;
 #[cfg(test)]

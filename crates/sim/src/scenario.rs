@@ -157,8 +157,13 @@ impl Workload {
     }
 
     /// A job in which every firing takes the same time.
-    pub fn with_even_pace(network: Network, firing_time: Time, options: JobOptions) -> Self {
-        let (graph, feeds) = (network.resolve(&REGISTRY).expect("the network is right"), BTreeMap::new());
+    pub fn with_even_pace(
+        network: Network,
+        feeds: BTreeMap<String, Feed>,
+        firing_time: Time,
+        options: JobOptions,
+    ) -> Self {
+        let graph = network.resolve(&REGISTRY).expect("the network is right");
         let job: usize = network.name.parse().expect("a job is named by its index");
         METER.set(Meter {
             paces: vec![vec![Pace::default(); graph.processes.len()]; job + 1],

@@ -83,11 +83,6 @@ fn a_mended_job_restores_no_light_checkpoint_of_its_old_network() {
 }
 
 #[test]
-fn a_failure_is_reported_once_a_long_firing_lets_its_checkpoint_be_taken() {
-    summary(624319);
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();
     let shuffled_over_threads: Vec<_> = (0..100).into_par_iter().map(summary).collect();

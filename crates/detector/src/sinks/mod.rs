@@ -105,6 +105,7 @@ impl Sinks {
             sink.starvation.begin_wait();
             sink.stall.end(cx, process);
         }
+        sink.stall.report_if_due(cx, process, blocked.since);
         let due = sink.due(blocked.since, cx.allowance.is_left());
         if cx.now < due {
             return self.alarms.set(process, due);
@@ -147,8 +148,13 @@ impl Sinks {
         {
             cx.report(Finding::Held { sink: cx.id(process), wait_number: number, cycle: refusal.signature });
         }
-        let is_new_stall =
-            sink.stall.take_answer(cx, process, since, &summary, sink.starvation.lacks_memory());
+        let is_new_stall = sink.stall.take_answer(
+            cx,
+            process,
+            (since, cx.age(began)),
+            &summary,
+            sink.starvation.lacks_memory(),
+        );
         if may_be_starved || is_new_stall && has_details_left {
             sink.step = Step::Tracing(began, summary);
             self.detailed += u32::from(is_new_stall);
@@ -157,7 +163,7 @@ impl Sinks {
         }
         if is_new_stall {
             let chain = Chain { hops: vec![], omitted: summary.length, end: summary.end };
-            sink.stall.confirm(cx, process, chain);
+            sink.stall.confirm(cx, process, since, chain);
         }
         self.end_round(cx, process);
     }
@@ -196,7 +202,7 @@ impl Sinks {
         self.traces -= 1;
         self.send_traces(cx);
         let Some(sink) = self.waiting(cx, process, number) else { return };
-        let Step::Tracing(began, summary) = sink.step else {
+        let (Step::Tracing(began, summary), Some((_, since))) = (sink.step, sink.wait) else {
             panic!("a trace came to a sink that had sent none");
         };
         let starved = sink.starvation.choose(cx.now, &summary, &chain, way);
@@ -216,7 +222,7 @@ impl Sinks {
             );
             sink.step = Step::Growing(began);
         }
-        sink.stall.confirm(cx, process, chain);
+        sink.stall.confirm(cx, process, since, chain);
         match sink.step {
             Step::Growing(_) => self.hurried_until = cx.now + HURRY_FOR,
             _ => self.end_round(cx, process),
@@ -274,6 +280,7 @@ impl Sink {
         let stall_at = (since + STALL_AFTER).next_multiple_of(20 * MILLISECOND);
         let last = match self.step {
             Step::Resting(last) => last,
+            _ if self.stall.has_early() => return stall_at,
             _ if self.stall.reported().is_some_and(Cause::is_unanswered) => return NEVER,
             Step::Asking(began) | Step::Tracing(began, _) | Step::Growing(began) => {
                 return stall_at.max(began + ANSWER_TIMEOUT);

@@ -5,7 +5,7 @@ use kahn_protocol::finding::{Activity, Chain, ChainEnd, Finding};
 use kahn_protocol::time::Time;
 
 use crate::context::Context;
-use crate::limits::{LASTING_AFTER, STALL_AFTER, STILL_AFTER};
+use crate::limits::{LASTING_AFTER, LONGEST_LAP_PER_WAIT, STALL_AFTER, STILL_AFTER};
 use crate::message::Summary;
 use crate::view::{Local, Waits};
 
@@ -44,6 +44,14 @@ pub(super) struct StallWatch {
     found: Option<(Cause, Time)>,
     /// The same for the stall that has been reported. It keeps its beginning if its cause changes.
     reported: Option<(Cause, Time)>,
+    /// One whose chain was known before the sink had waited long enough.
+    early: Option<(Cause, Time, Chain)>,
+}
+
+/// How much sooner a stall must be suspected on a chain with laps this long: an inquiry may just miss it, the next
+/// one's answer must come back, and a trace must go round.
+fn lead(lap: Time) -> Time {
+    (lap / 2 * 5).min(STILL_AFTER - LASTING_AFTER)
 }
 
 impl StallWatch {
@@ -51,12 +59,17 @@ impl StallWatch {
         self.reported.map(|(cause, _)| cause)
     }
 
-    /// Returns whether there is a stall to [confirm](Self::confirm). The sink has waited `since` then.
+    pub fn has_early(&self) -> bool {
+        self.early.is_some()
+    }
+
+    /// Returns whether there is a stall to [confirm](Self::confirm). The sink has waited `since` then, and the answer
+    /// took `lap`.
     pub fn take_answer(
         &mut self,
         cx: &mut Context<impl Waits>,
         sink: Local,
-        since: Time,
+        (since, lap): (Time, Time),
         summary: &Summary,
         was_refused: bool,
     ) -> bool {
@@ -67,39 +80,55 @@ impl StallWatch {
         };
         let seen_since = self.seen.filter(|(seen, _)| *seen == cause).map_or(cx.now, |(_, at)| at);
         self.seen = Some((cause, seen_since));
-        let has_lasted = summary.still_for >= STILL_AFTER && cx.age(seen_since) >= LASTING_AFTER;
+        // One quick lap does not end a stall that was found with a slow one.
+        let longest_lap = Time::from(summary.length) * LONGEST_LAP_PER_WAIT;
+        let lead = lead(if self.reported() == Some(cause) { longest_lap } else { lap.min(longest_lap) });
+        let still_after = STILL_AFTER - lead;
+        let has_lasted = summary.still_for >= still_after && cx.age(seen_since) >= LASTING_AFTER;
         let is_still = lacks_memory
             || match summary.end {
-                ChainEnd::Process(_, Activity::Quiet | Activity::Running, idle) => idle >= STILL_AFTER,
+                ChainEnd::Process(_, Activity::Quiet | Activity::Running, idle) => idle >= still_after,
                 // A process that saves piece after piece is never idle for long, and yet gives nothing.
                 ChainEnd::Process(_, Activity::Saving | Activity::Spilling | Activity::HeldUpBy(_), idle) => {
-                    idle >= STILL_AFTER || has_lasted
+                    idle >= still_after || has_lasted
                 }
                 _ => has_lasted,
             };
+        self.early.take_if(|(known, ..)| !is_still || *known != cause);
         if !is_still {
             self.resume(cx, sink);
         }
         // A stall that is about to end, with its process's turn, needs no second report.
         let may_be_ending =
             matches!(cause, Cause::Process(_, Activity::Running)) && self.reported.is_some() && !has_lasted;
-        let is_new =
-            is_still && cx.age(since) >= STALL_AFTER && self.reported() != Some(cause) && !may_be_ending;
+        let is_new = is_still
+            && cx.age(since) + lead >= STALL_AFTER
+            && self.reported() != Some(cause)
+            && !self.has_early()
+            && !may_be_ending;
         // A sink may wait an hour for a rare token. It is stalled only since its chain has stopped.
         let stopped_for = match summary.end {
             _ if lacks_memory => summary.still_for.max(summary.unmoved),
-            ChainEnd::Process(.., idle) if idle >= STILL_AFTER => idle,
+            ChainEnd::Process(.., idle) if idle >= still_after => idle,
             _ => summary.still_for,
         };
         self.found = is_new.then_some((cause, since.max(cx.now.saturating_sub(stopped_for))));
         is_new
     }
 
-    /// Reports the stall that the last answer found, if any, unless the chain has moved since.
-    pub fn confirm(&mut self, cx: &mut Context<impl Waits>, sink: Local, chain: Chain) {
+    /// Takes the chain of the stall that the last answer found, if any, unless it has moved since.
+    pub fn confirm(&mut self, cx: &mut Context<impl Waits>, sink: Local, waits_since: Time, chain: Chain) {
         if let Some((cause, since)) = self.found.take()
             && Cause::of(chain.end, cause == Cause::Memory) == Some(cause)
         {
+            self.early = Some((cause, since, chain));
+            self.report_if_due(cx, sink, waits_since);
+        }
+    }
+
+    /// Reports a confirmed stall, once the sink has waited long enough.
+    pub fn report_if_due(&mut self, cx: &mut Context<impl Waits>, sink: Local, waits_since: Time) {
+        if let Some((cause, since, chain)) = self.early.take_if(|_| cx.age(waits_since) >= STALL_AFTER) {
             self.report(cx, sink, since, chain, cause == Cause::Memory);
         }
     }
@@ -123,7 +152,7 @@ impl StallWatch {
 
     /// The sink, or something on its chain, has moved.
     pub fn end(&mut self, cx: &mut Context<impl Waits>, sink: Local) {
-        (self.seen, self.found) = (None, None);
+        (self.seen, self.found, self.early) = (None, None, None);
         self.resume(cx, sink);
     }
 

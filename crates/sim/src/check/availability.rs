@@ -1,10 +1,13 @@
 //! No job is rolled back or left idle without a cause, and an outage is logged at its real length.
 
+use std::collections::BTreeMap;
+
 use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::Checker;
 use crate::Tally;
+use crate::scenario::AMPLE_MEMORY;
 
 /// A fault can still end a run this long after it has healed, by a timeout that it started.
 const AFTERMATH: Time = 20 * SECOND;
@@ -14,11 +17,32 @@ const REJOINING_LIMIT: Time = 8 * SECOND;
 /// A worker waits 3 s for memory that the leader took it to have, and may do so once for each job.
 const IDLE_LIMIT: Time = 4 * SECOND;
 
+impl Checker<'_> {
+    /// A piece of a checkpoint has reached its shard.
+    pub fn note_restoring(&mut self, now: Time) {
+        self.going_at = now;
+    }
+
+    /// With memory for all, every job gets going after a fault, whatever the others do.
+    pub fn audit_start(&mut self, now: Time, calm_since: Time, is_draining: bool) {
+        if self.is_going()
+            || is_draining
+            || self.job().state.has_stopped()
+            || self.least_memory < AMPLE_MEMORY
+        {
+            self.going_at = now;
+        }
+        // A long firing holds its thread, and so the next run's shard on it.
+        let due_at = self.going_at.max(calm_since + REJOINING_LIMIT).max(self.naps.end) + IDLE_LIMIT;
+        assert!(now < due_at, "the job does not get going: {}", self.describe());
+    }
+}
+
 /// Watches all jobs together.
 #[derive(Default)]
 pub struct Availability {
-    /// Until then, a run may fail.
-    excused_until: Time,
+    /// By job: until then, its run may fail.
+    excused_until: BTreeMap<usize, Time>,
     /// By then, a new leader must have adopted a run.
     adoption_due: Option<Time>,
     /// Every worker has just been dead for this long, while a job was running.
@@ -29,9 +53,12 @@ pub struct Availability {
 }
 
 impl Availability {
-    /// A fault that may end runs lasts until then.
-    pub fn excuse(&mut self, until: Time) {
-        self.excused_until = self.excused_until.max(until + AFTERMATH);
+    /// A fault that may end these jobs' runs lasts until then.
+    pub fn excuse(&mut self, jobs: impl IntoIterator<Item = usize>, until: Time) {
+        for job in jobs {
+            let excused_until = self.excused_until.entry(job).or_default();
+            *excused_until = (until + AFTERMATH).max(*excused_until);
+        }
         (self.adoption_due, self.blackout) = (None, None);
     }
 
@@ -61,19 +88,26 @@ impl Availability {
                     tally.add("leaders replaced within 2 s", self.adoption_due.take().is_some().into())
                 }
                 RunChange::Event(event) => {
-                    let checker = &checkers[job.parse::<usize>().expect("a job is named by its index")];
-                    self.read_event(now, event.kind, checker, tally)
+                    let job = job.parse().expect("a job is named by its index");
+                    self.read_event(now, event.kind, (job, &checkers[job]), tally)
                 }
                 _ => {}
             }
         }
     }
 
-    fn read_event(&mut self, now: Time, event: EventKind, checker: &Checker, tally: &mut Tally) {
+    fn read_event(
+        &mut self,
+        now: Time,
+        event: EventKind,
+        (job, checker): (usize, &Checker),
+        tally: &mut Tally,
+    ) {
         match event {
             EventKind::Failure { cause, fatal: false } => {
-                let is_for_memory = checker.lacks_memory_for(&cause);
-                let is_excused = now < self.excused_until && self.adoption_due.is_none();
+                let is_for_memory = checker.lacks_memory_for(now, &cause);
+                let is_excused = self.excused_until.get(&job).is_some_and(|&until| now < until)
+                    && self.adoption_due.is_none();
                 assert!(is_for_memory || is_excused, "a run is lost for nothing: {cause}");
                 tally.add("turns given up for memory", cause.contains("its queues need").into());
             }

@@ -79,6 +79,8 @@ pub struct Checker<'a> {
     /// The same for when a shard first found one since the sink moved, and when it last did.
     found_stalls: BTreeMap<ProcessId, (Time, Time)>,
     outage: Outage,
+    /// When it last ran or restored something, or had no need to.
+    going_at: Time,
     restores: Restores,
     shortages: Shortages,
     /// The live sources that have been read to their ends, and when. Their journals are yet to be freed.
@@ -117,6 +119,7 @@ impl<'a> Checker<'a> {
             stalls,
             found_stalls: BTreeMap::new(),
             outage: Outage::default(),
+            going_at: 0,
             restores: Restores::default(),
             shortages: Shortages::default(),
             used_up: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use kahn_core::io::Request;
 use kahn_protocol::ledger::{JobState, RunId, SinkPosition};
+use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::WaitView;
 
@@ -68,13 +69,19 @@ impl Checker<'_> {
             self.tally.add("looks at a job that the store holds up", 1);
         }
         let is_overdue = now >= calm_since.max(self.outage.started_at) + CLEARING_LIMIT;
-        // The checkpoint before a failure cannot be taken in the middle of a firing.
-        let awaits_firing = now < self.naps.end + SECOND
-            && self.job().cause.as_ref().is_some_and(|cause| cause.contains("a checkpoint is being taken"));
+        // The checkpoint before a failure cannot be taken in the middle of a firing. A job with live input, or one that
+        // is to be mended, is also given the time to replay up to there, while it gets on with that.
+        let (job, picture) = (self.job(), &self.runs[&self.job().run]);
+        let is_replaying = (!self.workload.feeds.is_empty() || job.pause.is_some())
+            && now < self.outage.started_at + LONGEST_PAUSE
+            && now < picture.changed_at.max(picture.saved_at) + TELLING_LIMIT;
+        let is_rescued = (is_replaying || now < self.naps.end + SECOND)
+            && job.cause.as_ref().is_some_and(|cause| cause.contains("a checkpoint is being taken"));
         assert!(
-            !is_paused || !is_overdue || awaits_firing,
+            !is_paused || !is_overdue || is_rescued,
             "the job is paused for nothing: {}",
             self.describe()
         );
+        self.tally.add("looks at a long pause before a failure", u64::from(is_paused && is_overdue));
     }
 }

@@ -1,4 +1,4 @@
-//! The five-second promises, which hold while nothing is wrong with the cluster.
+//! The five-second promises, each of which holds while no fault reaches what it needs.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,6 +10,7 @@ use kahn_shard::WaitView;
 
 use super::Checker;
 use super::picture::{Picture, from_least};
+use crate::calm::Calm;
 
 const DEADLOCK_LIMIT: Time = 5 * SECOND;
 /// Five seconds, and time for the last inquiry and for the log.
@@ -34,7 +35,7 @@ impl Checker<'_> {
         self.runs.values_mut().for_each(|picture| picture.saved_at = now);
     }
 
-    pub fn audit(&mut self, now: Time, calm_since: Time) {
+    pub fn audit(&mut self, now: Time, calm: Calm) {
         let (run, graph) = (self.job().run, &self.workload.graph);
         let has_stall = self.job().stall.is_some();
         let Some(picture) = self.runs.get_mut(&run) else { return };
@@ -54,13 +55,13 @@ impl Checker<'_> {
             picture,
             &chains,
             now,
-            calm_since,
+            calm,
             |cycle| if is_logged(cycle) { self.naps.end } else { 0 },
         );
 
         // A firing that holds its thread delays everything but the report of it.
-        let free_since = calm_since.max(self.naps.end);
-        let silent_since = if now < self.naps.end { calm_since.max(self.naps.start) } else { free_since };
+        let free_since = calm.log_since.max(self.naps.end);
+        let silent_since = if now < self.naps.end { calm.log_since.max(self.naps.start) } else { free_since };
         for (id, channel) in picture.channels.iter().enumerate() {
             let is_overdue = |since: Time| now >= since.max(free_since) + SECOND;
             assert!(!channel.unreported_since.is_some_and(is_overdue), "channel {id} grew in silence");
@@ -82,12 +83,13 @@ impl Checker<'_> {
             let is_reported = is_folded || self.stalls.get(sink).is_some_and(|&at| at >= fed_at);
             let is_overdue = now >= due_at;
             assert!(is_reported || !is_overdue, "{sink} waits in silence: {chain:?} in {picture}");
-            let is_shown = has_stall || calm_since > 0;
             assert!(
-                is_shown || !is_overdue,
+                has_stall || !is_overdue,
                 "the status doesn't say that {sink} waits: {chain:?} in {picture}"
             );
-            self.is_starved_of_memory |= check_starvation(picture, chain, now, free_since) && is_reported;
+            let is_hopeless =
+                check_starvation(picture, chain, now, calm.queues_since.max(self.naps.end), calm.since);
+            self.is_starved_of_memory |= is_hopeless && is_reported && now >= calm.since + USER_PATIENCE;
         }
     }
 }
@@ -100,7 +102,13 @@ fn is_out_of_memory(picture: &Picture, chain: &[ProcessId]) -> bool {
 
 /// A full queue at the start of a sink's chain must grow once it is still, whatever goes on beyond it.
 /// Returns whether one has long had no room for that, where no deadlock will stop the job.
-fn check_starvation(picture: &mut Picture, chain: &[ProcessId], now: Time, free_since: Time) -> bool {
+fn check_starvation(
+    picture: &mut Picture,
+    chain: &[ProcessId],
+    now: Time,
+    free_since: Time,
+    calm_since: Time,
+) -> bool {
     let stopped_for = |span: Time| {
         let is_stopped =
             |&&process: &&ProcessId| now >= picture.still_since(&[process]).max(free_since) + span;
@@ -111,7 +119,7 @@ fn check_starvation(picture: &mut Picture, chain: &[ProcessId], now: Time, free_
     let last = &picture.processes[chain[chain.len() - 1] as usize];
     let is_sending_held = matches!(last.wait, WaitView::Write(id) if picture.channels[id as usize].ends[0].is_being_saved)
         && picture.awaited(chain[chain.len() - 1]).is_none()
-        && now < picture.saved_at + SECOND;
+        && now < picture.saved_at.max(calm_since) + SECOND;
     let is_held = last.wait == WaitView::Saving
         || is_sending_held
         || last.held_at.is_some_and(|at| now < at + SECOND / 10);
@@ -129,7 +137,7 @@ fn check_deadlocks(
     picture: &mut Picture,
     chains: &[Vec<ProcessId>],
     now: Time,
-    calm_since: Time,
+    calm: Calm,
     excused_until: impl Fn(&[ProcessId]) -> Time,
 ) {
     for index in 0..picture.episodes.len() {
@@ -143,6 +151,8 @@ fn check_deadlocks(
         let is_affordable = |&(bytes, budget): &(u64, &Budget)| {
             bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 10 } <= budget.room()
         };
+        // A true deadlock ends by a record in the log.
+        let calm_since = if episode.is_true { calm.log_since } else { calm.queues_since };
         let is_due = episode.is_open
             && now >= calm_since
             && (episode.is_true && is_awaited

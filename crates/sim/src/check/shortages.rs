@@ -8,6 +8,8 @@ use crate::scenario::AMPLE_MEMORY;
 
 /// A worker that has dropped its parts takes no others for this long.
 const ABSTENTION: Time = 10 * SECOND;
+/// Time for a shortage to come into the log.
+const NEWS: Time = 2 * SECOND;
 /// More than a worker is charged for a piece of a part, beyond its bytes.
 const PIECE_BYTES: u64 = 256;
 
@@ -17,6 +19,8 @@ pub(super) struct Shortages {
     light: (Time, u64),
     /// When a worker last had too little for them, or for something that they must yield to.
     short_at: Option<Time>,
+    /// When one last had too little to start a run.
+    unstartable_at: Option<Time>,
 }
 
 impl Shortages {
@@ -26,21 +30,24 @@ impl Shortages {
 }
 
 impl Checker<'_> {
-    /// `wanted` is what the worker has been refused, or must find to start a run.
-    pub fn note_room(&mut self, now: Time, budget: &Budget, wanted: u64) {
+    /// `wanted` is what the worker has been refused, and `awaited` what it must find to start a run.
+    pub fn note_room(&mut self, now: Time, budget: &Budget, wanted: u64, awaited: u64) {
+        if budget.room() < awaited {
+            self.shortages.unstartable_at = Some(now);
+        }
         if budget.room() < wanted.max(self.shortages.light.1).max(budget.limit() / 16) {
             self.shortages.short_at = Some(now);
         }
     }
 
     /// Whether this cause of a failure is a lack of memory, and is true.
-    pub fn lacks_memory_for(&self, cause: &str) -> bool {
-        let Shortages { light: (committed_at, _), short_at } = self.shortages;
+    pub fn lacks_memory_for(&self, now: Time, cause: &str) -> bool {
+        let Shortages { light: (committed_at, _), short_at, unstartable_at } = self.shortages;
         let is_tight = self.least_memory < AMPLE_MEMORY;
         if cause.contains("its queues") {
             self.runs.last_key_value().is_some_and(|(_, picture)| picture.was_out_of_memory)
         } else if cause.contains("other jobs hold the memory of worker") {
-            is_tight && self.scenario.workloads.len() > 1 && short_at.is_some()
+            is_tight && self.scenario.workloads.len() > 1 && unstartable_at.is_some_and(|at| now < at + NEWS)
         } else if cause.contains("no memory for one of its parts") {
             short_at.is_some_and(|at| committed_at < at + ABSTENTION)
         } else {

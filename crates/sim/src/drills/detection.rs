@@ -2,12 +2,12 @@
 
 use kahn_network::{ByteSize, Network};
 use kahn_protocol::ledger::JobOptions;
-use kahn_protocol::time::MICROSECOND;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
 use serde_json::{Value, json};
 
-use super::run;
+use super::{scenario, simulate};
 use crate::Tally;
-use crate::scenario::{AMPLE_MEMORY, Workload};
+use crate::scenario::{AMPLE_MEMORY, Scenario, Workload};
 
 /// Its queues hold one token, and its processes are on two workers in turn, so that most channels cross.
 struct Draft(Network);
@@ -44,10 +44,19 @@ impl Draft {
         self.add("count", json!({ "tokens": 2, "rate": 1.0 / seconds }), [])
     }
 
-    fn run(mut self, last: String) -> Tally {
+    fn run(self, last: String) -> Tally {
+        simulate(1, &self.finish(last))
+    }
+
+    fn finish(mut self, last: String) -> Scenario {
         self.add("sink", json!({}), [last]);
         let options = JobOptions { workers: Some(2), ..JobOptions::default() };
-        run(1, 2, AMPLE_MEMORY, vec![Workload::with_even_pace(self.0, MICROSECOND, options)], &[])
+        scenario(
+            2,
+            (AMPLE_MEMORY, 0),
+            vec![Workload::with_even_pace(self.0, Default::default(), MICROSECOND, options)],
+            &[],
+        )
     }
 }
 
@@ -119,4 +128,22 @@ fn many_sinks_on_one_long_chain_share_their_probes() {
     }
     let tally = draft.run(stream);
     assert!(tally.count("stalls on long chains") > 0, "{tally}");
+}
+
+/// The first of a line of stages takes 12 s over its second token, and messages take up to 10 ms.
+fn stall_far_away(seed: u64, stages: usize) {
+    let mut draft = Draft::new();
+    let source = draft.quiet_for(3.0 + seed as f64 / 8.0);
+    let last = draft.line(source, stages);
+    let mut scenario = Scenario { message_time: 10 * MILLISECOND, ..draft.finish(last) };
+    let first = &mut scenario.workloads[0].paces[1];
+    (first.firing_time, first.nap) = (MILLISECOND, Some((2, 12 * SECOND)));
+    let tally = simulate(seed, &scenario);
+    assert!(tally.count("stalls reported") > 0, "{tally}");
+}
+
+#[test]
+fn a_stall_is_reported_in_time_though_a_lap_of_its_chain_takes_seconds() {
+    (0..4).for_each(|seed| stall_far_away(seed, 550));
+    stall_far_away(0, 1000);
 }

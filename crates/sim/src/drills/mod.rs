@@ -4,6 +4,7 @@ mod detection;
 mod growth;
 mod mends;
 mod recovery;
+mod rescues;
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;
@@ -63,7 +64,7 @@ impl Pipelines {
                 }
             }
         }
-        Workload::with_even_pace(network, self.firing_time, self.options)
+        Workload::with_even_pace(network, Default::default(), self.firing_time, self.options)
     }
 }
 
@@ -88,7 +89,11 @@ fn run_with_disks(
     workloads: Vec<Workload>,
     traps: &[Trap],
 ) -> Tally {
-    let scenario = Scenario {
+    simulate(seed, &scenario(machines, (memory, disk), workloads, traps))
+}
+
+fn scenario(machines: u32, (memory, disk): (u64, u64), workloads: Vec<Workload>, traps: &[Trap]) -> Scenario {
+    Scenario {
         workloads,
         machines: vec![
             Hardware { threads: 1, memory, staging: 2 << 20, disk, is_as_timed: true };
@@ -97,8 +102,11 @@ fn run_with_disks(
         message_time: MILLISECOND,
         store_time: 10 * MILLISECOND,
         traps: traps.to_vec(),
-    };
-    World::new(&scenario, fastrand::Rng::with_seed(seed), std::env::var_os("TRACE").is_some()).run().tally
+    }
+}
+
+fn simulate(seed: u64, scenario: &Scenario) -> Tally {
+    World::new(scenario, fastrand::Rng::with_seed(seed), std::env::var_os("TRACE").is_some()).run().tally
 }
 
 #[test]

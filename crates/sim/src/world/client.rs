@@ -6,6 +6,7 @@ use kahn_protocol::ledger::{self, Change, JobChange, JobState, Record, Submissio
 use kahn_protocol::time::{MILLISECOND, SECOND};
 
 use super::{Event, World};
+use crate::calm::Reach;
 use crate::check::Checker;
 use crate::kinds::REGISTRY;
 use crate::networks::Feed;
@@ -46,7 +47,7 @@ impl World<'_> {
                 && worker.budget.staged() == 0
         });
         let waited =
-            self.now.saturating_sub(self.mishaps.calm_since.max(*self.stopped_at.get_or_insert(self.now)));
+            self.now.saturating_sub(self.mishaps.calm.since.max(*self.stopped_at.get_or_insert(self.now)));
         assert!(
             is_free || waited < 15 * SECOND,
             "a worker keeps memory, or fails to leave, after the job has stopped"
@@ -64,8 +65,8 @@ impl World<'_> {
             let delay = self.random.u64(..50 * MILLISECOND);
             self.schedule(self.now + delay, Event::Boot { machine });
         }
-        self.mishaps.disturb(self.now);
-        self.availability.excuse(self.now);
+        self.mishaps.calm.disturb(Reach::Log, self.now);
+        self.availability.excuse(0..self.checkers.len(), self.now);
         for job in 0..self.checkers.len() {
             self.checkers[job].least_memory =
                 self.machines.iter().map(|machine| machine.hardware.memory).min().unwrap_or(0);

@@ -10,6 +10,7 @@ use kahn_shard::{ChunkId, DiskReply, DiskRequest, Order};
 
 use super::lane::Mail;
 use super::{Event, World};
+use crate::calm::Reach;
 use crate::faults::Occasion;
 use crate::spread;
 
@@ -49,8 +50,8 @@ impl World<'_> {
                 None => {
                     assert!(disk.failing_until > 0, "a chunk is read that was not written");
                     // The loss may be found long after the fault.
-                    self.mishaps.disturb(now + 100 * MILLISECOND);
-                    self.availability.excuse(now);
+                    self.mishaps.calm.disturb(Reach::Queues, now + 100 * MILLISECOND);
+                    self.availability.excuse([self.job_of(run)], now);
                     self.checker(run).halt(run);
                     self.tally.add("spilled chunks lost", 1);
                     DiskReply::Lost("it is gone".into())

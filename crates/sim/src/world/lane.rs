@@ -14,6 +14,7 @@ use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 use kahn_shard::{Firing, Message, Order, Report, Shard, ShardSeed, Turn};
 
 use super::{Event, World};
+use crate::calm::Reach;
 use crate::faults::Occasion;
 use crate::kinds::{METER, MISHAP, REGISTRY};
 
@@ -178,7 +179,7 @@ impl World<'_> {
         let turn = on_own_thread(|| shard.run(clock, |_| {}));
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
             self.mishaps.doomed = None;
-            self.mishaps.disturb(self.now);
+            self.mishaps.calm.disturb(Reach::Log, self.now);
             self.checker(run).halt(run);
         }
         turn
@@ -259,7 +260,7 @@ impl World<'_> {
                 }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::InputUsed(source)) => {
-                    let (now, calm_since) = (self.now, self.mishaps.calm_since);
+                    let (now, calm_since) = (self.now, self.mishaps.calm.since);
                     self.checker(run).note_used_up(now, calm_since, run, *source)
                 }
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),

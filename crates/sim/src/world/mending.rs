@@ -11,6 +11,7 @@ use kahn_protocol::ledger::{Extent, Job, JobChange};
 use kahn_protocol::mend::{self, Carried, Difference, Packer, Unaligned, Version};
 
 use super::World;
+use crate::calm::Reach;
 use crate::kinds::REGISTRY;
 use crate::scenario::Workload;
 
@@ -120,7 +121,7 @@ impl<'a> World<'a> {
                     }
                     self.change_job(index, JobChange::AskToPause(difference.affected()));
                 }
-                self.mishaps.disturb(self.now);
+                self.mishaps.calm.disturb(Reach::Log, self.now);
                 return true;
             }
             Err(_) => {
@@ -182,7 +183,7 @@ impl<'a> World<'a> {
         self.checkers[index].note_mend(workload, change, checkpoint.as_ref(), &self.storage.objects);
         self.tally.add(if job.pause.is_some() { "mends after a pause" } else { "mends without a pause" }, 1);
         self.change_job(index, JobChange::Mend(difference.record(job, checkpoint).into()));
-        self.mishaps.disturb(self.now);
+        self.mishaps.calm.disturb(Reach::Log, self.now);
         false
     }
 

@@ -4,10 +4,10 @@ use kahn_core::io::Input;
 use kahn_protocol::ledger::{JobChange, JobState};
 use kahn_protocol::time::{SECOND, Time};
 
-use super::storage::SLOW_KEY;
 use super::wires::SLOWEST_OPENING;
 use super::worker::Worker;
 use super::{Event, World};
+use crate::calm::{Calm, Reach};
 use crate::check::Checker;
 use crate::faults::{Fault, Occasion, Trap};
 use crate::scenario::{AMPLE_MEMORY, Scenario};
@@ -30,8 +30,7 @@ pub(super) struct Mishaps {
     pub flaky_until: Time,
     /// Whether the last fault cut the store off, while all else was well.
     pub is_store_alone: bool,
-    /// When the last fault so far has healed, or will.
-    pub calm_since: Time,
+    pub calm: Calm,
 }
 
 impl Mishaps {
@@ -48,7 +47,7 @@ impl Mishaps {
             slow_machine: (None, 0),
             flaky_until: 0,
             is_store_alone: false,
-            calm_since: 0,
+            calm: Calm::default(),
         }
     }
 
@@ -58,10 +57,6 @@ impl Mishaps {
 
     pub fn storage_reachable_at(&self, machine: usize, is_for_log: bool) -> Time {
         self.cut_off_until[machine][usize::from(is_for_log)]
-    }
-
-    pub fn disturb(&mut self, until: Time) {
-        self.calm_since = self.calm_since.max(until);
     }
 
     fn cut(&mut self, until: Time, is_cut: impl Fn(usize, usize) -> bool) {
@@ -107,16 +102,18 @@ impl World<'_> {
         trace!(self.trace, self.now, "FAULT {fault:?} on machine {machine} for {:.3} s", length as f64 / 1e9);
         self.tally.add(fault.name(), 1);
         self.mishaps.is_store_alone =
-            matches!(fault, Fault::StoreCutOff) && self.now >= self.mishaps.calm_since;
+            matches!(fault, Fault::StoreCutOff) && self.now >= self.mishaps.calm.since;
         self.checkers.iter_mut().for_each(|checker| checker.note_fault(self.now));
         let (mishaps, random) = (&mut self.mishaps, &mut self.random);
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
-        mishaps.disturb(if matches!(fault, Fault::Reset | Fault::ClockJump | Fault::Stop | Fault::Set) {
-            self.now
-        } else {
-            until
-        });
+        let healed_at = match fault {
+            Fault::Reset | Fault::ClockJump | Fault::Stop | Fault::Set => self.now,
+            Fault::SlowPaths => until + SLOWEST_OPENING,
+            Fault::SlowMessages => until + SECOND,
+            _ => until,
+        };
+        mishaps.calm.disturb(Reach::of(fault), healed_at);
         match fault {
             Fault::Crash => {
                 // A thread that stands still as the next run starts gets all of that run's first mail at once.
@@ -135,14 +132,8 @@ impl World<'_> {
             }
             Fault::BadDisk => worker.into_iter().for_each(|worker| worker.disk.fail(until, coin)),
             Fault::SlowMachine => mishaps.slow_machine = (Some(machine), until),
-            Fault::SlowPaths => {
-                mishaps.slow_paths_until = until.max(mishaps.slow_paths_until);
-                mishaps.disturb(until + SLOWEST_OPENING);
-            }
-            Fault::SlowKeys => {
-                mishaps.slow_keys_until = until.max(mishaps.slow_keys_until);
-                mishaps.disturb(until + SLOW_KEY);
-            }
+            Fault::SlowPaths => mishaps.slow_paths_until = until.max(mishaps.slow_paths_until),
+            Fault::SlowKeys => mishaps.slow_keys_until = until.max(mishaps.slow_keys_until),
             Fault::KeyRevoked => mishaps.cut_off(until, false, |cut| cut == machine),
             Fault::Drain => {
                 worker.into_iter().for_each(|worker| worker.absence = Some(length));
@@ -205,10 +196,7 @@ impl World<'_> {
                     (from, to) == (machine, other) || coin && (to, from) == (machine, other)
                 });
             }
-            Fault::SlowMessages => {
-                mishaps.slow_until = until.max(mishaps.slow_until);
-                mishaps.disturb(until + SECOND);
-            }
+            Fault::SlowMessages => mishaps.slow_until = until.max(mishaps.slow_until),
             Fault::LogCutOff => mishaps.cut_off(until, true, |cut| coin || cut == machine),
             Fault::StoreCutOff => mishaps.cut_off(until, false, |cut| coin || cut == machine),
             Fault::FlakyStore => mishaps.flaky_until = until.max(mishaps.flaky_until),
@@ -235,7 +223,7 @@ impl World<'_> {
         let mut live = self.checkers.iter().filter(|checker| !checker.job().state.has_stopped()).peekable();
         let is_running = |checker: &Checker| checker.is_going() && checker.job().state == JobState::Running;
         let is_steady =
-            self.now >= self.mishaps.calm_since + SECOND && live.peek().is_some() && live.all(is_running);
+            self.now >= self.mishaps.calm.since + SECOND && live.peek().is_some() && live.all(is_running);
         let is_spare = self.machines[machine].worker.is_some_and(|worker| !self.worker(worker).has_shards());
         let has_room = self.machines.iter().all(|machine| machine.hardware.memory == AMPLE_MEMORY);
         match fault {
@@ -244,7 +232,22 @@ impl World<'_> {
             }
             Fault::ClockJump => self.availability.note_clock_jump(),
             _ if fault.is_harmless() => self.availability.note_delay(),
-            _ => self.availability.excuse(until.max(self.mishaps.calm_since)),
+            _ => {
+                // The death of a follower, while all else is well, touches only the jobs that it runs.
+                let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_deref());
+                let follower = worker.filter(|worker| {
+                    matches!(fault, Fault::Crash | Fault::PowerCut)
+                        && is_steady
+                        && has_room
+                        && !worker.node.is_leader()
+                });
+                let is_touched = |job: usize| {
+                    let checker = &self.checkers[job];
+                    follower.is_none_or(|worker| !checker.is_going() || worker.has_run(checker.job().run))
+                };
+                let touched = (0..self.checkers.len()).filter(|&job| is_touched(job));
+                self.availability.excuse(touched, until.max(self.mishaps.calm.since))
+            }
         }
         if matches!(fault, Fault::CrashAll) && is_steady {
             self.availability.note_blackout((until - self.now) / 8);

@@ -189,14 +189,15 @@ impl<'a> World<'a> {
                 self.occasion(Occasion::Tick, None);
                 self.offer_disks();
                 self.go_on_mending();
-                let calm_since = self.mishaps.calm_since;
+                let calm_since = self.mishaps.calm.since;
                 let is_placed = |run| self.workers.iter().flatten().any(|worker| worker.has_run(run));
                 let jobs = self.checkers.iter().map(|checker| (checker.job(), is_placed(checker.job().run)));
                 let staying = self.workers.iter().flatten().filter(|worker| worker.absence.is_none()).count();
                 let is_draining = self.workers.iter().flatten().any(|worker| worker.absence.is_some());
                 self.availability.audit(self.now, calm_since, is_draining.then_some(staying), jobs);
                 for checker in &mut self.checkers {
-                    checker.audit(self.now, calm_since);
+                    checker.audit(self.now, self.mishaps.calm);
+                    checker.audit_start(self.now, calm_since, is_draining);
                     checker.audit_outage(self.now, calm_since);
                     let is_overdue =
                         self.now >= calm_since + self.patience && !checker.job().state.is_final();

@@ -9,6 +9,7 @@ use kahn_protocol::ledger::{self, Ledger, LogTail};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use super::{Event, World};
+use crate::calm::Reach;
 use crate::check::Checker;
 use crate::faults::Occasion;
 use crate::spread;
@@ -67,6 +68,7 @@ impl World<'_> {
         {
             self.checkers[job_in(name)].note_ignored(&request, self.now, reachable_at);
         }
+        let reach = if is_for_log { Reach::Log } else { Reach::Store };
         let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
         let delay =
             if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
@@ -76,10 +78,10 @@ impl World<'_> {
         if fails {
             let input = Box::new(Input::Answer(ticket, Err("no answer".into())));
             let time = self.now + spread(&mut self.random, MILLISECOND, 4 * SECOND);
-            self.mishaps.disturb(time);
+            self.mishaps.calm.disturb(reach, time);
             self.schedule(time, Event::Give { worker, input });
         } else if is_flaky || is_slow {
-            self.mishaps.disturb(reachable_at + delay);
+            self.mishaps.calm.disturb(reach, reachable_at + delay);
         }
         if !fails || self.random.bool() {
             let (ticket, request) = ((!fails).then_some(ticket), Box::new(request));

@@ -15,6 +15,7 @@ use kahn_shard::{Order, Report};
 
 use super::lane::{Lane, Mail};
 use super::{Event, World};
+use crate::calm::Reach;
 use crate::faults::Occasion;
 use crate::kinds::REGISTRY;
 
@@ -164,8 +165,8 @@ impl World<'_> {
             }
         }
         let due = worker.node.advance(moment);
-        let wanted = wanted.max(worker.node.awaited_memory());
-        self.note_room(index, wanted);
+        let awaited = worker.node.awaited_memory();
+        self.note_room(index, wanted, awaited);
         while let Some(action) = self.worker(index).node.action() {
             trace!(trace, now, "w{index} does {:.300}", format!("{action:?}"));
             self.carry_out(index, action);
@@ -176,9 +177,9 @@ impl World<'_> {
         self.wake_node(index, due.saturating_add(born).max(now + MICROSECOND));
     }
 
-    fn note_room(&mut self, index: usize, wanted: u64) {
+    fn note_room(&mut self, index: usize, wanted: u64, awaited: u64) {
         let budget = &self.workers[index].as_ref().expect("the worker is alive").budget;
-        self.checkers.iter_mut().for_each(|checker| checker.note_room(self.now, budget, wanted));
+        self.checkers.iter_mut().for_each(|checker| checker.note_room(self.now, budget, wanted, awaited));
     }
 
     fn carry_out(&mut self, index: usize, action: Action) {
@@ -196,6 +197,8 @@ impl World<'_> {
             }
             Action::Order(run, thread, order) => {
                 if let Order::Restore(_, piece, _) = &order {
+                    let now = self.now;
+                    self.checker(run).note_restoring(now);
                     self.checker(run).note_restored(run, piece);
                     self.occasion(Occasion::Restore, Some(index));
                 }
@@ -219,7 +222,7 @@ impl World<'_> {
                 let Worker { machine, absence, .. } = *self.worker(index);
                 let until = self.now + absence.expect("only a worker that was asked to leave exits");
                 self.tally.add("drains completed", 1);
-                self.mishaps.disturb(until);
+                self.mishaps.calm.disturb(Reach::Log, until);
                 self.restart(machine, until);
             }
             Action::StopRun(run) => {

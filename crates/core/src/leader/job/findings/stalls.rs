@@ -70,8 +70,9 @@ impl OpenStalls {
 
 #[derive(Default)]
 pub(super) struct Stalls {
-    /// Those sinks. A stall that names none counts as a new one.
-    separate: Vec<Option<String>>,
+    /// Those sinks. As many stalls again may name none, as the store's can.
+    separate: BTreeSet<String>,
+    unnamed: usize,
     last_at: Time,
     /// The first that has been held back, when it came, and how many have since.
     folded: Option<(EventKind, Time, u32)>,
@@ -81,13 +82,13 @@ impl Stalls {
     /// Returns the stall if it is to be recorded now.
     pub fn admit(&mut self, now: Time, stall: EventKind) -> Option<EventKind> {
         if now >= std::mem::replace(&mut self.last_at, now) + CALM {
-            self.separate.clear();
+            (self.separate, self.unnamed) = Default::default();
         }
         let sink = if let EventKind::Stall { chain, .. } = &stall { chain.first().cloned() } else { None };
         // Of a few sinks, each may stall many times. Of many, only the first reports are worth an event each.
-        let is_known = sink.is_some() && self.separate.contains(&sink);
-        let is_separate = self.separate.len() < SEPARATE;
-        self.separate.extend((is_separate && !is_known).then_some(sink));
+        let is_separate = if sink.is_some() { self.separate.len() } else { self.unnamed } < SEPARATE;
+        self.unnamed += usize::from(sink.is_none());
+        self.separate.extend(sink.filter(|_| is_separate));
         match &mut self.folded {
             _ if is_separate => return Some(stall),
             Some((.., others)) => *others += 1,
@@ -120,5 +121,13 @@ mod tests {
         assert_eq!(folded, "stall: quiet (and 975 more stalls in the same second)");
         assert!(stalls.take_folded(4 * SECOND).is_none());
         assert!(stalls.admit(20 * SECOND, stall()).is_some());
+    }
+
+    #[test]
+    fn stalls_that_name_no_sink_leave_sinks_their_own_events() {
+        let stall = |chain| EventKind::Stall { chain, cause: "quiet".into(), waits: vec![] };
+        let mut stalls = Stalls::default();
+        (0..100).for_each(|now| drop(stalls.admit(now, stall(vec![]))));
+        assert_eq!((100..200).filter_map(|now| stalls.admit(now, stall(vec![now.to_string()]))).count(), 24);
     }
 }

@@ -1,0 +1,63 @@
+//! A job with live input fails, and is paused for a checkpoint just before the failure.
+
+use std::collections::BTreeMap;
+
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use serde_json::json;
+
+use super::{after, scenario, simulate};
+use crate::Tally;
+use crate::backlogs::Draft;
+use crate::faults::{Fault, Occasion, Trap};
+use crate::networks::Feed;
+use crate::scenario::{AMPLE_MEMORY, Scenario};
+
+/// A live stream comes in some bursts over 20 s, and is joined with itself `lag` tokens later. A process panics after 8 s.
+fn failing((tokens, bursts): (u64, u64), lag: u64, later: &[Trap]) -> Scenario {
+    let mut draft = Draft::new((0..6).map(|group| Some((group % 2).to_string())).collect());
+    let source = draft.add("live", json!({ "size": 8 }), &[]);
+    let fork = draft.add("fork", json!({}), std::slice::from_ref(&source));
+    let late = draft.add("slice", json!({ "skip": lag }), &[format!("{fork}.0")]);
+    let arrivals =
+        (1..=bursts).map(|burst| (burst * 20 * SECOND / bursts, 8 * tokens * burst / bursts)).collect();
+    let feed = Feed { bytes: (0..tokens).flat_map(u64::to_le_bytes).collect(), arrivals };
+    draft.feeds = BTreeMap::from([(source, feed)]);
+    let workload = draft.finish(&[late, format!("{fork}.1")], 1, 200 * MICROSECOND, 2);
+    scenario(2, (AMPLE_MEMORY, 0), vec![workload], &[&[after(8, Fault::Panic, 0)], later].concat())
+}
+
+/// One of the firings around the failure takes 8 s.
+fn with_long_firings(later: &[Trap]) -> Tally {
+    let napping = |seed| {
+        let mut scenario = failing((200, 2), 0, later);
+        scenario.workloads[0].paces[seed as usize % 3].nap = Some((3 + seed % 8, 8 * SECOND));
+        simulate(seed, &scenario)
+    };
+    (0..32).map(napping).fold(Tally::default(), Tally::merge)
+}
+
+#[test]
+fn a_failure_is_reported_once_a_long_firing_lets_its_checkpoint_be_taken() {
+    let tally = with_long_firings(&[]);
+    assert!(tally.count("looks at a long pause before a failure") > 0, "{tally}");
+}
+
+#[test]
+fn a_restart_in_that_pause_is_not_given_as_its_cause() {
+    let reset = Trap { occasion: Occasion::Ready, skips: 0, delay: 0, fault: Fault::Reset, length: 0 };
+    let crash = Trap { fault: Fault::Crash, length: 10 * MILLISECOND, ..reset };
+    let tally = with_long_firings(&[reset]).merge(with_long_firings(&[crash]));
+    assert!(tally.count("looks at a long pause before a failure") > 0, "{tally}");
+}
+
+#[test]
+fn that_pause_lasts_while_a_backlog_is_slowly_saved() {
+    let slow = |seed| {
+        let mut scenario = failing((8000, 200), 3000, &[]);
+        scenario.machines.iter_mut().for_each(|machine| (machine.staging, machine.memory) = (1, 1 << 20));
+        scenario.store_time = 50 * MILLISECOND;
+        simulate(seed, &scenario)
+    };
+    let tally = (0..4).map(slow).fold(Tally::default(), Tally::merge);
+    assert!(tally.count("looks at a long pause before a failure") > 0, "{tally}");
+}
