@@ -25,8 +25,11 @@ machine:
 | append at the end, whatever is there | the change would no longer apply to the state that the client saw, and a retry could apply it twice |
 | **a writer that loses three times in a row leaves a request** | the next append takes it, and its writer pauses for two of the loser's tries. In etcd both ride on the append's own transaction |
 
-Only the last was built (`crates/store/src/log/turns.rs`). It also serves the journal's logs, and no record depends on it. The pause
-is at most 0.8 s, so a client over 400 ms from etcd can still lose for as long as the leader is busy.
+Only the last was built (`crates/store/src/log/turns.rs`). It also serves the journal's logs, and no record depends on it.
+
+The pause was at most 0.8 s, since it was spent inside the leader's next append, and a leader whose append takes a second asks to be replaced. So a client over 400 ms from etcd
+could lose for as long as the leader was busy (K47; `tests/bugs/known/distant_client_cannot_stop_or_cancel.py`, by an independent tester, a model). The leader now spends the pause idle, watching the log, and
+ends it when the client has appended. A user's command may ask for 5 s, which is enough for a round trip of about 2 s. Nothing is saved meanwhile.
 
 The first version (79d4284) left directories out, on the guess that writers which are equally near would take turns by chance. But
 the leader knows of its own append first. With every `fsync` delayed, and eight sinks on four workers, four runs each of `cancel` took:

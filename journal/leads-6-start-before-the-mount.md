@@ -10,4 +10,9 @@ Found by an independent tester (a model).
 
 **Test.** `a_bare_mount_point_is_known_from_the_table_or_from_earlier_use`, and `tests/bugs/leads/worker_before_the_mount_makes_another_cluster.py`.
 
-**Cost and limits.** A small note in the user's home. A first start, before a mount that is in no table, cannot be told from a new store.
+**Cost.** A small note in the user's home.
+
+**A first start, before a mount that is in no table,** cannot be told from a new store, which the contract says needs no set-up. The lasting harm was the disk's label, for which the worker refused the real store ever after.
+A worker whose store is mounted over now takes the label off if the disk holds nothing (`leads/disk_stays_with_a_store_beneath_the_mount.py`).
+It still leaves a store beneath the mount point (`leads/first_worker_before_the_mount_makes_another_cluster.py`, expected to fail).
+Having workers wait for a client to make the store was weighed and dropped: a `submit` before the mount does the same, and scripts that wait for a worker before their first command would hang.

@@ -10,4 +10,12 @@ Found by an independent tester (a model).
 
 **Test.** `tests/bugs/operator/copy_on_second_minio_changes_original.py`.
 
-**Cost and limits.** One more read of etcd at opening. If no listed server answers in 2 s, the new address is accepted, since refusing would shut out every machine with a gateway of its own. So a copy that is first used while the original is out of reach still passes; whichever of the two is written to first, the other is then refused as older than the log.
+**A copy that is first used while the original is down.** The first fix accepted a new address if no listed server answered, so as not to shut out machines with gateways of their own. That was a guess.
+Such a process now needs other proof: a mark that another process makes must show at its address. Without that it may only read, and a worker waits.
+The test is `tests/bugs/operator/copy_used_while_original_is_down_changes_it.py`.
+
+**A file system's snapshot** (K36) keeps inodes and birth times, so it passed whenever the original was out of sight. The path at which the store's file system begins now counts as an address, under the same rule. A rename keeps it.
+Device numbers would not do, since the next mount takes the one that is free. The test is `tests/bugs/operator/snapshot_of_a_file_system_changes_the_original.py`.
+
+**Cost and limits.** One more read of etcd at opening, and up to 6 s at an address that is not proved. An idle store whose every address has changed needs `init --moved`; `kahn cluster` does that when its port changes.
+A copy at the original's own address has taken its place, and is known only by being older than the log.

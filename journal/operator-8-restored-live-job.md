@@ -10,4 +10,10 @@ Found by an independent tester (a model).
 
 **Test.** `tests/bugs/operator/restored_live_job_neither_replays_nor_fails.py`.
 
-**Cost and limits.** Checkpoints and input are still freed at once, so a backup of etcd alone rescues a live job only until its next checkpoint.
+**Going on** (K3). Checkpoints and input were deleted at once, so a snapshot of etcd rescued a live or mended job only until its next checkpoint, and the history check had been loosened to allow that.
+With the log in etcd, the leader now deletes them five minutes later, or at once when the store is full or the job has finished. The check is strict again, and `tests/bugs/operator/live_job_fails_after_etcd_is_restored.py` shows it too.
+
+**Cost.** The store holds five minutes more of checkpoints and of fed or captured input, and the leader's listings are longer. A new leader starts the five minutes anew.
+
+**Still open.** Samples on workers' disks are freed at once: five minutes of the array are 5 TB there, and disks that fill lose live samples.
+A checkpoint that the store loses is still fatal once input has been freed (K4, `operator/live_job_fails_without_its_checkpoint.py`). The log names only the last, and falling back to an earlier one across settings and mends was not attempted.

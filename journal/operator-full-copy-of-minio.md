@@ -5,4 +5,4 @@
 - **Cause:** A process whose trial put was refused was let in, though `rm` needs no put.
 - **Fix:** It then puts the trial at the known address, and looks for it at its own.
 - **Test:** `tests/bugs/operator/full_copy_on_second_minio_changes_original.py`.
-- **What failed, and what is left:** A copy still passes if neither server takes a put, or the original is out of reach.
+- **What failed:** A copy still passed if neither server took a put. It is now [only read](operator-10-copy-on-second-minio.md).

@@ -23,7 +23,7 @@ A copy made while all is stopped has the same bytes as the original. Only its pl
 | **log in etcd: record there the inode and birth time of `objects/`, or the bucket, prefix and date of the descriptor** | it survives a rename or another mount point. The date tells a mirror from its namesake on another server |
 
 FUSE and overlay file systems may renumber directories, so there the path counts. A file system's snapshot keeps its inodes, and is
-noticed only if the original is in sight on another device.
+known by [where it is mounted](operator-10-copy-on-second-minio.md).
 
 Adopting a copy replaces the key, and each etcd transaction compares a fingerprint of the key. That one comparison shuts out the old
 place's workers, the processes from before a restore, and the holders of a leaked key.
@@ -47,6 +47,8 @@ counts before it deletes, and tries to before it appends.
 
 The price is the last 3 s. If a running process sees such a loss, it raises the store's count for those that come later. If none does,
 a run's number can be used twice. Output is safe even then, as its names have a random part.
+`tests/bugs/operator/restore_of_the_last_seconds_goes_unnoticed.py` shows that (K2). The objects cannot be the witness: they are put before their records, so those of a lost commit look like those of a writer that crashed.
+Only a write to the store between each commit and each reader's sight of it would do, and that is the third option above.
 
 `--restored` appends a record that moves run numbers to the date in milliseconds, so two restores of one snapshot don't collide either. It also
 drops the lists of [stray output](stray-output.md), which would have deleted all that the log forgot.

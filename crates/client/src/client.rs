@@ -177,7 +177,8 @@ impl Client {
             let Some(change) = decide(self)? else { return Ok(false) };
             let makes_room =
                 matches!(change, Change::Remove(_) | Change::Job(_, JobChange::Cancel | JobChange::Free(_)));
-            let log = if makes_room { self.store.log().with_reserve() } else { self.store.log() };
+            let log = self.store.log().with_long_turns();
+            let log = if makes_room { log.with_reserve() } else { log };
             let record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
             let (index, bytes) = (self.ledger.index + 1, ledger::encode(&record));
             if self.patience.retry(|| log.append(index, bytes.clone())).await? {

@@ -278,7 +278,7 @@ impl Election {
                 self.log_latency.note(io.now - asked_at);
                 self.take_tail(io, &tail, asked_at, log_silent_since);
             }
-            (&State::Claiming(predecessor), Reply::Appended(true)) => {
+            (&State::Claiming(predecessor), Reply::Appended(true) | Reply::Yield(_)) => {
                 self.state = State::Loading(predecessor);
                 self.requests.ask(io, Request::ReadLog { from: 1 }, io.now);
             }

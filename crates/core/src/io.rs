@@ -1,6 +1,6 @@
 //! What a [`Node`](crate::Node) asks of its driver, and what it is told.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -56,7 +56,7 @@ pub enum Request {
     ReadLog { from: u64 },
     /// Like [`Request::ReadLog`], but while there is no such record the answer is put off, for a time.
     WatchLog { from: u64 },
-    /// Answered by [`Reply::Appended`].
+    /// Answered by [`Reply::Appended`] or [`Reply::Yield`].
     Append { index: u64, record: Bytes },
     /// Answered by [`Reply::Done`].
     Compact { index: u64, snapshot: Bytes },
@@ -133,6 +133,8 @@ pub enum Reply {
     Tail(LogTail),
     /// Whether this record now has that index.
     Appended(bool),
+    /// It has, and a client that keeps losing asks for this long in which to append.
+    Yield(Time),
     /// Tokens of a live source, and whether they are its last.
     Tokens(Batch, bool),
     /// The journal answers, and does not have the bytes yet.
@@ -329,11 +331,23 @@ impl<P> Requests<P> {
 
     /// Repeats the failed requests that are due, and returns when the next one is.
     pub fn retry(&mut self, io: &mut Io) -> Time {
-        for (&ticket, open) in self.open.iter_mut().filter(|(_, open)| open.retry_at <= io.now) {
-            open.retry_at = NEVER;
-            io.actions.push_back(Action::Request(ticket, open.request.clone()));
+        self.retry_in_order(io, |_| None::<()>)
+    }
+
+    /// Like [`Requests::retry`], but of the failed requests that have the same `queue`, it repeats only the oldest.
+    pub fn retry_in_order<Q: Ord>(&mut self, io: &mut Io, queue: impl Fn(&P) -> Option<Q>) -> Time {
+        let (mut failing, mut next) = (BTreeSet::new(), NEVER);
+        for (&ticket, open) in self.open.iter_mut().filter(|(_, open)| open.error.is_some()) {
+            if queue(&open.purpose).is_some_and(|queue| !failing.insert(queue)) {
+                continue;
+            }
+            if open.retry_at <= io.now {
+                open.retry_at = NEVER;
+                io.actions.push_back(Action::Request(ticket, open.request.clone()));
+            }
+            next = next.min(open.retry_at);
         }
-        self.open.values().map(|open| open.retry_at).min().unwrap_or(NEVER)
+        next
     }
 
     /// Gives up some requests. A put under way keeps its purpose until it ends, for that holds its memory.

@@ -17,11 +17,9 @@ pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     let directory = File::open(path)?;
     directory.try_lock().context("another worker is using it")?;
-    let (label, prefix) = (path.join(LABEL), format!("{FORMAT} of cluster {cluster} with id "));
+    let (label, prefix) = (path.join(LABEL), label_start(cluster));
     if !label.try_exists()? {
-        let is_harmless =
-            |entry: fs::DirEntry| entry.file_name() == "lost+found" || entry.file_name() == STAGED_LABEL;
-        ensure!(path.read_dir()?.flatten().all(is_harmless), "it is neither empty nor a worker's disk");
+        ensure!(is_unused(path)?, "it is neither empty nor a worker's disk");
         let id = getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?;
         let mut staged = File::create(path.join(STAGED_LABEL))?;
         staged.write_all(format!("{prefix}{id}\n").as_bytes())?;
@@ -31,4 +29,30 @@ pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
     }
     let id = fs::read_to_string(&label)?.strip_prefix(&prefix).and_then(|id| id.trim_end().parse().ok());
     Ok((directory, id.context("it is a disk of another cluster, or of a newer kahn")?))
+}
+
+/// Takes the label off this process's disk if it holds nothing, so that any cluster may use it.
+pub fn release_if_unused(path: &Path) -> Result<()> {
+    if is_unused(path)? {
+        fs::remove_file(path.join(LABEL))?;
+    }
+    Ok(())
+}
+
+/// Deletes a directory, but only if it is a disk of this cluster.
+pub fn remove(path: &Path, cluster: &str) -> Result<()> {
+    let label = fs::read_to_string(path.join(LABEL))?;
+    ensure!(label.starts_with(&label_start(cluster)), "it is a disk of another cluster");
+    Ok(fs::remove_dir_all(path)?)
+}
+
+fn label_start(cluster: &str) -> String {
+    format!("{FORMAT} of cluster {cluster} with id ")
+}
+
+fn is_unused(path: &Path) -> Result<bool> {
+    let entries = path.read_dir()?.collect::<Result<Vec<_>, _>>()?;
+    Ok(entries
+        .iter()
+        .all(|entry| ["lost+found", STAGED_LABEL, LABEL].iter().any(|name| entry.file_name() == *name)))
 }

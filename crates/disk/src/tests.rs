@@ -67,3 +67,18 @@ fn a_directory_that_is_in_use_or_somebody_elses_is_refused() {
     assert!(refusal(path, "theirs").contains("another cluster"));
     assert!(refusal(directory.path(), "ours").contains("neither empty"));
 }
+
+#[test]
+fn a_disk_is_released_only_if_it_is_empty_and_removed_only_by_its_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = &directory.path().join("disk");
+    let open = |cluster| Disk::open(path, cluster, None, |_, _| {});
+    drop(open("first").unwrap());
+    crate::release_if_unused(path).unwrap();
+    let entry = Entry { label: b"label".into(), bytes: "samples".into(), checksum: None };
+    open("second").unwrap().append(&[entry]).unwrap();
+    crate::release_if_unused(path).unwrap();
+    assert!(open("first").is_err() && crate::remove(path, "first").is_err());
+    crate::remove(path, "second").unwrap();
+    assert!(!path.exists());
+}

@@ -40,7 +40,10 @@ impl Storage {
             Request::WatchLog { from } => {
                 reply_with(log.wait(from, Duration::from_nanos(QUIET_AFTER)).await?)
             }
-            Request::Append { index, record } => Reply::Appended(log.append(index, record).await?),
+            Request::Append { index, record } => match log.append(index, record).await? {
+                true if let Some(turn) = log.take_turn() => Reply::Yield(turn.as_nanos() as u64),
+                has_won => Reply::Appended(has_won),
+            },
             Request::Compact { index, snapshot } => {
                 log.compact(index, snapshot).await.map(|()| Reply::Done)?
             }

@@ -91,6 +91,16 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
     ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), budget, bulk.handle()))
 }
 
+/// A worker that starts before its store is mounted makes one beneath. Its disk must not stay that one's.
+async fn release_disk_if_hidden(config: &WorkerConfig, store: &Store) {
+    if let Some(disk) = &config.disk
+        && store.is_hidden().await
+        && let Err(error) = kahn_disk::release_if_unused(&disk.directory)
+    {
+        tracing::warn!("cannot release {}: {error:#}", disk.directory.display());
+    }
+}
+
 async fn serve(
     config: WorkerConfig,
     registry: Arc<Registry>,
@@ -100,7 +110,7 @@ async fn serve(
     let mut terminations = signal(SignalKind::terminate())?;
     let store = tokio::select! {
         // A worker may be started before its store, or while that is down.
-        store = Patience::ENDLESS.retry(|| Store::open(&config.store)) => store?,
+        store = Patience::await_store(|| Store::open(&config.store)) => store?,
         _ = terminations.recv() => return Ok(()),
     };
     let credentials = store.credentials();
@@ -170,7 +180,10 @@ async fn serve(
         }
         tokio::select! {
             _ = tokio::time::timeout(clock.until(due), events.recv_many(&mut arrived, 1024)) => {}
-            error = &mut superseded => return Err(error.into()),
+            error = &mut superseded => {
+                release_disk_if_hidden(&config, &store).await;
+                return Err(error.into());
+            }
         }
         // Advancing looks at every job, and output comes a few tokens at a time, so let more of that gather.
         let is_output = |event: &Event| matches!(event, Event::Input(Input::Report(_, _, Report::Output(_))));

@@ -21,6 +21,8 @@ pub struct Home {
     prefix: String,
     fingerprint: String,
     is_recorded: bool,
+    /// Whether the directory that is recorded can be seen from here.
+    pub is_original_in_sight: bool,
 }
 
 /// What to do about the record at opening.
@@ -44,8 +46,13 @@ impl Home {
         claim: Claim,
     ) -> Result<Self> {
         let prefix = format!("kahn/{}/", descriptor.cluster);
-        let mut home =
-            Self { etcd, prefix, fingerprint: descriptor.credentials.fingerprint(), is_recorded: false };
+        let home = Self {
+            etcd,
+            prefix,
+            fingerprint: descriptor.credentials.fingerprint(),
+            is_recorded: false,
+            is_original_in_sight: false,
+        };
         let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
         let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
         let mut found =
@@ -67,7 +74,8 @@ impl Home {
         let recorded: Place =
             serde_json::from_slice(&recorded).map_err(|error| Error::corrupt(&place_key, error))?;
         let (here, there) = (place.clone(), recorded.clone());
-        let is_here = off_thread(&place.location, move || Ok(here.is(&there))).await?;
+        let look = move || Ok((here.is(&there), there.is_in_sight()));
+        let (is_here, is_original_in_sight) = off_thread(&place.location, look).await?;
         if !is_here || fingerprint != home.fingerprint {
             let cause = format!(
                 "this is a copy of the store that was at {}, and {} holds that one's log. If this is to take \
@@ -77,8 +85,7 @@ impl Home {
             );
             return Err(Error::refused(&place.location, cause));
         }
-        home.is_recorded = true;
-        Ok(home)
+        Ok(Self { is_recorded: true, is_original_in_sight, ..home })
     }
 
     pub fn key(&self, name: &str) -> String {

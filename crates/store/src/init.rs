@@ -129,7 +129,9 @@ impl Site {
                 self.assemble(objects.clone(), found.clone(), home, Guard::new(None, None))?.log(),
             )
         };
-        match (self.marks(&objects, &found, claim).await?, &adoption) {
+        let marks = self.marks(&objects, &mut found, claim).await?;
+        found.read_only.clone().map_or(Ok(()), Err)?;
+        match (marks, &adoption) {
             (None, _) => {}
             // A log that cannot be read costs no key.
             (marks, Some(Adoption::Restored(_))) => drop(unguarded(&found, &marks)?.read(1).await?),
@@ -139,8 +141,8 @@ impl Site {
         if adoption.is_some() {
             found.descriptor.credentials = Credentials::generate();
         }
-        let found = self.save(root, found.descriptor, Save::Replace).await?;
-        let marks = self.marks(&objects, &found, Claim::Replace).await?;
+        let mut found = self.save(root, found.descriptor, Save::Replace).await?;
+        let marks = self.marks(&objects, &mut found, Claim::Replace).await?;
         let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
 
         if let (None, Root::Directory(path)) = (&marks, root) {

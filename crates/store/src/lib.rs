@@ -40,6 +40,7 @@ mod objects;
 mod patience;
 mod place;
 mod repeats;
+mod retirement;
 mod s3;
 mod settings;
 mod shared_disk;

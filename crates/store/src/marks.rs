@@ -5,8 +5,9 @@
 //! `marked` gets the count too, so a store whose count is lower than that has lost objects.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
@@ -19,6 +20,9 @@ const LEAP: u64 = 1000;
 
 /// A listing can miss both the mark that comes and the one that goes.
 const LOOKS: usize = 3;
+
+/// A cluster that has a leader makes a mark within this.
+const MARKING_TIME: Duration = Duration::from_secs(4);
 
 const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
                      copy them again with every worker stopped, or accept the loss with `kahn init --restored`";
@@ -87,6 +91,18 @@ impl Marks {
             }
             Some(_) => Err(Error::superseded(self.objects.place(""), OLDER)),
         }
+    }
+
+    /// Whether a mark that is made from now on shows here, as it would in no copy.
+    pub async fn are_arriving(&self) -> Result<bool> {
+        let (before, start) = (self.counts().await?, Instant::now());
+        while start.elapsed() < MARKING_TIME {
+            sleep(MARKING_TIME / 16).await;
+            if self.counts().await?.in_store > before.in_store.max(before.in_etcd) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Fails if either is older than the other.

@@ -1,7 +1,9 @@
-//! Telling a bucket from a copy of it on another server, which has its name and may have its dates.
+//! Telling a store from a copy that has its name, dates and inodes: a bucket on another server, or the snapshot of a
+//! file system.
 //!
-//! etcd lists the addresses at which the bucket has been reached, under `gateways/`. A process that has none of them
-//! puts an object, and looks for it through those.
+//! etcd lists the addresses at which the store has been reached, under `gateways/`: a bucket's servers, or the paths at
+//! which a directory's file system begins. A process that has none of them may write only once it has proof that its
+//! own leads to the same store. It gets that from a known address, or else by seeing another process's mark arrive.
 
 use std::time::Duration;
 
@@ -11,29 +13,40 @@ use tokio::time::timeout;
 use crate::descriptor::{self, Descriptor};
 use crate::error::optional;
 use crate::etcd::{Operation, Transaction};
-use crate::home::{Claim, Home};
+use crate::files::off_thread;
+use crate::home::Claim;
+use crate::location::Location;
+use crate::marks::Marks;
 use crate::objects::Objects;
-use crate::site::Site;
+use crate::site::{Found, Site};
 use crate::{Error, Result, s3};
 
 /// The known addresses may be out of this machine's reach.
 const LOOKING_TIME: Duration = Duration::from_secs(2);
 
+const ADVICE: &str =
+    "If this is to take its place, run `kahn init --moved`, or `kahn init --restored` for a backup";
+
 impl Site {
-    /// Fails if another server is seen to have the bucket that this log belongs to.
+    /// Fails if another server is seen to have the bucket that this log belongs to. If it may be a copy, returns why
+    /// this process must not write.
     pub async fn refuse_namesake(
         &self,
         objects: &Objects,
-        home: &Home,
-        cluster: &str,
+        marks: &Marks,
+        found: &Found,
         claim: Claim,
-    ) -> Result<()> {
-        let own = s3::endpoints(&self.settings)?;
+    ) -> Result<Option<String>> {
+        let (home, place) = (&marks.home, found.place.clone());
+        let own = match self.location {
+            Location::S3 { .. } => s3::endpoints(&self.settings)?,
+            _ => off_thread(&self.location, move || Ok(Vec::from_iter(place.file_system()))).await?,
+        };
         // '0' is the byte after '/'.
         let (start, end) = (home.key("gateways/"), home.key("gateways0"));
         let run = |success| home.transact(Transaction { success, ..Transaction::default() });
         match claim {
-            Claim::Disregard => return Ok(()),
+            Claim::Disregard => return Ok(None),
             Claim::Replace => drop(run(vec![Operation::delete(&start, &end)]).await?),
             Claim::None | Claim::IfUnclaimed => {}
         }
@@ -42,33 +55,41 @@ impl Site {
         let is_known = own.iter().any(|url| known.contains(&url.as_str()));
         // Only a writer says where the original is.
         if is_known || own.is_empty() || (known.is_empty() && claim == Claim::None) {
-            return Ok(());
+            return Ok(None);
         }
-        let theirs = self.bucket_at(&known, cluster).await;
-        let is_same = match theirs {
-            Some(theirs) => match are_one(objects, &theirs).await? {
-                // A copy on a full disk takes no object, but its commands could still change the log.
-                None => are_one(&theirs, objects).await?,
-                known => known,
-            },
-            None => Some(true),
+        let original =
+            format!("the store at {}, and {} holds that one's log", known.join(","), home.etcd.place());
+        let is_same = match self.location {
+            _ if known.is_empty() => Some(true),
+            Location::S3 { .. } => self.is_bucket_at(objects, &known, &found.descriptor.cluster).await?,
+            // Had it been on another device, it would have been refused by now.
+            _ => home.is_original_in_sight.then_some(true),
         };
-        // Keys that can only read run no job, and vouch for no address.
-        let Some(is_same) = is_same else { return Ok(()) };
-        if !is_same {
-            let cause = format!(
-                "this is a copy of the store at {}, and {} holds that one's log. If this is to take its place, \
-                 run `kahn init --moved`, or `kahn init --restored` for a backup",
-                known.join(","),
-                home.etcd.place()
-            );
-            return Err(Error::refused(&self.location, cause));
+        if is_same == Some(false) {
+            return Err(Error::refused(&self.location, format!("this is a copy of {original}. {ADVICE}")));
+        }
+        // A store with no mark has no records yet, and whichever is written to first makes the other too old.
+        if is_same.is_none() && marks.in_etcd().await? > 0 && !marks.are_arriving().await? {
+            return Ok(Some(format!(
+                "this may be a copy of {original}. It can only be read until that is in reach or has a worker \
+                 running. {ADVICE}"
+            )));
         }
         // If etcd takes no writes, the next process looks again.
         for url in &own {
             _ = run(vec![Operation::put(&format!("{start}{url}"), "")]).await;
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Whether these addresses lead to this very bucket, if that can be told.
+    async fn is_bucket_at(&self, own: &Objects, urls: &[&str], cluster: &str) -> Result<Option<bool>> {
+        let Some(theirs) = self.bucket_at(urls, cluster).await else { return Ok(None) };
+        match are_one(own, &theirs).await? {
+            // A copy on a full disk takes no object, but its commands could still change the log.
+            None => are_one(&theirs, own).await,
+            known => Ok(known),
+        }
     }
 
     /// This cluster's bucket at some other addresses, if it can be reached there.

@@ -7,6 +7,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::Result;
 
+const LONGEST_REST: Duration = Duration::from_secs(10);
+
 /// How long a call to the store is tried for, while it fails in a way that may pass.
 #[derive(Clone, Copy, Debug)]
 pub struct Patience(Duration);
@@ -24,6 +26,17 @@ impl Patience {
         Self(self.0.max(Duration::from_secs(150)))
     }
 
+    /// Repeats a call without end, and rests for a tenth of the wait so far. It is for opening a store, which a whole
+    /// cluster may try while that is being set up.
+    pub async fn await_store<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+        let (start, call) = (Instant::now(), &call);
+        let rested = || async move {
+            sleep((start.elapsed() / 10).min(LONGEST_REST).mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+            call().await
+        };
+        Self::ENDLESS.retry(rested).await
+    }
+
     /// Repeats a call, with growing pauses, and warns of its first failure.
     pub async fn retry<T, F: Future<Output = Result<T>>>(self, call: impl Fn() -> F) -> Result<T> {
         let (start, mut has_warned, mut backoff) = (Instant::now(), false, Backoff::default());
@@ -37,6 +50,34 @@ impl Patience {
                 }
                 outcome => return outcome,
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// The store takes 200 calls a second and refuses the rest, and `init` needs a second in which it refuses none.
+    #[tokio::test(start_paused = true)]
+    async fn six_hundred_waiting_workers_soon_leave_the_store_room() {
+        let calls = Cell::new(0);
+        let open = || async {
+            calls.set(calls.get() + 1);
+            Err::<(), _>(crate::Error::unavailable("the store", "slow down"))
+        };
+        let workers = futures_util::future::join_all((0..600).map(|_| Patience::await_store(open)));
+        let init = async {
+            sleep(Duration::from_secs(1)).await;
+            while calls.take() > 200 {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            _ = workers => unreachable!("they wait without end"),
+            room = tokio::time::timeout(Duration::from_secs(60), init) => room.unwrap(),
         }
     }
 }

@@ -54,6 +54,18 @@ impl Place {
         is_as_old && inode == recorded_inode && !is_snapshot
     }
 
+    /// Where its file system begins, if a snapshot of that would pass for it. It blocks.
+    pub fn file_system(&self) -> Option<String> {
+        let is_within = |path: &&Path| fs::metadata(path).is_ok_and(|found| found.dev() == self.device);
+        let top = Path::new(&self.location).ancestors().take_while(is_within).last();
+        self.inode.and(top).map(|top| top.display().to_string())
+    }
+
+    /// Whether this machine has a store at its location. It blocks.
+    pub fn is_in_sight(&self) -> bool {
+        self.inode.is_some() && Path::new(&self.location).join(descriptor::NAME).exists()
+    }
+
     /// The same for all processes on one machine that use this very directory, for as long as it is mounted.
     pub fn on_this_machine(&self) -> String {
         self.inode.map_or_else(|| self.location.clone(), |inode| format!("{}:{inode}", self.device))

@@ -85,7 +85,7 @@ impl Site {
         let mut found = self.load(&root).await?.ok_or_else(|| self.absent())?;
         self.readdress(&mut found, etcd, options).await?;
         let objects = self.objects_of(&root, &found).await?;
-        let marks = self.marks(&objects, &found, Claim::Disregard).await?;
+        let marks = self.marks(&objects, &mut found, Claim::Disregard).await?;
         if let Some(marks) = &marks {
             marks.check_copy().await?;
         }
@@ -102,9 +102,9 @@ impl Site {
         self.load(root).await
     }
 
-    pub async fn open_found(&self, root: &Root, found: Found, claim: Claim) -> Result<Store> {
+    pub async fn open_found(&self, root: &Root, mut found: Found, claim: Claim) -> Result<Store> {
         let objects = self.objects_of(root, &found).await?;
-        let marks = self.marks(&objects, &found, claim).await?;
+        let marks = self.marks(&objects, &mut found, claim).await?;
         if let (Some(_), Root::Directory(path)) = (&marks, root.clone()) {
             off_thread(&self.location, move || Ok(Mounts::of_this_user().remember(&path))).await?;
         }
@@ -114,17 +114,22 @@ impl Site {
         self.assemble(objects, found, home, guard)
     }
 
-    /// `None` if the log is in the store's directory.
-    pub async fn marks(&self, objects: &Objects, found: &Found, claim: Claim) -> Result<Option<Marks>> {
+    /// `None` if the log is in the store's directory. What may be a copy becomes read-only, and a writer waits.
+    pub async fn marks(&self, objects: &Objects, found: &mut Found, claim: Claim) -> Result<Option<Marks>> {
         if found.descriptor.etcd.is_empty() {
             return Ok(None);
         }
         let etcd = self.etcd(&found.descriptor).await?.into();
         let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?;
-        if let Location::S3 { .. } = self.location {
-            self.refuse_namesake(objects, &home, &found.descriptor.cluster, claim).await?;
+        let marks = Marks::new(home.into(), objects.within(MARKS));
+        match self.refuse_namesake(objects, &marks, found, claim).await? {
+            Some(doubt) if claim == Claim::IfUnclaimed => {
+                return Err(Error::unavailable(&self.location, doubt));
+            }
+            Some(doubt) => found.read_only = Some(Error::refused(&self.location, doubt)),
+            None => {}
         }
-        Ok(Some(Marks::new(home.into(), objects.within(MARKS))))
+        Ok(Some(marks))
     }
 
     pub fn assemble(
@@ -151,8 +156,17 @@ impl Site {
             }
         };
         let (log, objects) = (Log::new(log, guard.clone(), true), objects.within(OBJECTS));
-        let location = self.location.clone();
-        Ok(Store(Arc::new(Parts { location, descriptor, credentials, guard, objects, log, named_logs })))
+        let (location, retired) = (self.location.clone(), Default::default());
+        Ok(Store(Arc::new(Parts {
+            location,
+            descriptor,
+            credentials,
+            guard,
+            objects,
+            log,
+            named_logs,
+            retired,
+        })))
     }
 
     fn absent(&self) -> Error {

@@ -15,8 +15,9 @@ use crate::guard::Guard;
 use crate::location::Location;
 use crate::log::NamedLogs;
 use crate::objects::{DISBELIEF, Objects};
+use crate::retirement::Retired;
 use crate::settings::Settings;
-use crate::site::Site;
+use crate::site::{Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
 /// A shared file system may show another machine's files late.
@@ -43,6 +44,7 @@ pub(crate) struct Parts {
     pub objects: Objects,
     pub log: Log,
     pub named_logs: NamedLogs,
+    pub retired: Retired,
 }
 
 impl Store {
@@ -75,14 +77,14 @@ impl Store {
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
         self.0.guard.may_write()?;
-        self.0.objects.put(name, chunks).await
+        self.0.retired.heed(self.0.objects.put(name, chunks).await)
     }
 
     /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
     /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
         self.0.guard.may_write()?;
-        self.0.objects.put_unique(name, chunks, read_back).await
+        self.0.retired.heed(self.0.objects.put_unique(name, chunks, read_back).await)
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.
@@ -198,6 +200,14 @@ impl Store {
     /// Returns when a call has found that this process must [open the store anew](Error::is_superseded).
     pub async fn superseded(&self) -> Error {
         self.0.guard.superseded().await
+    }
+
+    /// Whether its directory now leads to another cluster's store, as when that has been mounted over it.
+    pub async fn is_hidden(&self) -> bool {
+        let site = Site { location: self.0.location.clone(), settings: Settings::default() };
+        let Location::Directory(path) = &site.location else { return false };
+        let found = site.load(&Root::Directory(path.clone())).await;
+        matches!(found, Ok(Some(found)) if found.descriptor.cluster != self.cluster_id())
     }
 
     /// The key with which the cluster's members recognize each other.

@@ -146,6 +146,8 @@ pub(super) struct Log {
     /// For how long the log has just kept the leader waiting, and why.
     outage: Option<(Time, String)>,
     appended_at: Time,
+    /// A client has its turn until then, or until it has appended.
+    yields_until: Time,
     read_at: Time,
     compacted_index: u64,
     bytes_since_compaction: usize,
@@ -170,6 +172,7 @@ impl Log {
             latency: Latency::default(),
             outage: None,
             appended_at: io.now.saturating_sub(APPEND_GAP),
+            yields_until: 0,
             read_at: io.now,
             bytes_since_compaction: 0,
         }
@@ -219,7 +222,7 @@ impl Log {
                 _ if has_heartbeat => HEARTBEAT,
                 _ => IDLE_HEARTBEAT,
             };
-        let index = self.ledger.index + 1;
+        let (index, append_at) = (self.ledger.index + 1, append_at.max(self.yields_until));
         if self.state == State::Idle && io.now >= append_at {
             let (changes, actions) = self.commits.take();
             let record = Record { author: self.contact.id, time: io.unix, changes };
@@ -255,8 +258,13 @@ impl Log {
                 length => self.latency.note(length),
             }
         }
+        match &reply {
+            Reply::Yield(turn) => self.yields_until = io.now + turn,
+            Reply::Tail(tail) if !tail.records.is_empty() => self.yields_until = 0,
+            _ => {}
+        }
         match (purpose, reply) {
-            (Purpose::Append(record, actions), Reply::Appended(true)) => {
+            (Purpose::Append(record, actions), Reply::Appended(true) | Reply::Yield(_)) => {
                 self.ledger.apply(&record);
                 self.tidy(io);
                 return actions;

@@ -330,7 +330,9 @@ impl Worker {
         {
             self.stop(io, run);
         }
-        let mut next = self.requests.retry(io);
+        let upload_of =
+            |(run, purpose): &(RunId, Purpose)| matches!(purpose, Purpose::Upload(_)).then_some(*run);
+        let mut next = self.requests.retry_in_order(io, upload_of);
         let mut is_short = false;
         // Until such a run starts, some worker may be fetching parts. They yield only to what asks for their memory.
         let is_restoring = self.runs.values().any(|run| run.is_from_light && run.started.is_none());

@@ -2,6 +2,7 @@
 //!
 //! Several objects may be on their way, but the leader hears of them in order. So it never sees a gap in a
 //! sink's output, and a part of a checkpoint comes after the output that its sinks wrote before their snapshots.
+//! While one fails, no later one is put: it could not be saved, and might take the last room in the store.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -249,6 +250,10 @@ impl Uploads {
     /// Sends the objects that are due, and returns when the next is. With `is_pressed`, shards wait for
     /// staging room, so nothing may be held back to fill an object.
     pub fn send(&mut self, io: &mut Io, run: RunId, is_pressed: bool, requests: &mut RunRequests) -> Time {
+        let is_own = |(of, purpose): &(RunId, Purpose)| *of == run && matches!(purpose, Purpose::Upload(_));
+        if requests.pending().any(|(purpose, _, error)| error.is_some() && is_own(purpose)) {
+            return NEVER;
+        }
         let in_flight = self.in_order.iter().filter(|upload| !upload.is_durable).count();
         let is_full =
             |charged: u64| charged >= self.object_bytes || (is_pressed && charged > 0 && in_flight == 0);

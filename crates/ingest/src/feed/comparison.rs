@@ -1,4 +1,9 @@
 //! Checking that the input which a feeder skips is what the source already has.
+//!
+//! Of freed bytes only checksums are left, and one cannot be compared with a part of its stretch. An input may begin
+//! within such a stretch, since a feeder may resume anywhere, but then all that follows must match, and something must.
+
+use std::ops::Range;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
@@ -17,13 +22,14 @@ pub struct Comparison<'a> {
     fingerprints: Vec<(Fingerprint, Hasher)>,
     start: u64,
     reached: u64,
-    has_matched: bool,
+    /// The end of the last bytes that were seen to be the stream's, or else the start.
+    matched: u64,
 }
 
 impl<'a> Comparison<'a> {
     pub fn new(lane: &'a Lane, source: usize, start: u64) -> Self {
         let mut comparison =
-            Self { lane, source, fingerprints: Vec::new(), start, reached: start, has_matched: false };
+            Self { lane, source, fingerprints: Vec::new(), start, reached: start, matched: start };
         comparison.learn_fingerprints(start);
         comparison
     }
@@ -42,22 +48,34 @@ impl<'a> Comparison<'a> {
         let end = self.lane.progress(self.source).durable.min(offset + input.len() as u64);
         let slice = |from: u64, to: u64| &input[(from - offset) as usize..(to - offset) as usize];
         let mut next = self.reached.max(offset);
+        if offset > self.reached {
+            // This feeder has written those between.
+            self.matched = offset;
+        }
         self.learn_fingerprints(next);
+        let mut differing = None;
         for (Fingerprint { offsets, checksum }, hasher) in &mut self.fingerprints {
             let (from, to) = (next.max(offsets.start), end.min(offsets.end));
             if from < to {
                 hasher.update(slice(from, to));
                 if to == offsets.end && hasher.clone().finalize() != *checksum {
-                    let how = format!("within bytes {} to {}", offsets.start, offsets.end);
-                    return Err(self.differs(how));
+                    differing.get_or_insert(offsets.clone());
+                } else if to == offsets.end {
+                    self.matched = self.matched.max(to);
                 }
-                self.has_matched |= to == offsets.end;
             }
         }
         loop {
             next = next.max(self.lane.progress(self.source).trimmed);
             if next >= end {
+                // Bytes that are still held would have told where.
+                if let Some(Range { start, end }) = differing {
+                    return Err(self.differs(format!("within bytes {start} to {end}")));
+                }
                 self.reached = self.reached.max(end);
+                if end < offset + input.len() as u64 {
+                    self.check_end()?;
+                }
                 return Ok(end);
             }
             let Some(held) = self.read(next, end - next).await? else { continue };
@@ -66,7 +84,8 @@ impl<'a> Comparison<'a> {
                 let same = given.iter().zip(&held).take_while(|(given, held)| given == held).count();
                 return Err(self.differs(format!("at byte {}", next + same as u64)));
             }
-            (next, self.has_matched) = (next + held.len() as u64, true);
+            next += held.len() as u64;
+            self.matched = self.matched.max(next);
         }
     }
 
@@ -91,18 +110,32 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    /// Refuses a whole input that falls short of the stream, if none of it could be compared.
-    pub fn finish(&self) -> Result<()> {
-        let durable = self.lane.progress(self.source).durable;
-        if self.start == 0 && (1..durable).contains(&self.reached) && !self.has_matched {
-            bail!(self.differs(format!("in that it ends at byte {}", self.reached)));
+    /// Refuses the input unless what it skips ends in bytes that were compared. Earlier versions left some bytes with no
+    /// checksum at all, and there it refuses only a whole input that falls short of the stream and matches nowhere.
+    pub fn check_end(&self) -> Result<()> {
+        let Self { start, reached, matched, .. } = *self;
+        if matched >= reached {
+            return Ok(());
+        }
+        let is_covered = {
+            let contents = &self.lane.contents.view().state;
+            contents.fingerprints(self.source).iter().any(|it| it.offsets.contains(&(reached - 1)))
+        };
+        if is_covered || (start == 0 && matched == 0 && reached < self.lane.progress(self.source).durable) {
+            bail!(self.refusal(format!(
+                "the source has freed bytes {matched} to {reached}, so it is unknown whether the input differs there"
+            )));
         }
         Ok(())
     }
 
     fn differs(&self, how: String) -> anyhow::Error {
+        self.refusal(format!("the input differs from the source's stream {how}"))
+    }
+
+    fn refusal(&self, why: String) -> anyhow::Error {
         let durable = self.lane.progress(self.source).durable;
         let advice = format!("to add to the {durable} bytes that it has, use --offset {durable}");
-        Refused(format!("the input differs from the source's stream {how}; {advice}")).into()
+        Refused(format!("{why}; {advice}")).into()
     }
 }

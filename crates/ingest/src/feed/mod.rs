@@ -111,7 +111,7 @@ impl Feed {
                 loop {
                     let compared = comparison.compare(offset, &bytes).await?;
                     if is_last && end == given {
-                        comparison.finish()?;
+                        comparison.check_end()?;
                     }
                     if writer
                         .commit_if(&mut staged, |contents| {

@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use crc32fast::Hasher;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -14,7 +15,7 @@ use crate::replica::State;
 /// Each checksum covers this many bytes, so a reader fetches little more than it wants.
 pub const CHECKED_BYTES: u64 = 64 << 10;
 
-const MOST_FINGERPRINTS: usize = 16;
+const MOST_FINGERPRINTS: usize = 96;
 
 /// How far a source's stream has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +128,20 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
+    /// Those of the bytes before `end`, in order. They shrink towards it, down to single bytes, so an input that
+    /// overlaps the stream's end by any length covers most of that with whole ones.
+    pub fn of_end(end: u64, mut bytes: &[u8]) -> Vec<Self> {
+        let (mut fingerprints, mut after) = (Vec::new(), 0);
+        while !bytes.is_empty() {
+            let (rest, last) = bytes.split_at(bytes.len().saturating_sub((after as usize / 2).max(1)));
+            let offsets = end - after - last.len() as u64..end - after;
+            fingerprints.push(Self { offsets, checksum: crc32fast::hash(last) });
+            (bytes, after) = (rest, after + last.len() as u64);
+        }
+        fingerprints.reverse();
+        fingerprints
+    }
+
     fn append(&mut self, next: &Self) {
         let hasher = |it: &Self| Hasher::new_with_initial_len(it.checksum, it.offsets.end - it.offsets.start);
         let mut whole = hasher(self);
@@ -181,17 +196,15 @@ pub enum Change {
         writer: u64,
         batch: Batch,
         ended: Vec<usize>,
+        /// Of the batch's first part, if its writer has made finer ones than its checksums give. Older records end
+        /// before this field.
+        #[serde(deserialize_with = "unless_absent")]
+        fingerprints: Vec<Fingerprint>,
     },
     /// The oldest recent batches move to a page.
-    Fold {
-        page: Page,
-        batches: usize,
-    },
+    Fold { page: Page, batches: usize },
     /// The oldest pages, and then batches, are no longer needed.
-    Trim {
-        pages: usize,
-        batches: usize,
-    },
+    Trim { pages: usize, batches: usize },
 }
 
 impl Contents {
@@ -203,7 +216,7 @@ impl Contents {
         self.fingerprints.get(&source).map_or(&[], |fingerprints| fingerprints)
     }
 
-    fn take_fingerprints(&mut self, Part { source, offsets, stored }: &Part) {
+    fn take_fingerprints(&mut self, Part { source, offsets, stored }: &Part, given: Vec<Fingerprint>) {
         let Some(stored) = stored else { return };
         let starts = (stored.offset..).step_by(CHECKED_BYTES as usize);
         let pieces = starts.zip(&stored.checksums).filter(|(start, _)| *start >= offsets.start);
@@ -212,11 +225,14 @@ impl Contents {
             checksum,
         });
         let kept = self.fingerprints.entry(*source).or_default();
-        kept.extend(pieces.next());
-        kept.extend(pieces.reduce(|mut rest, piece| {
-            rest.append(&piece);
-            rest
-        }));
+        if given.is_empty() {
+            kept.extend(pieces.next());
+            kept.extend(pieces.reduce(|mut rest, piece| {
+                rest.append(&piece);
+                rest
+            }));
+        }
+        kept.extend(given);
         while kept.len() > MOST_FINGERPRINTS {
             shorten(kept);
         }
@@ -228,7 +244,14 @@ impl Contents {
     }
 
     /// The commit of whatever is new in a batch, after which the sources `ending` end.
-    pub fn admit(&self, writer: u64, batch: &Batch, ending: &[usize]) -> Result<Option<Change>> {
+    /// `chunks` are its stored bytes.
+    pub fn admit(
+        &self,
+        writer: u64,
+        batch: &Batch,
+        chunks: &[Bytes],
+        ending: &[usize],
+    ) -> Result<Option<Change>> {
         let mut parts: Vec<Part> = Vec::new();
         for part in &batch.parts {
             let progress = self.progress(part.source);
@@ -245,8 +268,15 @@ impl Contents {
         }
         let ended: Vec<_> = ending.iter().copied().filter(|&source| !self.progress(source).ended).collect();
         let is_news = !parts.is_empty() || !ended.is_empty();
+        // A feeder's batch has one chunk. A capture's has many, and nothing is compared with it.
+        let fingerprints = match (&parts[..], chunks) {
+            ([Part { offsets, stored: Some(stored), .. }, ..], [bytes]) => {
+                Fingerprint::of_end(offsets.end, &bytes[(offsets.start - stored.offset) as usize..])
+            }
+            _ => Vec::new(),
+        };
         let batch = Batch { object: batch.object, holders: batch.holders.clone(), parts };
-        Ok(is_news.then_some(Change::Commit { writer, batch, ended }))
+        Ok(is_news.then_some(Change::Commit { writer, batch, ended, fingerprints }))
     }
 
     /// The change that drops what lies wholly below the offset from which each source is `needed`.
@@ -281,7 +311,7 @@ impl State for Contents {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Commit { writer, batch, ended } => {
+            Change::Commit { writer, batch, ended, mut fingerprints } => {
                 self.writer = writer;
                 for Part { source, offsets, stored } in &batch.parts {
                     let progress = self.sources.entry(*source).or_default();
@@ -290,7 +320,10 @@ impl State for Contents {
                         progress.gap_bytes += offsets.end - offsets.start;
                     }
                 }
-                batch.parts.iter().for_each(|part| self.take_fingerprints(part));
+                batch
+                    .parts
+                    .iter()
+                    .for_each(|part| self.take_fingerprints(part, std::mem::take(&mut fingerprints)));
                 for source in ended {
                     self.sources.entry(source).or_default().ended = true;
                 }

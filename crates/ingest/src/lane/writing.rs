@@ -114,7 +114,7 @@ impl Writer {
 
     async fn try_commit(
         &self,
-        Staged { batch, ending, .. }: &Staged,
+        Staged { batch, ending, chunks }: &Staged,
         condition: impl Fn(&Contents) -> bool,
     ) -> Result<Attempt> {
         let mut attempt = Attempt::Done;
@@ -123,7 +123,7 @@ impl Writer {
                 attempt = Attempt::Unwanted;
                 return Ok(None);
             }
-            let change = contents.admit(self.id, batch, ending)?;
+            let change = contents.admit(self.id, batch, chunks, ending)?;
             let is_old = change.is_some() && batch.object.born < contents.sealed;
             attempt = if is_old { Attempt::TooOld } else { Attempt::Done };
             Ok(change.filter(|_| !is_old))

@@ -75,6 +75,27 @@ async fn one_other_byte_anywhere_in_what_was_trimmed_is_refused() {
     }
 }
 
+#[tokio::test]
+async fn other_bytes_are_refused_wherever_they_begin_and_end_in_what_was_trimmed() {
+    let (site, first) = (Site::new().await, noise(200_000));
+    let journal = &site.journal();
+    // The second commit begins in the middle of its object.
+    feed(journal, 0, &first[..150_000], true).await.unwrap();
+    feed(journal, 0, &first, true).await.unwrap();
+    journal.trim(JOB, |_| u64::MAX).await.unwrap();
+    for start in [1, 70_000, 149_999, 150_001, 196_000, 199_993, 199_999] {
+        for length in [1, 1000, 200_000 - start, 300_000] {
+            let other = Vec::from_iter(first.iter().cycle().skip(start).take(length).map(|byte| !byte));
+            let error = feed(journal, start, &other, true).await.unwrap_err();
+            assert!(error.is::<Refused>(), "{length} from {start}");
+        }
+        feed(journal, start, &first[start..], true).await.unwrap();
+    }
+    let other_end = [&first[..100_000], &noise(10)].concat();
+    assert!(feed(journal, 0, &other_end, true).await.unwrap_err().is::<Refused>());
+    assert_eq!(journal.progress(JOB).await.unwrap()["a"].durable, 200_000);
+}
+
 /// The feeders disagree on purpose: whichever wins an offset, every reader must see that one, and a feeder that
 /// is not refused must find its own bytes there.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

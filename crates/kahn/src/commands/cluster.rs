@@ -27,6 +27,7 @@ use crate::terminal::{counted, note, print};
 
 const START_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
+const LAST_PORT: &str = "port";
 const HAS_PASSWORD: &str = "etcd/has-password";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
 /// Settings for another cluster, which would be in this one's way.
@@ -94,7 +95,11 @@ impl Cluster {
         let line = format!("server --address={} --certs-dir=certificates minio", address(S3));
         site.servers.push(site.start("minio", "minio", &line)?);
         site.require_password(&etcd).await?;
-        site.until_done(&kahn, &format!("init --etcd={etcd}"), "").await?;
+        // On another port its bucket would pass for a copy.
+        let (note, port) = (site.directory.join(LAST_PORT), self.port.to_string());
+        let moved = if fs::read_to_string(&note).is_ok_and(|last| last != port) { " --moved" } else { "" };
+        site.until_done(&kahn, &format!("init --etcd={etcd}{moved}"), "").await?;
+        fs::write(note, port)?;
 
         let threads = self.size.threads.unwrap_or((cores() / u32::from(self.workers)).max(1));
         let size =

@@ -20,7 +20,7 @@ pub(crate) use named::NamedLogs;
 
 use tokio::time::{Instant, sleep};
 
-use self::turns::Turns;
+use self::turns::{LONGEST_TURN, Turns, USUAL_TURN};
 use crate::error::Kind;
 use crate::files::off_thread;
 use crate::guard::{Guard, went_back};
@@ -34,6 +34,7 @@ const LONGEST_POLL: Duration = Duration::from_millis(25);
 pub struct Log {
     backend: Backend,
     turns: Turns,
+    longest_turn: Duration,
     guard: Arc<Guard>,
     /// The newest record that this handle, or a clone, has read or written.
     seen: Arc<AtomicU64>,
@@ -75,6 +76,7 @@ impl Log {
             is_clusters,
             may_use_reserve: false,
             turns: Turns::default(),
+            longest_turn: USUAL_TURN,
             seen: Arc::default(),
         }
     }
@@ -82,6 +84,16 @@ impl Log {
     /// A handle for the records that lead to more room. A log in a directory takes a few of them on a full disk.
     pub fn with_reserve(&self) -> Self {
         Self { may_use_reserve: true, ..self.clone() }
+    }
+
+    /// A handle for a user's command, for which the other writers pause longer if it is far away.
+    pub fn with_long_turns(&self) -> Self {
+        Self { longest_turn: LONGEST_TURN, ..self.clone() }
+    }
+
+    /// How long the next append would wait for a writer that keeps losing. The caller then sees to that.
+    pub fn take_turn(&self) -> Option<Duration> {
+        self.turns.take()
     }
 
     /// Puts room aside again for [`Log::with_reserve`], if there is some. A compaction does that too.
@@ -101,7 +113,7 @@ impl Log {
     pub async fn append(&self, index: u64, record: Bytes) -> Result<bool> {
         numbered(index)?;
         self.guard.may_append().await?;
-        let (request, seen) = (self.turns.wait().await, self.seen.load(SeqCst));
+        let (request, seen) = (self.turns.wait(self.longest_turn).await, self.seen.load(SeqCst));
         let may_use_reserve = self.may_use_reserve;
         let attempt = match &self.backend {
             Backend::Directory(log) => {

@@ -11,10 +11,10 @@ use tokio::time::Instant;
 
 use super::Attempt;
 
-/// Under the second after which a leader doubts its log.
-const LONGEST_PAUSE: Duration = Duration::from_millis(800);
-/// Losses that are further apart are not tries at one change.
-const LONGEST_TRY: Duration = Duration::from_secs(2);
+/// The most that a writer asks for. Workers replace a leader that they cannot hear and whose log is silent for a second.
+pub const USUAL_TURN: Duration = Duration::from_millis(800);
+/// The same, for a user's command. Clients take a leader to be gone after twice this.
+pub const LONGEST_TURN: Duration = Duration::from_secs(5);
 
 /// One writer's recent luck.
 #[derive(Clone, Default)]
@@ -33,14 +33,19 @@ impl Turns {
     }
 
     /// Waits out another writer's turn. Returns the request to leave if the next append loses: the milliseconds
-    /// that two more tries would take.
-    pub async fn wait(&self) -> Option<String> {
-        let paused_until = self.luck().paused_until.take();
-        if let Some(end) = paused_until {
-            tokio::time::sleep_until(end).await;
+    /// that two more tries would take, up to `most`.
+    pub async fn wait(&self, most: Duration) -> Option<String> {
+        if let Some(turn) = self.take() {
+            tokio::time::sleep(turn).await;
         }
         let [Some(earlier), Some(last)] = self.luck().losses else { return None };
-        (earlier.elapsed() < 2 * LONGEST_TRY).then(|| (2 * (last - earlier)).as_millis().to_string())
+        // Losses that are further apart are not tries at one change.
+        (earlier.elapsed() < 5 * most).then(|| (2 * (last - earlier)).min(most).as_millis().to_string())
+    }
+
+    /// What is left of another writer's turn.
+    pub fn take(&self) -> Option<Duration> {
+        self.luck().paused_until.take()?.checked_duration_since(Instant::now())
     }
 
     /// Returns whether the append won.
@@ -55,7 +60,7 @@ impl Turns {
         let pause = request.filter(|_| earlier_loss.is_none());
         let pause =
             pause.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).map(Duration::from_millis);
-        luck.paused_until = pause.map(|pause| now + pause.min(LONGEST_PAUSE));
+        luck.paused_until = pause.map(|pause| now + pause.min(LONGEST_TURN));
         true
     }
 }

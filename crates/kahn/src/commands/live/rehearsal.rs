@@ -120,14 +120,14 @@ impl<'a> Rehearsal<'a> {
         self.journal.array().log_gaps(folder).await
     }
 
-    /// Deletes the disks, unless a job still needs what they hold.
-    pub async fn clear_up(self, ledger: &Ledger) -> Result<()> {
+    /// Deletes the disks, unless a job still needs what they hold. Another store's may be in the same directory.
+    pub async fn clear_up(self, ledger: &Ledger, cluster: &str) -> Result<()> {
         for job in ledger.jobs.values().filter(|job| job.state != JobState::Finished) {
             if self.journal.array().binding(&job.submission.folder).await?.is_some() {
                 return Ok(());
             }
         }
-        self.map.machines().into_iter().for_each(|at| _ = fs::remove_dir_all(self.disk(at)));
+        self.map.machines().into_iter().for_each(|at| _ = kahn_disk::remove(&self.disk(at), cluster));
         _ = fs::remove_dir(self.directory);
         Ok(())
     }
