@@ -367,3 +367,40 @@ if __name__ == "__main__":
     print(kahn.Trial(Steps(), most_firings=1).run()["out"][0][0])
 """)
     assert subprocess.check_output([sys.executable, tmp_path / "stage.py"]) == b"6\n"
+
+
+def moody(limit, order=1):
+    class Mode:
+        def __init__(self, name, limit):
+            self.name, self.limit, self.uses = name, limit, np.zeros(1)
+
+    loud, nothing, others = Mode("loud", limit), object(), [Mode("a", 1), Mode("b", 2)][::order]
+
+    class Moody(kahn.Stage):
+        out = kahn.Out(np.int64, 6)
+
+        def open(self):
+            self.used = Mode("used", limit)
+
+        def start(self, state):
+            state.mode, state.last, state.other, state.used = loud, nothing, others[0], None
+
+        def fire(self, state):
+            state.used = state.used or self.used
+            state.used.uses += 1
+            same = [state.mode == loud, state.last is nothing, state.other in others]
+            self.out.write([*same, state.mode.limit, state.other.limit, int(state.used.uses[0])])
+
+    instance = Instance(pack(Moody())[0])
+    instance.open()
+    return instance
+
+
+@pytest.mark.parametrize("limit, order", [(5, 1), (7, -1)])
+def test_a_state_goes_on_referring_to_the_codes_own_objects(limit, order):
+    old, new = moody(5), moody(limit, order)
+    old.fire_apart([])
+    old.check_saved(saved := old.save())
+    new.restore(saved)
+    ((_, token),) = new.fire_apart([])
+    assert np.frombuffer(token, np.int64).tolist() == [1, 1, 1, limit, 1, 2]

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from ..errors import StageError
 from . import saving
 from .code import Code
+from .constants import Constants
 from .ports import Bytes, In, Out, Port
 from .stage import End, Stage, State
 
@@ -42,6 +43,7 @@ class Instance:
         self._is_plain = self._arguments == self._every_input and not self._chooses
         self._written: list[int] = []
         self._allocate: Allocate | None = None
+        self._constants = Constants(self.code)
         self.state, self._longest_read = State(), 0
         if stage.start(self.state) is not None:  # type: ignore[func-returns-value]
             raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
@@ -103,6 +105,7 @@ class Instance:
     def open(self) -> None:
         self.stage.open()
         self.stage._is_running = True
+        self._constants = Constants(self.code)
 
     def _next_reads(self) -> list[int] | None:
         if not self._chooses:
@@ -200,7 +203,7 @@ class Instance:
     def save(self) -> bytes:
         try:
             whole = vars(self.state), self._longest_read, self.reads, self.code.identity
-            return saving.dumps(whole, self.code)
+            return saving.dumps(whole, self.code, self._constants)
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
             raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
@@ -225,7 +228,7 @@ class Instance:
     def restore(self, saved: bytes) -> None:
         # The old state goes first, so that there are never two.
         self.state = State()
-        self.state, self._longest_read, self.reads, *identity = self._load(saved)
+        self.state, self._longest_read, self.reads, *identity = self._load(saved, self._constants)
         if self.reads is None:
             return
         if not self._chooses:
@@ -241,13 +244,13 @@ class Instance:
         # A `reads` that changes the state has had its say for this firing.
         before, *_ = self._load(saved)
         if saving.difference(self.state, before, self.code):
-            self.state = before
+            self.state, *_ = self._load(saved, self._constants)
         else:
             self.reads = reads
 
-    def _load(self, saved: bytes) -> tuple[Any, ...]:
+    def _load(self, saved: bytes, constants: Constants | None = None) -> tuple[Any, ...]:
         try:
-            attributes, *rest = saving.loads(saved, self.code)
+            attributes, *rest = saving.loads(saved, self.code, constants)
         except saving.Gone as gone:
             fix = "mend it again, with that back or with `--afresh`"
             raise self.mistake(

@@ -38,12 +38,12 @@ class Outside:
         self._code = code
         # What `start` has put in the state changes with it.
         kept = _Digest(code, state).changeable()
-        digests = ((name, _Digest(code, value)) for name, value in _values(code))
+        digests = ((name, _Digest(code, value)) for name, value in values_of(code))
         self._sums = {name: None if kept & it.changeable() else it.sum for name, it in digests}
 
     def changed(self) -> str | None:
         """The name of something that is no longer as it was."""
-        for name, value in _values(self._code):
+        for name, value in values_of(self._code):
             if (before := self._sums.get(name, ())) is not None and _Digest(self._code, value).sum != before:
                 return name[0]
         return None
@@ -66,22 +66,32 @@ class Scratch:
         return None
 
 
+def sum_of(code: Code, value: object) -> object:
+    """With its arrays' values."""
+    digest = _Digest(code, value)
+    return digest.sum, [zlib.crc32(_sample(it, WATCHED_BYTES)) for it in digest.arrays if it.nbytes]
+
+
+def _sample(whole: Array, most_bytes: int) -> bytes:
+    return whole.flat[:: whole.nbytes // most_bytes + 1].tobytes()
+
+
 def _samples(code: Code) -> dict[tuple[str, int], Array]:
     named: dict[str, list[Array]] = collections.defaultdict(list)
-    for (name, _), value in _values(code):
+    for (name, _), value in values_of(code):
         named[name] += _Digest(code, value).arrays
     arrays = {(name, number): it for name, found in named.items() for number, it in enumerate(found)}
     most = max(WATCHED_BYTES // max(len(arrays), 1), 1)
     return {
-        place: np.frombuffer(found.flat[:: found.nbytes // most + 1].tobytes(), f"V{found.itemsize}")
+        place: np.frombuffer(_sample(found, most), f"V{found.itemsize}")
         for place, found in arrays.items()
         if found.nbytes
     }
 
 
-def _values(code: Code) -> Iterator[tuple[tuple[str, int], object]]:
+def values_of(code: Code) -> Iterator[tuple[tuple[str, int], object]]:
     """Each with its name, and a number that tells it from namesakes."""
-    yield from (((f"`self.{name}`", 0), value) for name, value in _attributes(code.stage).items())
+    yield from (((f"`self.{name}`", 0), value) for name, value in attributes_of(code.stage).items())
     for (sort, title, *_), part in code.parts():
         if sort == "module":
             yield from (((f"the global `{name}`", id(part)), it) for name, it in _plain(part).items())
@@ -101,7 +111,7 @@ def _plain(names: Any) -> dict[str, object]:
     return {name: it for name, it in names.items() if not (name.startswith("_") and name.endswith("_"))}
 
 
-def _attributes(value: object) -> dict[str, object]:
+def attributes_of(value: object) -> dict[str, object]:
     kind = type(value)
     slots = [
         name for owner in kind.__mro__ for name, it in vars(owner).items() if inspect.ismemberdescriptor(it)
@@ -152,7 +162,7 @@ class _Digest(pickle.Pickler):
             return tuple, (), value.shape
         if self._is_own(value) and id(value) not in self._names:
             items = [base(value) for base in (dict, list, set) if isinstance(value, base)]
-            return tuple, (), (_attributes(value), items)
+            return tuple, (), (type(value).__name__, attributes_of(value), items)
         if isinstance(value, np.random.Generator | np.random.RandomState | np.random.BitGenerator):
             holder: Any = getattr(value, "bit_generator", None) or getattr(value, "_bit_generator", value)
             return tuple, (), repr(holder.state)
@@ -160,4 +170,4 @@ class _Digest(pickle.Pickler):
             return tuple, (), repr(value)
         if isinstance(value, DATA):
             return NotImplemented
-        return tuple, (), id(value) if isinstance(value, enum.Enum) else type(value).__name__
+        return tuple, (), (type(value).__name__, isinstance(value, enum.Enum) and value.name)

@@ -14,6 +14,7 @@ import numpy as np
 
 from .arrays import Arrays, owning
 from .code import CLASS_MAKERS, Code, Name
+from .constants import Constants
 from .stage import State
 
 FUNCTION_ATTRIBUTES = ["__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__"]
@@ -23,15 +24,16 @@ class Gone(Exception):
     """The state refers to something that the code no longer has."""
 
 
-def dumps(value: object, code: Code) -> bytes:
-    _Saver(file := io.BytesIO(), code, arrays := Arrays()).dump(value)
+def dumps(value: object, code: Code, constants: Constants) -> bytes:
+    _Saver(file := io.BytesIO(), code, constants, arrays := Arrays()).dump(value)
     if shared := arrays.again():
-        _Saver(file := io.BytesIO(), code, shared).dump(value)
+        _Saver(file := io.BytesIO(), code, constants, shared).dump(value)
     return file.getvalue()
 
 
-def loads(saved: bytes, code: Code) -> Any:
-    return _Restorer(io.BytesIO(saved), code).load()
+def loads(saved: bytes, code: Code, constants: Constants | None) -> Any:
+    """Without `constants` the state gets copies of those, and the stage's own are left alone."""
+    return _Restorer(io.BytesIO(saved), code, constants).load()
 
 
 class _Part:
@@ -45,13 +47,16 @@ class _Part:
 
 
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO, code: Code, arrays: Arrays) -> None:
+    def __init__(self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays) -> None:
         super().__init__(file)
-        self._names, self._arrays = code.names, arrays
+        self._names, self._constants, self._arrays = code.names, constants, arrays
 
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
             return _Part, (name,)
+        if reference := self._constants.reference(value):
+            (attributes,) = value.__reduce_ex__(2)[2:3] or [None]
+            return _constant, (type(value), reference), attributes, None, None, _fill_constant
         if isinstance(value, enum.Enum) and id(type(value)) in self._names:
             # Python would save its value, which another member may have after a mend.
             if value.name in type(value).__members__:
@@ -74,6 +79,17 @@ def _member(kind: type[enum.Enum], name: str) -> enum.Enum:
     if name not in kind.__members__:
         raise Gone(f"`{kind.__name__}.{name}`")
     return kind[name]
+
+
+def _constant(kind: type, reference: object) -> object:
+    return object.__new__(kind)
+
+
+def _fill_constant(value: object, attributes: Any) -> None:
+    """One with slots has two dicts."""
+    for some in attributes if isinstance(attributes, tuple) else [attributes]:
+        for name, item in (some or {}).items():
+            object.__setattr__(value, name, item)
 
 
 def _cell() -> CellType:
@@ -103,14 +119,19 @@ def _set_attributes(function: FunctionType, attributes: dict[str, object]) -> No
 class _Restorer(pickle.Unpickler):
     """It also reads the first format, in which the stage's classes are there whole."""
 
-    def __init__(self, file: io.BytesIO, code: Code) -> None:
+    def __init__(self, file: io.BytesIO, code: Code, constants: Constants | None) -> None:
         super().__init__(file)
-        self._code = code
+        self._code, self._constants = code, constants
+        self._as_mended: set[int] = set()
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         if found is _Part:
             return self._part
+        if found is _constant:
+            return self._constant
+        if found is _fill_constant:
+            return lambda value, attributes: id(value) in self._as_mended or found(value, attributes)
         if module.startswith("numpy") and name == "_frombuffer":
             return functools.partial(owning, found)
         if module.startswith("cloudpickle") and name in CLASS_MAKERS:
@@ -123,6 +144,14 @@ class _Restorer(pickle.Unpickler):
         if (part := self._code.find(name)) is None:
             raise Gone(f"`{name[1]}`")
         return part
+
+    def _constant(self, kind: type, reference: Any) -> object:
+        found, is_filled = self._constants.find(*reference) if self._constants else (None, True)
+        if type(found) is not kind:
+            return _constant(kind, reference)
+        if not is_filled:
+            self._as_mended.add(id(found))
+        return found
 
     def _class(self, make: Callable[..., type], *arguments: Any) -> object:
         """Only the classes that came with the code have a hyphen in their id."""
