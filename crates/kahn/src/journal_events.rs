@@ -61,8 +61,23 @@ async fn report_gaps(client: &mut Client, (name, sources): (&str, &[String]), jo
     let Losses { dropped_packets, cause, .. } = journal.losses().take().unwrap_or_default();
     let cause = cause.unwrap_or_else(|| "no packets came for that time".into());
     let progress = journal.stored_progress(&job.submission.folder).await.unwrap_or_default();
+    let is_first = |client: &Client| {
+        client.job(name).is_ok_and(|job| !sources.iter().any(|source| job.gaps_told.contains_key(source)))
+    };
+    // Logs of format 4 have events, but no count of what they told.
+    let mut uncounted = 0;
+    if is_first(client) && progress.values().any(|progress| progress.gap_bytes > 0) {
+        let count = |event: &Event| {
+            if let EventKind::Gap { sources: named, gap_bytes, .. } = &event.kind {
+                uncounted += gap_bytes * u64::from(named.iter().any(|source| sources.contains(source)));
+            }
+            Ok(())
+        };
+        // A damaged chapter must not keep later gaps untold.
+        client.read_events(job, &mut Default::default(), count).await.ok();
+    }
     let decide = |client: &Client| {
-        let (before, mut told, mut gap_bytes) = (&client.job(name).ok()?.gaps_told, BTreeMap::new(), 0);
+        let (before, mut told, mut gap_bytes) = (&client.job(name).ok()?.gaps_told, BTreeMap::new(), 0u64);
         for source in sources {
             let lost = progress.get(source).map_or(0, |progress| progress.gap_bytes);
             if let more @ 1.. = lost.saturating_sub(before.get(source).copied().unwrap_or(0)) {
@@ -70,6 +85,7 @@ async fn report_gaps(client: &mut Client, (name, sources): (&str, &[String]), jo
                 told.insert(source.clone(), lost);
             }
         }
+        let gap_bytes = gap_bytes.saturating_sub(if is_first(client) { uncounted } else { 0 });
         let (sources, ranges, cause) = (told.keys().cloned().collect(), BTreeMap::new(), cause.clone());
         let kind = EventKind::Gap { sources, gap_bytes, ranges, dropped_packets, cause };
         (gap_bytes + dropped_packets > 0).then(|| JobChange::ReportGaps(Event { time: now(), kind }, told))

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_journal::{Drops, Gaps, Reply, Request, Station};
+use kahn_journal::{Drops, Epoch, Gaps, Reply, Request, Station, keepers};
 use kahn_protocol::ledger::EventKind;
 
 use super::jobs::Jobs;
@@ -29,7 +29,8 @@ impl Array {
         self.log_gaps_as(None, &Jobs::new(self.0.links.store.clone()), folder, false).await
     }
 
-    /// With `gives_up`, it passes over blocks that the job is done with and that no holder has.
+    /// With `gives_up`, it passes over blocks that the job is done with and that no holder has, once all that may have
+    /// them have answered, been given up or left the map.
     pub(super) async fn log_gaps_as(
         &self,
         by: Option<SocketAddr>,
@@ -54,7 +55,15 @@ impl Array {
             }
         }
         let used_up = job.needed.map_or(within.end, |needed| binding.origin() + needed).max(within.start);
-        let unknown_to = if gives_up { used_up } else { within.start };
+        let lacking = binding.stations.values().copied().filter(|it| !best.contains_key(it));
+        let histories = self.histories(lacking.filter(|_| gives_up).collect()).await?;
+        let is_away = |it: &SocketAddr| map.machines().contains(it) && !holders.contains_key(it);
+        let is_awaited = |history: &Vec<Epoch>| {
+            let block = binding.rate().block(within.start);
+            let first = history.partition_point(|it| it.start <= block).saturating_sub(1);
+            keepers(history, first).iter().any(is_away) && !history[first..].iter().any(|it| it.gives_up)
+        };
+        let unknown_to = if gives_up && !histories.values().any(is_awaited) { used_up } else { within.start };
         let cut = |station: &Station| {
             cuts.as_ref()?.get(station).map(|cut| Cut { at: binding.origin() + cut.at, ..*cut })
         };

@@ -35,8 +35,14 @@ impl Inbox {
         let inbox = Self(Arc::new(Mutex::new(assembler)));
         let (weak, now) = (Arc::downgrade(&inbox.0), moment().now);
         let complaints = Complaints::default();
-        let mut receiver =
-            Receiver { capture: capture.clone(), losses, complaints, heard_at: now, ticked_at: now };
+        let mut receiver = Receiver {
+            capture: capture.clone(),
+            losses,
+            complaints,
+            overruns: Default::default(),
+            heard_at: now,
+            ticked_at: now,
+        };
         std::thread::Builder::new().name("capture".into()).spawn(move || {
             loop {
                 Socket::wait([&socket], TICK);
@@ -56,6 +62,7 @@ struct Receiver {
     capture: Capture,
     losses: LossTally,
     complaints: Complaints,
+    overruns: packets::Overruns,
     heard_at: Duration,
     ticked_at: Duration,
 }
@@ -70,6 +77,7 @@ impl Receiver {
             return;
         }
         self.ticked_at = moment.now;
+        socket.rejoin(moment.now).into_iter().for_each(|why| self.complaints.make(format_args!("{why:#}")));
         let dropped = inbox.lock().tick(moment);
         dropped.into_iter().for_each(|why| self.lose(format!("dropped a packet: {why}")));
         if moment.now.checked_sub(self.heard_at) >= Some(SILENCE) {
@@ -93,7 +101,7 @@ impl Receiver {
             Expected { rate: Rate(sample_rate), sideband, near: start.unwrap_or(date.as_secs()) },
             &mut BytesMut::new(),
         );
-        match frame.map(|frame| inbox.lock().hear(frame, sender, now)) {
+        match self.overruns.vet(frame, sender, now).map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),
             Ok(Err(why)) => self.lose(cause(&why)),

@@ -9,6 +9,8 @@ use kahn_journal::assembler::{Frame, Rate};
 use kahn_vdif::{FrameHeader, strip_vtp, unix_second_near};
 use kahn_vdif::{REAL_MARGIN, Sample, Sideband, real_to_complex};
 
+use super::overruns::Overrun;
+
 /// Frames with fewer complex samples would cost more to hold than their samples do.
 const FEWEST_SAMPLES: usize = 64;
 /// Keeps every position within 64 bits.
@@ -53,7 +55,10 @@ pub fn parse(
     ensure!(stored >= fewest, "it has fewer than {fewest} samples");
     let count = stored / per_complex;
     let first = u64::from(header.number) * count as u64;
-    ensure!(first + count as u64 <= stated, "frame {} doesn't fit in a second", header.number);
+    ensure!(
+        first + count as u64 <= stated,
+        Overrun { station: header.station, second: header.second, number: header.number }
+    );
 
     let length = count * size_of::<Sample>();
     if !room.try_reclaim(length) || room.capacity() > length {

@@ -1,6 +1,7 @@
 //! Taking antennas' packets off the network, for captures and workers alike.
 
 mod frame;
+mod overruns;
 mod socket;
 
 use std::sync::LazyLock;
@@ -9,7 +10,8 @@ use std::time::{Instant, SystemTime};
 use kahn_journal::assembler::Moment;
 
 pub use self::frame::{Expected, HIGHEST_SAMPLE_RATE, parse, station_of};
-pub use self::socket::Socket;
+pub use self::overruns::{Overruns, TooFast};
+pub use self::socket::{REJOIN_EVERY, Socket};
 
 /// This machine's clocks.
 pub fn moment() -> Moment {

@@ -17,10 +17,14 @@ const BUFFER_BYTES: usize = 32 << 20;
 /// Room for the longest packet. At a power of two apart, packets would push each other out of the cache.
 const LONGEST_PACKET: usize = (64 + 8) << 10;
 const PACKETS_PER_CALL: usize = 32;
+pub const REJOIN_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Socket {
     socket: UdpSocket,
     packets: Vec<u8>,
+    address: SocketAddr,
+    senders: Vec<IpAddr>,
+    joined_at: Duration,
 }
 
 impl Socket {
@@ -33,20 +37,40 @@ impl Socket {
         if setsockopt(&socket, RcvBufForce, &BUFFER_BYTES).is_err() {
             socket.set_recv_buffer_size(BUFFER_BYTES)?;
         }
-        match address {
+        let (packets, senders) = (vec![0; PACKETS_PER_CALL * LONGEST_PACKET], senders.to_vec());
+        let socket = Self { socket: socket.into(), packets, address, senders, joined_at: Duration::ZERO };
+        socket.join().map(|()| socket)
+    }
+
+    pub fn set_senders(&mut self, senders: &[IpAddr]) {
+        (self.senders, self.joined_at) = (senders.to_vec(), Duration::ZERO);
+    }
+
+    /// Interfaces and routes come and go, so call it often. It looks once a second, and says what has failed.
+    pub fn rejoin(&mut self, now: Duration) -> Option<anyhow::Error> {
+        (now >= self.joined_at + REJOIN_EVERY).then(|| self.joined_at = now)?;
+        self.join().err()
+    }
+
+    fn join(&self) -> Result<()> {
+        let outcomes = match self.address {
             SocketAddr::V4(group) if group.ip().is_multicast() => {
-                let mut interfaces: BTreeSet<_> = senders.iter().filter_map(|&to| interface_to(to)).collect();
+                let mut interfaces =
+                    BTreeSet::from_iter(self.senders.iter().filter_map(|&to| interface_to(to)));
                 interfaces.extend(interfaces.is_empty().then_some(Ipv4Addr::UNSPECIFIED));
-                let join = |interface| socket.join_multicast_v4(group.ip(), interface);
-                interfaces.iter().try_for_each(join)
+                interfaces
+                    .iter()
+                    .map(|interface| self.socket.join_multicast_v4(group.ip(), interface))
+                    .collect()
             }
             SocketAddr::V6(group) if group.ip().is_multicast() => {
-                socket.join_multicast_v6(group.ip(), group.scope_id())
+                vec![self.socket.join_multicast_v6(group.ip(), group.scope_id())]
             }
-            _ => Ok(()),
-        }
-        .context("cannot join the multicast group")?;
-        Ok(Self { socket: socket.into(), packets: vec![0; PACKETS_PER_CALL * LONGEST_PACKET] })
+            _ => Vec::new(),
+        };
+        let has_joined = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+        let failure = outcomes.into_iter().filter_map(Result::err).find(|error| !has_joined(error));
+        failure.map_or(Ok(()), Err).context("cannot join the multicast group")
     }
 
     /// How long packets that come at this rate can wait to be read.

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::Machine;
 use crate::array::AntennaMap;
-use crate::packets::{self, Expected, Socket, moment};
+use crate::packets::{self, Expected, Overruns, REJOIN_EVERY, Socket, TooFast, moment};
 
 /// Waking for each packet would cost a third more.
 const LONGEST_NAP: Duration = Duration::from_millis(20);
@@ -46,6 +46,7 @@ struct Tuning {
     senders: BTreeMap<Station, Vec<IpAddr>>,
     nap: Duration,
     samples: BytesMut,
+    overruns: Overruns,
 }
 
 pub struct Listening {
@@ -55,6 +56,8 @@ pub struct Listening {
     sockets: BTreeMap<Option<SocketAddr>, Socket>,
     maps: watch::Receiver<Option<Arc<AntennaMap>>>,
     tuning: Option<Tuning>,
+    /// When a group's socket could last not be opened, if one is missing.
+    failed_at: Option<Duration>,
     heard_at: Duration,
     missed_at: Option<Duration>,
 }
@@ -72,6 +75,7 @@ impl Listening {
             sockets: [(None, socket)].into(),
             maps,
             tuning: None,
+            failed_at: None,
             heard_at: moment().now,
             missed_at: None,
         }
@@ -81,7 +85,7 @@ impl Listening {
         _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
         self.maps.mark_changed();
         while let Ok(has_changed) = self.maps.has_changed() {
-            if has_changed {
+            if has_changed || self.failed_at.is_some_and(|at| moment().now >= at + REJOIN_EVERY) {
                 let map = self.maps.borrow_and_update().clone();
                 map.into_iter().for_each(|map| self.tune(map));
             }
@@ -100,21 +104,34 @@ impl Listening {
         }
         self.sockets.retain(|group, _| groups.contains_key(group));
         let (rate, mut nap) = (Rate(map.sample_rate), LONGEST_NAP);
+        let is_retry = self.failed_at.take().is_some();
         for (group, (stations, senders)) in groups {
             if let Some(address) = group.filter(|_| !self.sockets.contains_key(&group)) {
                 match Socket::bind(address, &senders) {
                     Ok(socket) => _ = self.sockets.insert(group, socket),
-                    Err(error) => tracing::warn!("cannot take packets at {address}: {error:#}"),
+                    Err(error) => {
+                        self.failed_at = Some(moment().now);
+                        let why = format!("{} cannot take packets at {address}: {error:#}", self.address);
+                        for (&station, _) in routes().filter(|(_, route)| route.group == group) {
+                            self.holder.world().news.alarm(station, why.clone());
+                        }
+                    }
                 }
             }
-            let Some(socket) = self.sockets.get(&group) else { continue };
+            let Some(socket) = self.sockets.get_mut(&group) else { continue };
+            socket.set_senders(&senders);
             let bytes_per_second = stations * rate.bytes(Duration::from_secs(1));
-            socket.advice(bytes_per_second).into_iter().for_each(|advice| tracing::warn!("{advice}"));
+            socket
+                .advice(bytes_per_second)
+                .into_iter()
+                .filter(|_| !is_retry)
+                .for_each(|advice| tracing::warn!("{advice}"));
             nap = nap.min(socket.patience(bytes_per_second) / 8);
         }
         let (stations, memory) =
             (Vec::from_iter(routes().map(|(&it, _)| it)), rate.bytes(map.lateness + FRAMES_WAIT));
         let tell = |station, heard| self.holder.hear(station, heard);
+        let overruns = self.tuning.as_mut().map(|old| std::mem::take(&mut old.overruns)).unwrap_or_default();
         let mut listener = match self.tuning.take() {
             Some(old) if old.map.sample_rate == map.sample_rate => old.listener,
             old => {
@@ -127,9 +144,17 @@ impl Listening {
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
-        tracing::info!("the map has this worker listen to {} antennas", senders.len());
-        self.tuning =
-            (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap, samples: BytesMut::new() });
+        if !is_retry {
+            tracing::info!("the map has this worker listen to {} antennas", senders.len());
+        }
+        self.tuning = (!senders.is_empty()).then_some(Tuning {
+            map,
+            listener,
+            senders,
+            nap,
+            samples: BytesMut::new(),
+            overruns,
+        });
     }
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
@@ -138,6 +163,9 @@ impl Listening {
         let (news, moment, mut is_behind) = (&self.holder.world().news, moment(), false);
         let most = self.tuning.as_ref().map_or(u64::MAX, |it| Rate(it.map.sample_rate).bytes(MOST_UNDRAFTED));
         for socket in self.sockets.values_mut() {
+            if let Some(why) = socket.rejoin(moment.now) {
+                news.drop_packet(None, format!("{why:#}"), false);
+            }
             let mut taken = 0;
             loop {
                 let mut received = None;
@@ -149,7 +177,8 @@ impl Listening {
                     else {
                         return;
                     };
-                    let is_alarm = matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. }));
+                    let is_alarm = matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. }))
+                        || why.is::<TooFast>();
                     news.drop_packet(station, format!("dropped a packet from {sender}: {why:#}"), is_alarm);
                 };
                 let has_more = socket.receive(take).unwrap_or(false);
@@ -194,7 +223,11 @@ impl Tuning {
             Expected { rate: Rate(sample_rate), sideband: Some(sideband), near: moment.date.as_secs() };
         let is_sender =
             |station: &Station| self.senders.get(station).is_some_and(|all| all.contains(&sender.ip()));
-        let frame = packets::parse(packet, expected, &mut self.samples)
+        let frame = packets::parse(packet, expected, &mut self.samples);
+        let is_listed = |frame: &Result<_, _>| {
+            frame.is_ok() || packets::station_of(packet).is_some_and(|it| is_sender(&it))
+        };
+        let frame = if is_listed(&frame) { self.overruns.vet(frame, sender, moment.now) } else { frame }
             .map_err(|why| (packets::station_of(packet).filter(is_sender), why))?;
         let station = frame.station;
         *taken += frame.samples.len() as u64;

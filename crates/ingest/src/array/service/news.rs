@@ -87,6 +87,12 @@ impl News {
         }
     }
 
+    pub fn alarm(&self, station: Station, why: String) {
+        let Pending { stations, complaints, .. } = &mut *self.lock();
+        complaints.make(&why);
+        stations.entry(station).or_default().alarm = Some(why);
+    }
+
     pub fn take_drops(&self, station: Station) -> Drops {
         self.lock().drops.remove(&station).unwrap_or_default()
     }
