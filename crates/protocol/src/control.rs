@@ -297,6 +297,8 @@ pub enum Question {
         /// The process's name.
         process: String,
     },
+    /// Which workers are leaving.
+    Going,
 }
 
 /// The answer to a [`Question`].
@@ -308,6 +310,8 @@ pub enum Answer {
     MayLeave(Option<Contact>),
     /// To [`Question::Why`].
     Why(Why),
+    /// To [`Question::Going`]: for each live worker, whether it is leaving or has just been allowed to.
+    Going(BTreeMap<SocketAddr, bool>),
 }
 
 /// The cluster now.

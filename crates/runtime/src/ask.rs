@@ -1,5 +1,6 @@
 //! A client's questions to the leader.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -40,6 +41,14 @@ pub async fn may_leave(store: &Store, leader: Contact, address: SocketAddr) -> R
         bail!("the wrong answer came")
     };
     Ok(worker)
+}
+
+/// For each live worker, whether it is leaving or has just been allowed to.
+pub async fn going(store: &Store, leader: Contact) -> Result<BTreeMap<SocketAddr, bool>> {
+    let Answer::Going(going) = ask(store, leader, Question::Going).await? else {
+        bail!("the wrong answer came")
+    };
+    Ok(going)
 }
 
 /// Has a worker hand its work over, and waits until it has exited.

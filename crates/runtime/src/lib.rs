@@ -24,7 +24,7 @@ mod upkeep;
 mod wire;
 mod worker;
 
-pub use ask::{LeaderGone, drain, may_leave, overview, why};
+pub use ask::{LeaderGone, drain, going, may_leave, overview, why};
 pub use kahn_protocol::control::{Overview, Why, WorkerView};
 pub use kahn_protocol::plan::Contact;
 pub use kahn_protocol::usage::Usage;

@@ -14,6 +14,9 @@ impl Leader {
             Question::MayLeave(address) => {
                 return self.departures.push(Departure { client: link, address, asked_at: io.now });
             }
+            Question::Going => Ok(Answer::Going(
+                self.members.iter().map(|(_, it)| (it.contact().address, it.is_going(io.now))).collect(),
+            )),
             Question::Why { job, process } => {
                 let asked = self.jobs.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
                 match asked.and_then(|asked| asked.ask_why(io, link, &job, &process)) {

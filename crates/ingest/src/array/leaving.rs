@@ -23,10 +23,11 @@ const STATIONS_AT_ONCE: usize = 16;
 
 impl Array {
     /// Returns once others have the samples that a worker keeps for jobs. Fails if jobs could not go on without it.
-    pub async fn await_relief(&self, worker: SocketAddr) -> Result<()> {
+    /// Those that are `going` too don't count.
+    pub async fn await_relief(&self, worker: SocketAddr, going: &[SocketAddr]) -> Result<()> {
         let (mut least, mut moved_at, mut complaints) = (usize::MAX, Instant::now(), Complaints::default());
         loop {
-            let scarce = self.scarce_blocks(worker).await?;
+            let scarce = self.scarce_blocks(worker, going).await?;
             if scarce == 0 {
                 return Ok(());
             } else if scarce < least {
@@ -40,7 +41,7 @@ impl Array {
         }
     }
 
-    async fn scarce_blocks(&self, worker: SocketAddr) -> Result<usize> {
+    async fn scarce_blocks(&self, worker: SocketAddr, going: &[SocketAddr]) -> Result<usize> {
         let Some(map) = self.map().await? else { return Ok(0) };
         let mut kept = BTreeMap::<Station, Block>::new();
         for job in self.log().await?.view().state.jobs.values() {
@@ -53,7 +54,12 @@ impl Array {
         let own = self.ask_holders((!kept.is_empty()).then_some(worker), 0..0).await;
         let Some(HolderStatus { stations, .. }) = own.get(&worker) else { return Ok(0) };
         if map.machines().contains(&worker) {
-            let others = self.ask_holders(map.machines().into_iter().filter(|&it| it != worker), 0..0).await;
+            let others = self
+                .ask_holders(
+                    map.machines().into_iter().filter(|it| *it != worker && !going.contains(it)),
+                    0..0,
+                )
+                .await;
             ensure!(
                 others.len() >= 3,
                 "jobs' antennas need three workers with a disk, and the map has only {} others that answer",
@@ -70,7 +76,7 @@ impl Array {
         let histories =
             self.histories(kept.keys().copied().filter(|it| stations.contains_key(it)).collect()).await?;
         let counts = histories.iter().map(|(station, history)| {
-            self.scarce_of(worker, *station, history, kept[station]..stations[station].released)
+            self.scarce_of((worker, going), *station, history, kept[station]..stations[station].released)
         });
         Ok(stream::iter(counts)
             .buffer_unordered(STATIONS_AT_ONCE)
@@ -82,7 +88,7 @@ impl Array {
 
     async fn scarce_of(
         &self,
-        worker: SocketAddr,
+        (worker, going): (SocketAddr, &[SocketAddr]),
         station: Station,
         history: &[Epoch],
         kept: Range<Block>,
@@ -104,7 +110,7 @@ impl Array {
             let own = holdings(worker).await.unwrap_or(vec![within.clone()]);
             let others = kahn_journal::keepers(history, index)
                 .into_iter()
-                .filter(|&it| it != worker && !own.is_empty());
+                .filter(|it| *it != worker && !going.contains(it) && !own.is_empty());
             let others = Vec::from_iter(join_all(others.map(holdings)).await.into_iter().flatten().flatten());
             let copies = |block: &Block| others.iter().filter(|run| run.contains(block)).count();
             scarce += own.into_iter().flatten().filter(|block| copies(block) < COPIES_LEFT).count();

@@ -23,14 +23,31 @@ pub struct Drain {
 impl Drain {
     pub async fn run(self) -> Result<()> {
         let (mut client, address) = (self.store.open_for_cluster().await?, self.worker);
-        let worker = ask_leader(&mut client, async |store, leader| {
-            kahn_runtime::may_leave(store, leader, address).await
-        })
-        .await?;
-        let worker = worker.ok_or_else(|| {
-            bad_input(format!("no worker has the address {address}; `kahn workers` lists those that are up"))
-        })?;
-        kahn_ingest::Journal::new(client.store().clone()).array().await_relief(address).await?;
+        let journal = kahn_ingest::Journal::new(client.store().clone());
+        // A drain makes itself known before it looks for others, so of two at once, one sees the other.
+        let mut counted_on = None::<Vec<_>>;
+        let worker = loop {
+            let (worker, workers) = ask_leader(&mut client, async |store, leader| {
+                let worker = kahn_runtime::may_leave(store, leader, address).await?;
+                Ok((worker, kahn_runtime::going(store, leader).await?))
+            })
+            .await?;
+            let worker = worker.ok_or_else(|| {
+                bad_input(format!(
+                    "no worker has the address {address}; `kahn workers` lists those that are up"
+                ))
+            })?;
+            let others = workers.keys().copied().filter(|&other| other != address);
+            let (going, staying): (Vec<_>, Vec<_>) = others.partition(|other| workers[other]);
+            if counted_on.is_some_and(|all| all.iter().all(|other| staying.contains(other))) {
+                break worker;
+            }
+            journal.array().await_relief(address, &going).await.map_err(|why| match going.first() {
+                Some(other) => why.context(format!("{other} is being drained too; drain one at a time")),
+                None => why,
+            })?;
+            counted_on = Some(staying);
+        };
         note(format!("draining {address}: it exits after its jobs' next checkpoint"));
         kahn_runtime::drain(client.store(), worker).await?;
         confirm(format!("worker {address} has left"));
