@@ -12,7 +12,7 @@ use kahn_protocol::ledger::{Job, SinkPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::destination::{LABEL, lock, refusal};
-use crate::{Durability, Selection};
+use crate::{Damage, Durability, Selection};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Label {
@@ -42,7 +42,8 @@ struct SinkFile {
     /// The checksum of the sink up to `next`, if the label has one to go on from. Without it, what the file holds
     /// is compared with the store.
     position: Option<SinkPosition>,
-    saved: SinkPosition,
+    /// The same, as the store has it for the end of what it can give.
+    saved: Option<SinkPosition>,
 }
 
 impl Archive {
@@ -73,6 +74,11 @@ impl Archive {
                 length == 0 || self.label.first_bytes.contains_key(name),
                 "it has a {name}.bin already; use another directory"
             );
+            // An earlier try may have met more damage at its very start.
+            if length == 0 && selection.bytes.start > 0 {
+                self.label.first_bytes.remove(name);
+                self.label.synced.remove(name);
+            }
             let first = *self.label.first_bytes.entry(name.clone()).or_insert(start);
             let (end, synced) = (first + length, self.label.synced.get(name).copied());
             ensure!(
@@ -87,7 +93,10 @@ impl Archive {
             );
             let position = synced.filter(|synced| synced.bytes >= start);
             let next = position.map_or(start, |position| position.bytes);
-            self.files.insert(sink, SinkFile { name: name.clone(), path, first, end, next, position, saved });
+            self.files.insert(
+                sink,
+                SinkFile { name: name.clone(), path, first, end, next, position, saved: Some(saved) },
+            );
         }
         self.write_label()?;
         self.files.values().try_for_each(|file| file.open().map(drop))
@@ -124,18 +133,27 @@ impl Archive {
         Ok(())
     }
 
-    /// Returns once all is durable, with the number of bytes that the files have gained.
-    pub fn finish(&mut self) -> Result<u64> {
-        let is_other = |file: &&SinkFile| file.position.is_some_and(|position| position != file.saved);
+    /// Returns once all is durable, with the number of bytes that the files have gained, and the offsets below which
+    /// they are known to hold the sinks' output.
+    pub fn finish(&mut self, damage: &Damage) -> Result<(u64, Vec<(ProcessId, u64)>)> {
+        for (sink, loss) in &damage.sinks {
+            self.files.get_mut(sink).context("the sink has no file")?.saved = loss.before;
+        }
+        let is_other =
+            |file: &&SinkFile| file.position.zip(file.saved).is_some_and(|(own, saved)| own != saved);
         if let Some(file) = self.files.values().find(is_other) {
             // Only what has just been added goes, which the store has.
             file.open()?.set_len(file.end - file.first)?;
             return Err(file.differs());
         }
         Durability::Synced.ensure(&Vec::from_iter(self.files.values().map(|file| file.path.clone())))?;
-        self.label.synced.extend(self.files.values().map(|file| (file.name.clone(), file.saved)));
+        self.label
+            .synced
+            .extend(self.files.values().filter_map(|file| Some((file.name.clone(), file.saved?))));
         self.write_label()?;
-        Ok(self.files.values().map(|file| file.next - file.end).sum())
+        let checked = self.files.iter().filter(|(_, file)| file.position.is_none() || file.saved.is_some());
+        let gained = self.files.values().map(|file| file.next.saturating_sub(file.end)).sum();
+        Ok((gained, checked.map(|(&sink, file)| (sink, file.next)).collect()))
     }
 }
 

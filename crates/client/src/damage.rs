@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use kahn_network::ProcessId;
-use kahn_protocol::ledger::{Job, Segment};
+use kahn_protocol::ledger::{Job, Segment, SinkPosition};
 
 use crate::Selection;
 
@@ -12,12 +13,28 @@ use crate::Selection;
 #[derive(Debug, Default, thiserror::Error)]
 pub struct Damage {
     /// For each such sink, which bytes are lost and why.
-    pub sinks: BTreeMap<ProcessId, String>,
+    pub sinks: BTreeMap<ProcessId, Loss>,
+}
+
+/// The first bytes of a sink that cannot be read.
+#[derive(Debug)]
+pub struct Loss {
+    pub(crate) bytes: Range<u64>,
+    /// The checksum of all before them, if that is known.
+    pub(crate) before: Option<SinkPosition>,
+    message: String,
+}
+
+impl Damage {
+    /// What a read of output met, unless it failed otherwise.
+    pub(crate) fn of(read: anyhow::Result<()>) -> anyhow::Result<Self> {
+        read.map(|()| Self::default()).or_else(anyhow::Error::downcast)
+    }
 }
 
 impl fmt::Display for Damage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let first = self.sinks.values().next().map_or("", String::as_str);
+        let first = self.sinks.values().next().map_or("", |loss| &loss.message);
         match self.sinks.len() {
             0 | 1 => write!(formatter, "{first}"),
             count => write!(formatter, "{first}; {count} sinks are damaged in all"),
@@ -66,7 +83,8 @@ impl Progress {
         let start = segment.from.bytes.max(selection.start(segment.sink));
         self.reach(job, segment.sink, start);
         if let Some(cause) = failure {
-            self.lose(job, segment.sink, start, segment.to.bytes, cause);
+            let before = Some(segment.from).filter(|from| from.bytes == start);
+            self.lose(job, segment.sink, start..segment.to.bytes, before, cause);
         }
         self.next.insert(segment.sink, segment.to.bytes.min(selection.bytes.end));
         !self.is_damaged(segment.sink)
@@ -85,15 +103,22 @@ impl Progress {
         let next = *self.next.entry(sink).or_insert(offset);
         if next != offset {
             let cause = self.lost_chapter.clone().unwrap_or("the log has changed since it was read".into());
-            self.lose(job, sink, next.min(offset), next.max(offset), &cause);
+            self.lose(job, sink, next.min(offset)..next.max(offset), None, &cause);
         }
     }
 
-    fn lose(&mut self, job: &Job, sink: ProcessId, start: u64, end: u64, cause: &str) {
-        let name = &job.sinks[&sink].name;
-        let loss =
-            || format!("sink `{name}` cannot be read from byte {start}; try `--offset {end}`: {cause}");
-        self.damage.sinks.entry(sink).or_insert_with(loss);
+    fn lose(
+        &mut self,
+        job: &Job,
+        sink: ProcessId,
+        bytes: Range<u64>,
+        before: Option<SinkPosition>,
+        cause: &str,
+    ) {
+        let (name, Range { start, end }) = (&job.sinks[&sink].name, bytes.clone());
+        let message =
+            format!("sink `{name}` cannot be read from byte {start}; try `--offset {end}`: {cause}");
+        self.damage.sinks.entry(sink).or_insert(Loss { bytes, before, message });
     }
 }
 

@@ -154,8 +154,7 @@ impl Client {
             return Ok(Damage::default());
         }
         let append = |sink, bytes: &[u8]| files.append(sink, bytes);
-        let read = self.read_output(job, selection, &mut Cursor::default(), append).await;
-        read.map(|()| Damage::default()).or_else(anyhow::Error::downcast)
+        Damage::of(self.read_output(job, selection, &mut Cursor::default(), append).await)
     }
 
     /// A tail that moves on while it is read is begun again, unless certain bytes of it were asked for.

@@ -12,7 +12,7 @@ use kahn_protocol::ledger::{Change, Chapter, Job, JobChange};
 use crate::archive::Archive;
 use crate::client::unix_time;
 use crate::history::Picked;
-use crate::{Client, Cursor, Selection};
+use crate::{Client, Cursor, Damage, Loss, Selection, bad_input};
 
 const DELETES_AT_ONCE: usize = 1000;
 
@@ -26,7 +26,8 @@ pub struct Freed {
 }
 
 impl Client {
-    /// Adds what the selected sinks have saved to their files in a directory, and frees it.
+    /// Adds what the selected sinks have saved to their files in a directory, and frees it. A damaged sink is freed up to
+    /// the damage, which is an error once the others are done. A selection that starts just after it gives those bytes up.
     pub async fn export_and_free(
         &mut self,
         name: &str,
@@ -36,13 +37,13 @@ impl Client {
         self.refresh().await?;
         let job = self.job(name)?.clone();
         let mut selection = self.sparing_own_files(&job, selection, directory).await?.kept(&job);
+        self.check_skipped(&job, &selection).await?;
         let mut archive = Archive::open(directory, &job, &mut selection)?;
         let add = |sink, bytes: &[u8]| archive.add(sink, bytes);
         let read = self.read_output(&job, &selection, &mut Cursor::default(), add).await;
-        let exported = read.and_then(|()| archive.finish()).context("nothing is freed")?;
+        let damage = Damage::of(read).context("nothing is freed")?;
+        let (exported, offsets) = archive.finish(&damage).context("nothing is freed")?;
 
-        let offsets =
-            Vec::from_iter(selection.sinks.iter().map(|sink| (*sink, job.sinks[sink].position.bytes)));
         let is_news = |now: &Job| {
             now.submission.folder == job.submission.folder
                 && offsets.iter().any(|(sink, offset)| now.freed.get(sink).unwrap_or(&0) < offset)
@@ -53,7 +54,30 @@ impl Client {
         .await?;
         let lingering = self.delete_freed(self.job(name)?).await?;
         self.store.log().refill_reserve().await;
+        if !damage.sinks.is_empty() {
+            let advice = "a damaged sink is freed no further, unless you give that offset with --sink and a fresh directory";
+            return Err(anyhow::Error::new(damage).context(advice));
+        }
         Ok(Freed { exported, lingering })
+    }
+
+    /// Refuses a selection that would free, without exporting, any byte that can be read.
+    async fn check_skipped(&self, job: &Job, selection: &Selection) -> Result<()> {
+        let end = selection.bytes.start;
+        for &sink in selection.sinks.iter().filter(|&&sink| job.first_kept(sink) < end) {
+            let skipped =
+                Selection { sinks: [sink].into(), bytes: 0..end, starts: BTreeMap::new() }.kept(job);
+            let damage =
+                Damage::of(self.read_output(job, &skipped, &mut Cursor::default(), |_, _| Ok(())).await)?;
+            let is_lost = |loss: &Loss| loss.bytes.start <= skipped.start(sink) && end <= loss.bytes.end;
+            if !damage.sinks.get(&sink).is_some_and(is_lost) {
+                let name = &job.sinks[&sink].name;
+                return Err(bad_input(format!(
+                    "--free may skip only what is lost, and not all of `{name}` below byte {end} is; export it without --offset first"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Deletes every object that holds only freed output. Returns the freed bytes in the others.

@@ -34,7 +34,7 @@ mod stopping;
 mod tests;
 
 pub use client::Client;
-pub use damage::Damage;
+pub use damage::{Damage, Loss};
 pub use demand::JobDemand;
 pub use destination::{Durability, PartialFolder};
 pub use export::SinkFiles;

@@ -124,3 +124,31 @@ async fn an_earlier_runs_checkpoint_settles_no_output_of_the_next() -> Result<()
     assert!(!job.is_settled(&output_object(&output_folder(&job.submission.folder, 2, 0), 1, 5)));
     Ok(())
 }
+
+#[tokio::test]
+async fn freeing_stops_at_damage_and_skips_nothing_else() -> Result<()> {
+    let ((store, mut client), archive, fresh) = (with_job(1).await?, TempDir::new()?, TempDir::new()?);
+    for text in ["one ", "lost", "gone", "four"] {
+        save(&mut client, &[text]).await?;
+    }
+    for name in client.store().list("jobs").await? {
+        let path = store.path().join("objects").join(name);
+        if matches!(&fs::read(&path)?[..], b"lost" | b"gone") {
+            fs::write(path, "????")?;
+        }
+    }
+    let mut free_from = async |start, directory: &TempDir| {
+        let selection = Selection { bytes: start..u64::MAX, ..Selection::all(client.job(JOB).unwrap()) };
+        let error = client.export_and_free(JOB, selection, directory.path()).await.err();
+        let job = client.job(JOB).unwrap();
+        (error.map(|error| error.is::<BadInput>()), job.freed.values().sum::<u64>())
+    };
+    assert_eq!(free_from(8, &fresh).await, (Some(true), 0));
+    assert_eq!(free_from(0, &archive).await, (Some(false), 4));
+    assert_eq!(free_from(0, &archive).await, (Some(false), 4));
+    assert_eq!(free_from(13, &fresh).await, (Some(true), 4));
+    assert_eq!(free_from(8, &fresh).await, (Some(false), 8));
+    assert_eq!(free_from(12, &fresh).await, (None, 16));
+    assert_eq!([held(&archive), held(&fresh)], ["one ", "four"]);
+    Ok(())
+}

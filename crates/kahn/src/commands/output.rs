@@ -89,7 +89,7 @@ pub struct Export {
     #[arg(long)]
     no_sync: bool,
     /// Add to the files what is new, and then free it in the store
-    #[arg(long, conflicts_with_all = ["no_sync", "offset", "length"])]
+    #[arg(long, conflicts_with_all = ["no_sync", "length"])]
     free: bool,
     /// Instead of output, write the live input that the journal still holds, as DIR/SOURCE.bin
     #[arg(long, conflicts_with_all = ["free", "sinks", "no_sync", "offset", "length"])]
@@ -118,6 +118,7 @@ impl Export {
                 note(format!("--free leaves out {count}, such as `{}`", job.sinks[first].name));
             }
             sinks.sinks.retain(|sink| !job.sinks[sink].is_tail());
+            sinks.bytes.start = self.range.offset.map_or(0, |offset| offset.0);
             let Freed { exported, lingering } =
                 client.export_and_free(&self.job.name, sinks, &self.directory).await?;
             note(format!("{} is exported and freed", ByteSize(exported)));
