@@ -206,6 +206,11 @@ fn other_declaration(old: &Graph, new: &Graph) -> Option<String> {
     if let Some((process, _)) = old.processes.iter().zip(&new.processes).find(is_other) {
         return Some(format!("process `{}` has other ports", process.name));
     }
+    let moved =
+        |(id, process): (_, &GraphProcess)| Some((process.name.clone(), old.moved_port(id, new, id)?));
+    if let Some((process, moved)) = (0..).zip(&new.processes).find_map(moved) {
+        return Some(format!("process `{process}` has other ports ({moved})"));
+    }
     let needs_more = |(old, new): (&GraphChannel, &GraphChannel)| {
         new.sizes.largest > old.sizes.largest
             || new.write_tokens > old.write_tokens

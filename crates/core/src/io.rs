@@ -70,6 +70,8 @@ pub enum Request {
     TrimJournal { folder: String, needed: BTreeMap<String, u64>, over: Vec<String> },
     /// Answered by [`Reply::Lengths`]. It fails while any of them is unknown.
     MeasureJournal { folder: String },
+    /// Ends these live sources' streams where they are. Answered by [`Reply::Done`].
+    EndJournal { folder: String, sources: Vec<String> },
 }
 
 /// How a small object may be put together with other workers'.

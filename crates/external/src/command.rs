@@ -142,6 +142,7 @@ impl Command {
 
 impl Kind for Command {
     const NAME: &str = "command";
+    const RUNS_OTHER_CODE: bool = true;
     type State = ();
     type Input = Token;
 

@@ -52,7 +52,7 @@ pub fn registry() -> Registry {
     kahn_recordings::register(&mut registry);
     #[cfg(feature = "radio")]
     kahn_radio::register(&mut registry);
-    registry.trust_all();
+    registry.trust_all().mark_built_in();
     registry
 }
 

@@ -1,5 +1,7 @@
 //! A binary with faulty kinds of its own. This program is both the test and that binary, so it has no harness.
 
+#[path = "own_kinds/fencing.rs"]
+mod fencing;
 #[path = "own_kinds/heaps.rs"]
 mod heaps;
 #[path = "own_kinds/isolation.rs"]
@@ -228,6 +230,7 @@ fn main() -> ExitCode {
     let command = std::env::args().nth(1).unwrap_or_default();
     if [
         "run",
+        "stop",
         "cancel",
         "submit",
         "reference",
@@ -249,6 +252,7 @@ fn main() -> ExitCode {
         registry.add::<mending::Total>();
         heaps::register(&mut registry);
         retries::register(&mut registry);
+        fencing::register(&mut registry);
         mistakes::register(&mut registry);
         views::register(&mut registry);
         if std::env::var_os(DOOMED).is_some() {
@@ -338,6 +342,9 @@ fn main() -> ExitCode {
                 &["`late`", "determin"],
             )
         }),
+        test("a_woken_sink_writes_nothing_old", fencing::a_woken_sink_writes_nothing_old),
+        test("a_stop_in_a_replay_leaves_no_more_rows", fencing::a_stop_in_a_replay_leaves_no_more_rows),
+        test("a_sink_that_fails_is_mended", fencing::a_sink_that_fails_is_mended),
         test("a_failed_job_is_mended", mending::a_failed_job_goes_on_from_the_failing_firing),
         test("failed_copies_are_mended", mending::copies_that_fail_at_different_tokens_are_mended_together),
         test("a_hung_stage_is_mended", mending::a_quick_stage_that_hangs_is_mended),

@@ -114,6 +114,9 @@ pub struct GraphChannel {
     pub feedback: bool,
     /// Whether it lies on a cycle when directions are ignored. If not, it is in no deadlock's cycle.
     pub on_cycle: bool,
+    /// Checksums of the declared names of its output and its input. Earlier releases stored none.
+    #[serde(default)]
+    pub port_names: Option<[u32; 2]>,
 }
 
 impl Graph {
@@ -151,6 +154,24 @@ impl Graph {
             }
         }
         found
+    }
+
+    /// Says so, if one of a process's named ports has another number in a later graph. A row goes by its first port.
+    pub fn moved_port(&self, id: ProcessId, later: &Graph, later_id: ProcessId) -> Option<String> {
+        let numbers = |graph: &Graph, id: ProcessId| {
+            let GraphProcess { inputs, outputs, .. } = graph.process(id);
+            let mut numbers = std::collections::BTreeMap::new();
+            for (side, channels, end) in [("input", inputs, 1), ("output", outputs, 0)] {
+                for (number, &channel) in channels.iter().enumerate() {
+                    numbers.entry((side, graph.channel(channel).port_names?[end])).or_insert(number);
+                }
+            }
+            Some(numbers)
+        };
+        let new = numbers(later, later_id)?;
+        let moved = |(port @ (side, _), old)| Some((side, old, *new.get(&port).filter(|&&new| new != old)?));
+        let (side, old, new) = numbers(self, id)?.into_iter().filter_map(moved).min()?;
+        Some(format!("its {side} {old} is now port {new}; declare its ports in their old order"))
     }
 
     /// A channel's name, like `a.0->b.1`.

@@ -63,6 +63,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// if it began anywhere but at their start. A mend then never starts it from its first state.
     const KEEPS_TIME: bool = false;
 
+    /// Set this if its output comes from code that [`Kind::VERSION`] does not cover, such as a user's program. Like a
+    /// user's kind, it is then never replayed in a way that cannot be checked.
+    const RUNS_OTHER_CODE: bool = false;
+
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;
 

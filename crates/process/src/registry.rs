@@ -1,6 +1,6 @@
 //! The kinds that a build knows, by name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
 use schemars::{Schema, SchemaGenerator};
@@ -27,6 +27,8 @@ pub struct KindEntry {
     pub settings: crate::Settings,
     /// Its [`Kind::KEEPS_TIME`].
     pub keeps_time: bool,
+    /// Its [`Kind::RUNS_OTHER_CODE`].
+    pub runs_other_code: bool,
     /// Parses and checks parameters, without starting the process.
     pub declare: fn(&Params, PortCounts) -> Result<Declaration>,
     /// Makes a process in its first state.
@@ -85,6 +87,8 @@ impl Environment {
 pub struct Registry {
     kinds: BTreeMap<&'static str, KindEntry>,
     environments: BTreeMap<&'static str, Environment>,
+    /// The names of the built-in kinds, once they are [marked](Registry::mark_built_in).
+    built_in: Option<BTreeSet<&'static str>>,
     yardsticks: Vec<Yardstick>,
     views: BTreeMap<&'static str, MakeView>,
 }
@@ -102,6 +106,7 @@ impl Registry {
             codecs: K::CODECS,
             settings: K::SETTINGS,
             keeps_time: K::KEEPS_TIME,
+            runs_other_code: K::RUNS_OTHER_CODE,
             declare: |params, connected| {
                 let mut declaration = Declaration { connected, ..Declaration::default() };
                 K::deserialize(params)?.declare(&mut declaration)?;
@@ -123,6 +128,7 @@ impl Registry {
         let other = self.kinds.insert(entry.name, entry);
         assert!(other.is_none_or(|other| other.is_trusted), "two kinds are called `{}`", entry.name);
         self.environments.remove(entry.name);
+        self.built_in.iter_mut().for_each(|names| _ = names.remove(entry.name));
         self
     }
 
@@ -131,6 +137,18 @@ impl Registry {
     pub fn trust_all(&mut self) -> &mut Self {
         self.kinds.values_mut().for_each(|kind| kind.is_trusted = true);
         self
+    }
+
+    /// Has the kinds that are added from now on count as a user's own, even if they are trusted.
+    pub fn mark_built_in(&mut self) -> &mut Self {
+        self.built_in = Some(self.kinds.keys().copied().collect());
+        self
+    }
+
+    /// Whether a kind is a user's own.
+    pub fn is_own(&self, kind: &str) -> bool {
+        let is_later = self.built_in.as_ref().is_some_and(|names| !names.contains(kind));
+        self.get(kind).is_some_and(|kind| !kind.is_trusted || is_later)
     }
 
     /// Takes out the kinds that have an [`Environment`], for a worker that must not lend its machine to jobs.
@@ -146,7 +164,7 @@ impl Registry {
 
     /// Whether a sink of this kind may put its output elsewhere than in the store.
     pub fn may_write_outside(&self, kind: &str) -> bool {
-        self.has_environment(kind) || self.get(kind).is_some_and(|kind| !kind.is_trusted)
+        self.has_environment(kind) || self.is_own(kind)
     }
 
     /// Says what a kind needs of a worker.

@@ -46,6 +46,8 @@ pub enum Directive {
         holds: bool,
         /// Whether to report the processes that have settings too.
         with_settings: bool,
+        /// The processes whose [`Standing`] is wanted.
+        watched: Vec<ProcessId>,
     },
     /// Fire no more. These processes may be changed, so they must be saved where they are.
     Freeze(Vec<ProcessId>),
@@ -124,6 +126,19 @@ pub enum Notice {
     Setting(u32, kahn_network::placement::Slot, SettingAnswer),
     /// The answer to [`Directive::Survey`].
     Surveyed(Survey),
+    /// A shard waits for this to be in the log.
+    AskFor(Permit),
+}
+
+/// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Permit {
+    /// The shard's thread.
+    pub thread: u32,
+    /// When it asked, by its worker's clock.
+    pub asked_at: Time,
+    /// The tokens that they may read.
+    pub sinks: Vec<(ProcessId, crate::ledger::Consumed)>,
 }
 
 /// How far some sources have come.
@@ -135,6 +150,21 @@ pub struct Survey {
     pub settings_reached: Vec<(ProcessId, u64)>,
     /// Whether a sink has yet to write again bytes that it saved in an earlier run.
     pub is_replaying: bool,
+    /// For the processes that were asked about.
+    pub standings: Vec<(ProcessId, Standing)>,
+}
+
+/// How far a process has come on each port.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// The tokens that it has read, or `u64::MAX` for an input that it has read to its end.
+    pub read: Vec<u64>,
+    /// The tokens that it has written.
+    pub written: Vec<u64>,
+    /// It waits for a token, so all that follows from those before is written.
+    pub is_idle: bool,
+    /// It will never fire again.
+    pub is_over: bool,
 }
 
 /// The steps of a change of settings. Any may be repeated.

@@ -61,6 +61,10 @@ impl Storage {
                 let progress = self.journal.known_progress(&folder).await?;
                 Reply::Lengths(progress.into_iter().map(|(source, it)| (source, it.durable)).collect())
             }
+            Request::EndJournal { folder, sources } => {
+                self.journal.end(&folder, &sources.into_iter().map(|source| (source, 0)).collect()).await?;
+                Reply::Done
+            }
             Request::TrimJournal { folder, needed, over } => {
                 // The next checkpoint tries again, and a job's end need not wait for it.
                 let needed = |source: &str| needed.get(source).copied().unwrap_or(0);

@@ -14,6 +14,7 @@
 //! | `spill` | the tokens that are on the worker's disk |
 //! | `snapshots` | the checkpoints under way, and older snapshots |
 //! | `staging` | who waits for room on the way to the store |
+//! | `permits` | the request for leave to write outside the store |
 //! | `detection` | the deadlock detector, and its view of the rest |
 //!
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
@@ -33,6 +34,7 @@ mod load;
 mod message;
 mod outbox;
 mod pausing;
+mod permits;
 mod processes;
 mod relay;
 mod restore;
@@ -53,7 +55,7 @@ use kahn_network::placement::Slot;
 use kahn_process::engine::{Ending, Queue};
 use kahn_process::{Registry, Temporary};
 use kahn_protocol::budget::Account;
-use kahn_protocol::directive::{Directive, Notice, Survey};
+use kahn_protocol::directive::{Directive, Notice, Standing, Survey};
 use kahn_protocol::light::Home;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{Clock, SECOND, Time};
@@ -115,6 +117,7 @@ pub struct Shard {
     /// How many changes of settings are known to be in the log.
     settled_changes: u32,
     pausing: Option<pausing::Pausing>,
+    permits: permits::Permits,
     processes: Processes,
     /// Processes that will never fire again, and that the shard's own thread has yet to sync.
     closing: Vec<(ProcessIndex, Ending)>,
@@ -152,6 +155,7 @@ impl Shard {
             is_consumed_due: false,
             settled_changes: 0,
             pausing: None,
+            permits: Default::default(),
             closing: vec![],
             closing_later: vec![],
             fresh_sinks: vec![],
@@ -207,6 +211,7 @@ impl Shard {
             }
             (Order::Disk(reply), _) => self.take_disk_reply(reply),
             (Order::Saved(saving), _) => self.end_saving(*saving),
+            (Order::Permit(permit), _) => self.take_permit(permit),
             (Order::StagingRoom, _) => self.resume_staging(),
             (Order::Reclaim { squeeze }, _) => {
                 if squeeze && self.capacity.budget().is_short() {
@@ -246,7 +251,9 @@ impl Shard {
                 let stuck = ids.iter().filter_map(|&id| Some((self.processes.find(id)?, Ending::Stuck)));
                 self.end_processes(stuck.collect());
             }
-            Directive::Survey { holds, with_settings } => self.survey(holds, with_settings),
+            Directive::Survey { holds, with_settings, watched } => {
+                self.survey(holds, with_settings, &watched)
+            }
             Directive::Freeze(changed) => self.freeze(&changed),
             Directive::Doom(process, doom) => self.doom(process, doom),
             Directive::ReportHang(least) => self.report_hang(least),
@@ -376,6 +383,7 @@ impl Shard {
             self.outbox.notify(Notice::Replaying(sink, bytes));
         }
         self.review_spills();
+        self.check_permitted();
         self.detection.detector.review();
         self.outbox.reports.push(Report::Usage(self.usage()));
         self.alarms.set(self.now + SECOND, Alarm::Housekeeping);
@@ -396,7 +404,7 @@ impl Shard {
         self.processes.indexes().filter(is_source).collect()
     }
 
-    fn survey(&mut self, holds: bool, with_settings: bool) {
+    fn survey(&mut self, holds: bool, with_settings: bool, watched: &[ProcessId]) {
         let mut reached = vec![];
         for source in self.sources() {
             let position = self.processes[source].source_position(self.channels.queues());
@@ -411,7 +419,24 @@ impl Shard {
             is_replaying: self.replaying_sink().is_some()
                 || self.channels.is_input_replaying()
                 || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
+            standings: watched
+                .iter()
+                .filter_map(|&id| Some((id, self.standing(self.processes.find(id)?))))
+                .collect(),
         }));
+    }
+
+    fn standing(&self, index: ProcessIndex) -> Standing {
+        let (process, queue) = (&self.processes[index], |index| self.channels.queue(index));
+        let read = |queue: &Queue| {
+            if queue.is_empty() && queue.ending().is_some() { u64::MAX } else { queue.head() }
+        };
+        Standing {
+            read: process.inputs().map(queue).map(read).collect(),
+            written: process.outputs().map(queue).map(Queue::pushed).collect(),
+            is_idle: matches!(process.wait, Wait::Read(_)),
+            is_over: process.ending().is_some(),
+        }
     }
 
     fn end_sources_at(&mut self, positions: &BTreeMap<ProcessId, u64>) {

@@ -121,6 +121,8 @@ pub enum Order {
     Disk(crate::DiskReply),
     /// The answer to [`Report::Save`].
     Saved(Box<Saving>),
+    /// What it asked for is in the log.
+    Permit(kahn_protocol::directive::Permit),
     /// There is room again for bytes going to the store.
     StagingRoom,
     /// Give back unused grants; with `squeeze`, also let full queues drain to their starting size.

@@ -27,6 +27,10 @@ impl Pausing {
     pub fn fires_singly(&self, index: ProcessIndex) -> bool {
         self.doomed.contains_key(&index)
     }
+
+    pub fn has_stopped(&self, index: ProcessIndex) -> bool {
+        self.doomed.get(&index) == Some(&STOPPED)
+    }
 }
 
 /// The tokens that a process has read, or written if it has no inputs.
@@ -41,6 +45,7 @@ impl Shard {
     /// No process fires again. Those that may be changed give no older snapshot, since their readers would be ahead of it.
     pub(crate) fn freeze(&mut self, changed: &[ProcessId]) {
         self.pausing.get_or_insert_default().is_frozen = true;
+        self.surrender_permits();
         changed.iter().filter_map(|&id| self.processes.find(id)).for_each(|index| self.older.forget(index));
         self.with_snapshots(Home::Durable, Snapshots::wait_for_nothing);
     }
@@ -92,7 +97,7 @@ impl Shard {
             }
             Doom::FailsAt(at) | Doom::HangsAt(at) if reach < at => return true,
             // The trial of a user's sink might write outside the store. What it has done before, it survives.
-            Doom::FailsAt(_) if process.is_sink && !process.is_trusted => Ok(self.left_to_replay(index) > 0),
+            Doom::FailsAt(_) if process.is_own_sink => Ok(self.written_to_replay(index) > 0),
             Doom::FailsAt(_) => self.processes.try_firing(index, self.channels.queues_mut()),
             Doom::HangsAt(_) => Ok(false),
         };

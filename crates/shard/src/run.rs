@@ -61,6 +61,12 @@ impl Shard {
             return Turn::Idle;
         }
         if !self.fresh_sinks.is_empty() {
+            if self.fresh_sinks.iter().any(|&sink| self.processes[sink].is_own_sink)
+                && !self.may_start_afresh()
+            {
+                self.flush(self.now, true);
+                return Turn::Idle;
+            }
             self.start_fresh_sinks(&entering);
             return Turn::Busy;
         }
@@ -146,7 +152,7 @@ impl Shard {
             if start == Start::Fresh && self.processes[process].left_outside > 0 {
                 self.fresh_sinks.push(process);
             } else if self.processes[process].is_open()
-                && let Err(error) = self.processes.start(process, start)
+                && let Err(error) = self.start(process, start)
             {
                 return self.fail(process, &error);
             }
@@ -159,13 +165,21 @@ impl Shard {
         self.outbox.reports.push(Report::Ready);
     }
 
-    /// They may clear away what is outside the store, so they wait for the leader's go. A worker that wakes from a
-    /// pause may find the plan of a run that is long over, but that run never had one.
+    fn start(&mut self, process: ProcessIndex, start: Start) -> anyhow::Result<()> {
+        if self.processes.start(process, start)? {
+            self.channels.require_permits(self.processes[process].output(0));
+            self.permits.sinks.push(process);
+        }
+        Ok(())
+    }
+
+    /// They may clear away what is outside the store, so they wait for the leader's go, and a user's for a permit too. A
+    /// worker that wakes from a pause may find the plan and the go of a run that is long over.
     fn start_fresh_sinks(&mut self, entering: impl Fn(ProcessId)) {
         for process in std::mem::take(&mut self.fresh_sinks) {
             entering(self.processes[process].id);
             if self.processes[process].is_open()
-                && let Err(error) = self.processes.start(process, Start::Fresh)
+                && let Err(error) = self.start(process, Start::Fresh)
             {
                 return self.fail_outside_firing(process, &error);
             }
@@ -195,6 +209,7 @@ impl Shard {
             || self.processes[index].firings_before_setting(self.channels.queues()) == 0
                 && !self.pass_setting(index)
             || self.pausing.is_some() && !self.may_fire_while_pausing(index)
+            || !self.has_permit(index)
         {
             return false;
         }
@@ -230,7 +245,8 @@ impl Shard {
     #[inline]
     pub(crate) fn most_firings(&self, index: ProcessIndex) -> u64 {
         let (process, queues) = (&self.processes[index], self.channels.queues());
-        QUANTUM_FIRINGS.min(process.firings_allowed(queues)).min(process.firings_before_setting(queues))
+        let allowed = process.firings_allowed(queues).min(self.firings_permitted(index));
+        QUANTUM_FIRINGS.min(allowed).min(process.firings_before_setting(queues))
     }
 
     #[inline]

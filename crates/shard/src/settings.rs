@@ -57,11 +57,24 @@ impl Shard {
     /// How much a process has yet to repeat in this run, of what is saved or what its readers have had. No change may come
     /// before a firing that it depends on until this is 0, which it then stays.
     pub(crate) fn left_to_replay(&self, index: ProcessIndex) -> u64 {
+        let process = &self.processes[index];
+        // Its permit may cover the firing that it is kept from.
+        let is_stopped = self.pausing.as_ref().is_some_and(|pausing| pausing.has_stopped(index));
+        let permitted = process.outputs().filter(|&queue| self.channels.needs_permits(queue) && !is_stopped);
+        permitted
+            .flat_map(|queue| {
+                [self.channels.input_to_replay(queue), self.channels.permitted_to_replay(queue)]
+            })
+            .fold(self.written_to_replay(index), u64::saturating_add)
+    }
+
+    /// The part of that which an earlier run is known to have done, and was not only permitted to.
+    pub(crate) fn written_to_replay(&self, index: ProcessIndex) -> u64 {
         let left = |queue| {
             let unsaved = self.channels[queue].sink().map_or(0, |sink| sink.unreplayed());
-            unsaved
-                .saturating_add(self.channels.input_to_replay(queue))
-                .saturating_add(self.channels.reader_ahead_by(queue))
+            let read =
+                if self.channels.needs_permits(queue) { 0 } else { self.channels.input_to_replay(queue) };
+            unsaved.saturating_add(read).saturating_add(self.channels.reader_ahead_by(queue))
         };
         self.processes[index]
             .outputs()

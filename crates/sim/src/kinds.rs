@@ -1,6 +1,7 @@
 //! The kinds that simulated networks use, each wrapped so that its firings take virtual time.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -15,13 +16,15 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
         ($($kind:ident)*) => { $(registry.add::<Timed<general::$kind>>();)* };
     }
     add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Tail Fork Deal Switch Gather Select Merge);
-    registry.add::<Timed<Churn>>().trust_all();
+    registry.add::<Timed<Churn>>().mark_built_in().add::<Outside>().trust_all();
     Arc::new(registry)
 });
 
 thread_local! {
     /// A kind cannot be handed a context, and a seed runs on one thread.
     pub static METER: RefCell<Meter> = RefCell::default();
+    /// What [`Outside`] sinks have written, by job and process.
+    pub static OUTSIDE: RefCell<BTreeMap<[usize; 2], Vec<u8>>> = RefCell::default();
 }
 
 /// Counts firings, and the virtual time that they take.
@@ -134,6 +137,47 @@ impl<K: Kind> Kind for Timed<K> {
     fn sync(&mut self, state: &K::State) -> Result<()> {
         check_thread();
         self.kind.sync(state)
+    }
+}
+
+/// A user's sink, which also writes its bytes at their position outside the store. No run may write others there.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Outside {
+    #[serde(flatten)]
+    sink: Timed<general::Sink>,
+    #[serde(skip)]
+    is_real: bool,
+}
+
+impl Kind for Outside {
+    const NAME: &str = "outside";
+    type State = usize;
+    type Input = Token;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        self.sink.declare(declare)
+    }
+
+    fn start(&mut self, _: &usize, start: Start) -> Result<()> {
+        self.is_real = start != Start::Reference;
+        Ok(())
+    }
+
+    fn read(&self, _: &usize, reads: &mut Reads) -> Read<Token> {
+        self.sink.read(&(), reads)
+    }
+
+    fn fire(&mut self, position: &mut usize, token: Token, writes: &mut Writes) -> Result<()> {
+        if self.is_real {
+            OUTSIDE.with_borrow_mut(|outside| {
+                let written = outside.entry(self.sink.id).or_default();
+                let known = written[*position..].len().min(token.len());
+                assert!(written[*position..][..known] == token[..known], "a sink writes other bytes outside");
+                written.extend_from_slice(&token[known..]);
+            });
+        }
+        *position += token.len();
+        self.sink.fire(&mut (), token, writes)
     }
 }
 

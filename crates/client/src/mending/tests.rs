@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use kahn_network::{Graph, Network};
 use kahn_process::Role;
 use kahn_process::engine::Batch;
+use kahn_process::prelude::*;
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
 use kahn_protocol::ledger::{Change, Checkpoint, JobChange, JobOptions, RunChange};
 use kahn_protocol::mend::Packer;
@@ -169,4 +169,54 @@ async fn a_stop_keeps_the_acknowledged_input_whichever_side_of_a_mend_it_is_on()
         assert_eq!(job.stopping.as_ref().unwrap().fed, [(job.submission.live_sources[0].0, 800)].into());
     }
     Ok(())
+}
+
+/// Has two inputs and two outputs, which another build numbers the other way round.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Pair<const LEFT: usize> {}
+
+impl<const LEFT: usize> Kind for Pair<LEFT> {
+    const NAME: &str = "pair";
+    type State = ();
+    type Input = ();
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        for number in 0..2 {
+            let name = if number == LEFT { "left" } else { "right" };
+            declare.input(In::<u64>::new(number, name));
+            declare.output(Out::<u64>::new(number, name), Size::Exactly(8));
+        }
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<()> {
+        reads.end()
+    }
+
+    fn fire(&mut self, (): &mut (), (): (), _: &mut Writes) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_new_build_may_not_swap_named_ports() -> Result<()> {
+    let channels = [("c1", "p1.left"), ("c2", "p1.right"), ("p1.left", "p2.left"), ("p1.right", "p2.right")];
+    let channels = channels.into_iter().chain([("p2.left", "s1"), ("p2.right", "s2")]);
+    let channels = Vec::from_iter(channels.map(|(from, to)| json!({"from": from, "to": to})));
+    let network = |tokens: u64| {
+        let processes = json!({
+            "c1": {"kind": "count", "tokens": tokens}, "c2": {"kind": "count"}, "p1": {"kind": "pair"},
+            "p2": {"kind": "pair"}, "s1": {"kind": "sink"}, "s2": {"kind": "sink"},
+        });
+        Network::from_json(&json!({"name": "job", "processes": processes, "channels": channels}).to_string())
+    };
+    let (mut old, mut new) = (kahn_kinds::registry(), kahn_kinds::registry());
+    old.add::<Pair<0>>();
+    new.add::<Pair<1>>();
+    let directory = tempfile::tempdir()?;
+    let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await?;
+    client.submit(&network(1)?, &network(1)?.resolve(&old)?, &old, JobOptions::default()).await?;
+    let why = client.mend(&network(2)?, &[], &new).await.expect_err("the ports are crossed").to_string();
+    assert!(why.contains("`p1`: its input 0 is now port 1"), "{why}");
+    client.mend(&network(2)?, &[], &old).await
 }

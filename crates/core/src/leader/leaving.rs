@@ -36,7 +36,8 @@ impl Leader {
     fn may_leave(&mut self, io: &mut Io, departure: &Departure) -> Option<Result<Option<Contact>, String>> {
         let found = self.members.iter().find(|(_, member)| member.contact().address == departure.address);
         let Some((link, contact)) = found.map(|(link, member)| (link, member.contact())) else {
-            return Some(Ok(None));
+            // It may be on its way from the last leader.
+            return (io.now >= self.members.arrivals.took_over_at + LONGEST_WAIT).then_some(Ok(None));
         };
         let mut is_known = true;
         self.with_jobs(io, |_, _| true, |job, scope| is_known &= job.is_known_without(scope, link));

@@ -194,6 +194,9 @@ impl Worker {
             Control::Committed(id, number) => {
                 if let Some(run) = self.runs.get_mut(&id) {
                     run.outbox.output_until(number).for_each(|segment| run.light.note_saved(segment));
+                    for permit in run.outbox.permits_until(number) {
+                        io.act(Action::Order(id, permit.thread, Order::Permit(permit.clone())));
+                    }
                     run.outbox.note_committed(io.now, number);
                 }
             }

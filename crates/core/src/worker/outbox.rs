@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
 use kahn_protocol::control::News;
-use kahn_protocol::directive::Notice;
+use kahn_protocol::directive::{Notice, Permit};
 use kahn_protocol::finding::{Chain, Finding};
 use kahn_protocol::ledger::Segment;
 use kahn_protocol::limits::HUNG;
@@ -23,7 +23,7 @@ enum Keep {
 
 fn keep(news: &News) -> Keep {
     match news {
-        News::Output(Some(_), _) | News::Hung(_) => Keep::UntilCommitted,
+        News::Output(Some(_), _) | News::Hung(_) | News::Notice(Notice::AskFor(_)) => Keep::UntilCommitted,
         News::Part(part) => Keep::ForCheckpoint(part.number),
         News::StillStalled(..) => Keep::Not,
         News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
@@ -95,6 +95,14 @@ impl Outbox {
         self.kept.iter().flat_map(move |(number, news)| match news {
             News::Output(Some(output), _) if *number <= last => &output.segments[..],
             _ => &[],
+        })
+    }
+
+    /// The same for permits.
+    pub fn permits_until(&self, last: u64) -> impl Iterator<Item = &Permit> {
+        self.kept.iter().filter_map(move |(number, news)| match news {
+            News::Notice(Notice::AskFor(permit)) if *number <= last => Some(permit),
+            _ => None,
         })
     }
 

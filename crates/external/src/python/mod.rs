@@ -85,6 +85,7 @@ impl Python {
 
 impl Kind for Python {
     const NAME: &str = "python";
+    const RUNS_OTHER_CODE: bool = true;
     type State = State;
     type Input = Vec<(usize, Token)>;
 

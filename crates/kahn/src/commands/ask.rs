@@ -23,7 +23,8 @@ pub async fn ask_leader<T>(
     client: &mut Client,
     ask: impl AsyncFn(&Store, Contact) -> Result<T>,
 ) -> Result<T> {
-    let deadline = Instant::now() + ELECTION_PATIENCE;
+    let mut deadline = Instant::now() + ELECTION_PATIENCE;
+    let mut last_asked = None;
     loop {
         let asked = client.leader();
         let error = match asked {
@@ -33,6 +34,10 @@ pub async fn ask_leader<T>(
             },
             None => anyhow!(NO_WORKER),
         };
+        // It may have gone only just now, after a long time over its answer.
+        if asked.is_some() && std::mem::replace(&mut last_asked, asked) != asked {
+            deadline = Instant::now() + ELECTION_PATIENCE;
+        }
         tokio::time::sleep(ELECTION_PATIENCE / 30).await;
         client.refresh().await?;
         // Waiting for a silent leader takes longer than replacing it.

@@ -200,3 +200,17 @@ fn a_loop_with_no_source_is_not_waited_for() {
     scene.expect(2, "stop job").complains_of(&["no source feeds sink `out`", "kahn cancel job"]);
     assert!(scene.status("job")["stop"].is_null());
 }
+
+#[test]
+fn a_stop_that_gets_no_further_than_its_request_ends_the_job() {
+    let scene = scene(FED);
+    scene.expect(0, "submit network.toml");
+    let (feeder, _pipe) = feed(&scene, "feed_0", 2000);
+    drop(feeder);
+    let store = scene.path("kahn-store");
+    let ask = async { kahn_client::Client::open(store.to_str().unwrap()).await?.ask_to_stop("night").await };
+    tokio::runtime::Runtime::new().unwrap().block_on(ask).unwrap();
+    let _run = scene.start(RUN);
+    eventually("the job's end", || (scene.status("night")["state"] == "finished").then_some(()));
+    assert_eq!(scene.expect(0, "cat night out_0").out, [7; 2000]);
+}

@@ -174,6 +174,7 @@ impl<'a> Resolver<'a> {
             let (spec, Wire { from, to }, sizes) =
                 (&network.channels[index], wires[index], flows.channel(index));
             let output = &declarations[from.process].outputs[from.declared];
+            let input = &declarations[to.process].inputs[to.declared];
             GraphChannel {
                 writer: process_ids[from.process],
                 writer_port: from.number as u32,
@@ -183,10 +184,11 @@ impl<'a> Resolver<'a> {
                 initial: std::mem::take(&mut initial[index]),
                 sizes,
                 write_tokens: output.tokens,
-                read_tokens: declarations[to.process].inputs[to.declared].tokens,
+                read_tokens: input.tokens,
                 traffic: output.traffic.unwrap_or(sizes.heaviest() as f64 * TOKENS_PER_SECOND),
                 feedback: false,
                 on_cycle: false,
+                port_names: Some([output.name, input.name].map(|name| crc32fast::hash(name.as_bytes()))),
             }
         };
         let process = |&index: &usize| {

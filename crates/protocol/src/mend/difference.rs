@@ -132,8 +132,8 @@ impl<'a> Difference<'a> {
             "its state is that of another kind or version; add `--afresh {}` to do without it",
             new.name
         );
-        if old.kind == new.kind && old.params != new.params {
-            self.check_port_names([old, new])?;
+        if old.kind == new.kind {
+            self.check_port_names(id)?;
         }
         let changes = job.settings.iter().filter(|change| change.applies_to(&new.name));
         for key in changes.flat_map(|change| change.values.keys()) {
@@ -155,24 +155,18 @@ impl<'a> Difference<'a> {
             || graph.process(id).inputs.is_empty() && graph.downstream_of([id]).into_iter().any(keeps_time)
     }
 
-    /// Channels are known by their ports' numbers, and so may a state be.
-    fn check_port_names(&self, processes: [&GraphProcess; 2]) -> Result<()> {
-        let [Some(old), Some(new)] = processes.map(|process| {
-            let kind = self.registry.get(&process.kind)?;
-            let declared = guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?;
-            let inputs = declared.inputs.iter().map(|port| (("input", port.name), port.first));
-            let outputs = declared.outputs.iter().map(|port| (("output", port.name), port.first));
-            Some(BTreeMap::from_iter(inputs.chain(outputs)))
-        }) else {
-            return Ok(());
-        };
-        for (port @ (side, name), number) in old {
-            ensure!(
-                new.get(&port).is_none_or(|&now| now == number),
-                "its {side} `{name}` must stay port {number}; declare its ports in their old order"
-            );
+    /// Channels are known by their ports' numbers, and so may a state be. A row that only grows or shrinks may move the
+    /// ports after it, but cannot change their order.
+    fn check_port_names(&self, id: ProcessId) -> Result<()> {
+        let before = self.before[id as usize].expect("it stays");
+        let (old, new) = (self.old.graph.process(before), self.new.graph.process(id));
+        let is_rebuilt = self.old.submission.code.get(&old.kind) != self.new.submission.code.get(&new.kind);
+        let is_only_resized =
+            !is_rebuilt && old.params == new.params && old.port_counts() != new.port_counts();
+        match self.old.graph.moved_port(before, self.new.graph, id) {
+            Some(moved) if !is_only_resized => anyhow::bail!(moved),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// A sink that starts from nothing would write from the start of its file.

@@ -3,12 +3,15 @@
 //! What such a sink has written cannot be compared with anything. But it is fixed by the tokens that the sink has
 //! read, so their positions and checksum go to the log, as a stored sink's bytes do. A restored sink's tokens are
 //! summed just before it fires, and must give that checksum at those positions.
+//!
+//! A user's sink has them logged *before* it reads them: see `permits`.
 
 use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
 use kahn_protocol::ledger::Consumed;
 
 use super::outside::Diverged;
+use super::permits::Permitted;
 use super::{Channels, Far};
 use crate::index::QueueIndex;
 
@@ -16,11 +19,13 @@ use crate::index::QueueIndex;
 pub(super) struct InputSum {
     sink: ProcessId,
     /// By port: the queue, and the index below which its tokens are in `sum`.
-    inputs: Vec<(QueueIndex, u64)>,
+    pub inputs: Vec<(QueueIndex, u64)>,
     sum: u64,
     /// What the log has, less what has been read again, until the sink has caught up with it.
-    logged: Option<Consumed>,
+    pub logged: Option<Consumed>,
     has_fired: bool,
+    /// Set if it reads only what the log has.
+    pub permitted: Option<Permitted>,
 }
 
 fn checksum(port: usize, queue: &Queue, from: u64, to: u64) -> u64 {
@@ -30,7 +35,7 @@ fn checksum(port: usize, queue: &Queue, from: u64, to: u64) -> u64 {
 impl InputSum {
     pub fn new(sink: ProcessId, inputs: &[u32], logged: Option<Consumed>) -> Self {
         let inputs = inputs.iter().map(|&queue| (QueueIndex::from_raw(queue), 0)).collect();
-        Self { sink, inputs, sum: 0, logged, has_fired: false }
+        Self { sink, inputs, sum: 0, logged, has_fired: false, permitted: None }
     }
 
     fn is_behind(&self, logged: &Consumed) -> bool {
@@ -46,6 +51,20 @@ impl InputSum {
         lacks.fold(0, u64::saturating_add)
     }
 
+    /// All that is summed, or that the log has.
+    pub fn claim(&self) -> Consumed {
+        let logged = |port: usize| self.logged.as_ref().map_or(0, |logged| logged.positions[port]);
+        Consumed {
+            positions: self
+                .inputs
+                .iter()
+                .enumerate()
+                .map(|(port, &(_, summed))| summed.max(logged(port)))
+                .collect(),
+            checksum: self.sum.wrapping_add(self.logged.as_ref().map_or(0, |logged| logged.checksum)),
+        }
+    }
+
     /// Leaves out the tokens that are summed but not yet read.
     pub fn consumed(&self, queues: &[Queue]) -> Consumed {
         let mut consumed = Consumed { positions: vec![], checksum: self.sum };
@@ -59,7 +78,7 @@ impl InputSum {
 }
 
 impl Channels {
-    fn input_sum(&mut self, output: QueueIndex) -> &mut Option<Box<InputSum>> {
+    pub(super) fn input_sum(&mut self, output: QueueIndex) -> &mut Option<Box<InputSum>> {
         let Far::Store(sink) = &mut self.ends[output].far else { panic!("only a sink has output") };
         &mut sink.input_sum
     }
@@ -77,10 +96,19 @@ impl Channels {
 
     /// Sums all that a sink could read in so many firings. Returns whether it is a sink that is checked.
     pub fn sum_input(&mut self, output: QueueIndex, firings: u32) -> Result<bool, Diverged> {
+        self.sum_ahead(output, |_, read_tokens| u64::from(firings) * read_tokens)
+    }
+
+    /// The same for some of each input's next tokens, given its port and the most that a firing reads there.
+    pub(super) fn sum_ahead(
+        &mut self,
+        output: QueueIndex,
+        most: impl Fn(usize, u64) -> u64,
+    ) -> Result<bool, Diverged> {
         let Some(mut input) = self.input_sum(output).take() else { return Ok(false) };
         for (port, (index, summed)) in input.inputs.iter_mut().enumerate() {
             let (queue, footprint) = (&self.queues[*index], self.ends[*index].footprint);
-            let most = u64::from(firings) * u64::from(footprint.read_tokens);
+            let most = most(port, footprint.read_tokens.into());
             let (from, to) = (*summed, queue.head() + queue.readable().min(most));
             if from < to {
                 input.sum = input.sum.wrapping_add(checksum(port, queue, from, to));
@@ -105,6 +133,11 @@ impl Channels {
     /// Takes the tokens that a sink has not read out of its sum again, since they may be about to leave memory.
     pub fn unsum_input(&mut self, output: QueueIndex) {
         let Some(mut input) = self.input_sum(output).take() else { return };
+        if input.permitted.is_some() {
+            // The log may have all of them, and must never be told less.
+            let Consumed { positions, checksum } = input.claim();
+            input.logged = Some(Consumed { positions, checksum: checksum.wrapping_sub(input.sum) });
+        }
         for (port, (index, summed)) in input.inputs.iter_mut().enumerate() {
             let queue = &self.queues[*index];
             let (from, to) =
@@ -126,6 +159,7 @@ impl Channels {
                 && let Some(input) = &mut sink.input_sum
                 && std::mem::take(&mut input.has_fired)
                 && input.logged.is_none()
+                && input.permitted.is_none()
                 && self.queues[output].ending().is_none()
             {
                 consumed.push((input.sink, input.consumed(&self.queues.raw)));

@@ -8,6 +8,7 @@ mod consumed;
 mod credit;
 mod outside;
 mod packing;
+mod permits;
 mod replay;
 mod sending;
 

@@ -44,8 +44,12 @@ pub(crate) enum Wait {
 pub(crate) struct Process {
     pub id: ProcessId,
     pub is_sink: bool,
-    /// Its kind is not checked as it runs. Known once it is open.
-    pub is_trusted: bool,
+    /// Its kind is not trusted, or runs other code. This and the next two are known once it is open.
+    pub runs_users_code: bool,
+    /// It is a sink of a user's own kind.
+    pub is_own_sink: bool,
+    /// And it has an `open`.
+    has_own_open: bool,
     /// What a sink last said that it has yet to write again outside the store. It is not 0 before the sink has started.
     pub left_outside: u64,
     /// It reads the journal.
@@ -167,7 +171,9 @@ impl Processes {
             Process {
                 id: plan.id,
                 is_sink: plan.outputs.iter().any(|index| matches!(end(index).1.beyond, Beyond::Store { .. })),
-                is_trusted: false,
+                runs_users_code: false,
+                is_own_sink: false,
+                has_own_open: false,
                 left_outside: 0,
                 is_live: plan
                     .inputs

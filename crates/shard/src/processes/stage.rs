@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use kahn_process::engine::heap::Heap;
 use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
-use kahn_process::{Registry, Start};
+use kahn_process::{Registry, Start, is_defined};
 use kahn_protocol::budget::{Budget, Excess};
 use kahn_protocol::plan::ProcessPlan;
 use kahn_protocol::time::Time;
@@ -56,15 +56,17 @@ impl Processes {
     ) -> Result<()> {
         let kind =
             registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
-        self.all[index].instance = Some(guarded(|| {
+        let process = &mut self.all[index];
+        process.instance = Some(guarded(|| {
             let (params, heap) =
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
             let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
-            instance.open()?;
+            process.has_own_open = is_defined(|| instance.open())?;
             Ok(instance)
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);
-        self.all[index].is_trusted = kind.is_trusted;
+        self.all[index].runs_users_code = !kind.is_trusted || kind.runs_other_code;
+        self.all[index].is_own_sink = self.all[index].is_sink && registry.is_own(&plan.kind);
         self.all[index].left_outside =
             (self.all[index].is_sink && registry.may_write_outside(&plan.kind)).into();
         self.all[index].excess = (!kind.is_trusted).then(|| Box::new(Excess::new(budget, plan.heap_bytes)));
@@ -97,9 +99,15 @@ impl Processes {
         self.call(index, |instance, _| instance.restore(state))
     }
 
-    pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<()> {
-        self.call(index, |instance, _| instance.start(start))?;
-        self.review_replay(index)
+    /// Returns whether it is a user's sink that writes outside the store, which takes an `open`, a `start` or a `sync`.
+    pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<bool> {
+        let has_own_start = self.call(index, |instance, _| is_defined(|| instance.start(start)))?;
+        self.review_replay(index)?;
+        let process = &self.all[index];
+        Ok(process.is_own_sink
+            && (has_own_start
+                || process.has_own_open
+                || self.call(index, |instance, _| is_defined(|| instance.sync()))?))
     }
 
     /// After a sink's firings.

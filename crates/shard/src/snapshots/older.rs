@@ -170,7 +170,7 @@ impl Older {
         let mut due = vec![];
         // A backlog that builds from the start needs a snapshot from then, before other shards have been heard.
         if self.due_at == 0 && self.is_seeded {
-            let is_seed = |&index: &ProcessIndex| is_small(&processes[index]) && processes[index].is_trusted;
+            let is_seed = |&index: &ProcessIndex| is_small(&processes[index]);
             due.extend(processes.indexes().filter(is_seed).chain(self.rewindable.order().iter().copied()));
             due.iter().for_each(|&index| self.histories.entry(index).or_default().wanted_at = now);
         }

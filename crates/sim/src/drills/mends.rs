@@ -5,11 +5,12 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use super::after;
 use crate::Tally;
 use crate::faults::Fault;
-use crate::scenario::Scenario;
+use crate::kinds::OUTSIDE;
+use crate::scenario::{Scenario, Workload};
 use crate::world::World;
 
-#[test]
-fn stages_come_and_go_among_backlogs_and_initial_tokens() {
+/// Each seed's scenario is changed in some way first.
+fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
     let simulate = |seed: u64| {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut scenario = if seed.is_multiple_of(4) {
@@ -18,6 +19,8 @@ fn stages_come_and_go_among_backlogs_and_initial_tokens() {
             Scenario::draw(&mut random)
         };
         scenario.traps.splice(..0, [after(0, Fault::Mend, 1); 3]);
+        change(&mut scenario);
+        OUTSIDE.take();
         let trace = std::env::var("TRACE").is_ok_and(|wanted| wanted == seed.to_string());
         trace!(trace, 0, "{scenario}");
         let run = kahn_process::engine::guarded(|| Ok(World::new(&scenario, random, trace).run().tally));
@@ -26,6 +29,24 @@ fn stages_come_and_go_among_backlogs_and_initial_tokens() {
     let seeds = std::env::var("KAHN_SEEDS").map_or(1000, |count| count.parse().unwrap());
     let tally = (0..seeds).into_par_iter().map(simulate).reduce(Tally::default, Tally::merge);
     println!("{tally}");
+    tally
+}
+
+#[test]
+fn users_sinks_write_the_same_bytes_in_every_run() {
+    let tally = mend_often(|scenario| {
+        for Workload { network, graph, .. } in &mut scenario.workloads {
+            let kinds = network.processes.iter_mut().map(|process| &mut process.kind);
+            let kinds = kinds.chain(graph.processes.iter_mut().map(|process| &mut process.kind));
+            kinds.filter(|kind| *kind == "sink").for_each(|kind| *kind = "outside".into());
+        }
+    });
+    assert!(tally.count("mends that changed output") > 0, "no mend changed any output:\n{tally}");
+}
+
+#[test]
+fn stages_come_and_go_among_backlogs_and_initial_tokens() {
+    let tally = mend_often(|_| {});
     for reached in [
         "mends that add a stage",
         "mends that remove a stage",

@@ -217,6 +217,8 @@ impl World<'_> {
                 };
                 return Reply::Lengths(feeds.map(|(name, feed)| (name.clone(), arrived(feed))).collect());
             }
+            // Simulated feeders get all of their bytes in first, and end their streams themselves.
+            Request::EndJournal { .. } => {}
             Request::TrimJournal { folder, needed, .. } => {
                 for (source, offset) in needed {
                     self.checkers[job_in(&folder)].allow_trimming(&source, offset);

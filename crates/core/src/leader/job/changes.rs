@@ -11,18 +11,15 @@ use kahn_process::Role;
 use kahn_protocol::directive::{Directive, Survey};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
 use kahn_protocol::limits::HEARTBEAT;
-use kahn_protocol::time::{SECOND, Time};
+use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
 
+use super::joins::Joins;
 use super::roster::Roster;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 const LAST_SURVEY_TIMEOUT: Time = HEARTBEAT;
-
-/// A stop waits this long for live input that is not being read, and this long for the last of it to pass.
-const UNREAD_PATIENCE: Time = 5 * SECOND;
-const PASSING_TIME: Time = SECOND;
 
 type Pending = Vec<(RunChange, Option<OnCommit>)>;
 
@@ -46,8 +43,8 @@ pub(super) struct Changes {
     /// A replay may last minutes, and each survey costs every shard a message.
     backoff: Backoff<Time>,
     ask_again_at: Time,
-    /// Once a stop has found acknowledged input unread: how many tokens that last was, and since when.
-    unread: Option<(u64, Time)>,
+    /// Set once a stop begins to choose.
+    joins: Option<Joins>,
     found: Survey,
     /// What waits for the survey under way, and for the next.
     covered: Pending,
@@ -118,7 +115,11 @@ impl Changes {
         let with_settings = !self.covered.is_empty()
             && (!std::mem::replace(&mut self.are_settings_covered, true)
                 || self.covered.iter().any(is_checkpoint));
-        roster.direct(scope.io, &Directive::Survey { holds: self.holds, with_settings });
+        let watched = match is_choosing && self.progress == Progress::Replaying {
+            true => self.joins.get_or_insert_with(|| Joins::new(job, graph, scope.io.now)).watched(),
+            false => vec![],
+        };
+        roster.direct(scope.io, &Directive::Survey { holds: self.holds, with_settings, watched });
     }
 
     pub fn take_survey(&mut self, scope: &mut Scope, graph: &Graph, part: Survey) {
@@ -126,14 +127,18 @@ impl Changes {
         self.found.reached.extend(part.reached);
         self.found.settings_reached.extend(part.settings_reached);
         self.found.is_replaying |= part.is_replaying;
+        self.found.standings.extend(part.standings);
         self.unanswered = self.unanswered.checked_sub(1).expect("each shard answers a survey once");
         if self.unanswered > 0 {
             return;
         }
-        let Survey { mut reached, mut settings_reached, is_replaying } = std::mem::take(&mut self.found);
+        let Survey { mut reached, mut settings_reached, is_replaying, standings } =
+            std::mem::take(&mut self.found);
         let is_early = self.progress == Progress::Replaying
-            && (is_replaying || self.awaits_input(scope, graph, &reached));
+            && (is_replaying
+                || self.joins.as_mut().is_some_and(|joins| joins.await_input(scope, graph, standings)));
         match self.progress {
+            Progress::Replaying if self.joins.is_none() => {}
             Progress::Replaying if is_early => self.ask_again_at = scope.io.now + self.backoff.pause(),
             Progress::Replaying => (self.progress, self.ask_again_at) = (Progress::Replayed, 0),
             _ => {}
@@ -151,29 +156,6 @@ impl Changes {
         }
         pending.extend(positions.map(|positions| (RunChange::EndSourcesAt(positions), None)));
         commit(scope, pending);
-    }
-
-    /// Whether a stop should let the generators go on, since acknowledged input that they are joined to is still being read.
-    /// That could take for ever if they are paced, and lockstep has a rule of its own.
-    fn awaits_input(&mut self, scope: &Scope, graph: &Graph, reached: &[(ProcessId, u64)]) -> bool {
-        let (job, now) = (scope.job, scope.io.now);
-        let Some(stopping) = job.stopping.as_ref().filter(|_| !job.submission.lockstep && !job.is_paced)
-        else {
-            return false;
-        };
-        let generators = reached.iter().map(|it| it.0).filter(|&source| token_bytes(graph, source).is_none());
-        let joined = graph.downstream_of(generators);
-        let unread = reached.iter().filter_map(|&(source, position)| {
-            let unread =
-                fed_tokens(stopping, graph, source)?.checked_sub(position).filter(|&unread| unread > 0)?;
-            (!joined.is_empty() && !graph.downstream_of([source]).is_disjoint(&joined)).then_some(unread)
-        });
-        let unread = unread.fold(0, u64::saturating_add);
-        if unread != self.unread.map_or(0, |(last, _)| last) {
-            self.unread = Some((unread, now));
-        }
-        self.unread
-            .is_some_and(|(_, since)| now < since + if unread > 0 { UNREAD_PATIENCE } else { PASSING_TIME })
     }
 }
 

@@ -302,6 +302,7 @@ mod tests {
             traffic: 0.0,
             feedback: true,
             on_cycle: true,
+            port_names: None,
         };
         let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
         let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };

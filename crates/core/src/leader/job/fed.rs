@@ -1,4 +1,4 @@
-//! Finding how far live sources had been fed at a stop, where the client that asked for it has not.
+//! Finding how far live sources had been fed at a stop, and ending their streams, in case the client that asked for it has gone.
 
 use kahn_protocol::ledger::JobChange;
 
@@ -9,6 +9,7 @@ use crate::leader::scope::Scope;
 pub(super) struct Fed {
     requests: Requests<()>,
     has_asked: bool,
+    has_ended: bool,
 }
 
 impl Fed {
@@ -18,16 +19,24 @@ impl Fed {
 
     pub fn cancel(&mut self, io: &mut Io) {
         self.requests.cancel(io, |()| true);
-        self.has_asked = false;
+        (self.has_asked, self.has_ended) = (false, false);
     }
 
     pub fn advance(&mut self, scope: &mut Scope) {
         self.requests.retry(scope.io);
-        if !scope.job.awaits_fed() {
+        let (submission, folder) = (&scope.job.submission, || scope.job.submission.folder.clone());
+        if scope.job.awaits_fed() {
+            if !std::mem::replace(&mut self.has_asked, true) {
+                self.requests.ask(scope.io, Request::MeasureJournal { folder: folder() }, ());
+            }
+        } else if scope.job.stopping.is_some() && !submission.live_sources.is_empty() && !self.has_ended {
             self.cancel(scope.io);
-        } else if !std::mem::replace(&mut self.has_asked, true) {
-            let folder = scope.job.submission.folder.clone();
-            self.requests.ask(scope.io, Request::MeasureJournal { folder }, ());
+            self.has_ended = true;
+            // In lockstep they end at a position, and the user chooses what becomes of one that is short of it.
+            if !submission.lockstep {
+                let sources = submission.live_sources.iter().map(|(_, name)| name.clone()).collect();
+                self.requests.ask(scope.io, Request::EndJournal { folder: folder(), sources }, ());
+            }
         }
     }
 

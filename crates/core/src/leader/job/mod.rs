@@ -13,6 +13,7 @@ mod fed;
 mod findings;
 mod gauge;
 mod headway;
+mod joins;
 mod lifecycle;
 mod light;
 mod loading;

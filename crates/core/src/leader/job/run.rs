@@ -288,6 +288,7 @@ impl Run {
                 )));
             }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
+            Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
             Notice::Spoiled(checkpoint) => {
                 self.cannot_stand |= self.frozen_after.is_some_and(|after| checkpoint > after);

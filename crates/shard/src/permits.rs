@@ -1,0 +1,107 @@
+//! Having the log permit what users' sinks do outside the store, before they do it.
+//!
+//! A worker that was paused or cut off cannot know that its run has been replaced, but the log takes nothing from that
+//! run. [`Channels`](crate::channels::Channels) keeps what each sink may read; here the shard asks and is answered.
+
+use kahn_protocol::directive::{Notice, Permit};
+use kahn_protocol::time::{SECOND, Time};
+
+use crate::index::ProcessIndex;
+use crate::processes::Wait;
+use crate::{Phase, Shard};
+
+/// Leave to start afresh is good for this long after it was asked for, which is less than it takes to replace a silent
+/// worker. It doubles whenever the log was slower than that.
+const FRESH_FOR: Time = SECOND;
+
+#[derive(Default)]
+pub(crate) struct Permits {
+    /// The sinks that have started, and need them.
+    pub sinks: Vec<ProcessIndex>,
+    is_asking: bool,
+    /// When the last one that came was asked for, and how many have been too old for a fresh start.
+    last: Option<Time>,
+    stale: u32,
+}
+
+impl Shard {
+    /// Whether the log has just shown that this run is the job's latest. If not, this asks.
+    pub(crate) fn may_start_afresh(&mut self) -> bool {
+        let Permits { last, stale, .. } = &mut self.permits;
+        if let Some(asked_at) = last.take() {
+            if self.now < asked_at + (FRESH_FOR << *stale) {
+                return true;
+            }
+            *stale += 1;
+        }
+        self.ask_for_permit();
+        false
+    }
+
+    /// One request is for all of the shard's sinks, and only one is under way.
+    pub(crate) fn ask_for_permit(&mut self) {
+        if std::mem::replace(&mut self.permits.is_asking, true) {
+            return;
+        }
+        let mut sinks = vec![];
+        for &index in &self.permits.sinks {
+            let process = &self.processes[index];
+            if process.is_open() && self.channels.firings_permitted(process.output(0)) < u64::MAX {
+                match self.channels.claim_input(process.output(0)) {
+                    Ok(claim) => sinks.push((process.id, claim)),
+                    Err(_) => return self.halt(Notice::Diverged(process.id)),
+                }
+            }
+        }
+        self.outbox.notify(Notice::AskFor(Permit { thread: self.slot.thread, asked_at: self.now, sinks }));
+    }
+
+    pub(crate) fn take_permit(&mut self, permit: Permit) {
+        (self.permits.is_asking, self.permits.last) = (false, Some(permit.asked_at));
+        for (id, consumed) in permit.sinks {
+            let index = self.processes.find(id).expect("it asked for its own");
+            self.channels.permit(self.processes[index].output(0), consumed.positions);
+        }
+        for index in self.permits.sinks.clone() {
+            self.release(index);
+        }
+    }
+
+    /// Whether a process may fire, as far as permits go. If not, it waits for one.
+    #[inline]
+    pub(crate) fn has_permit(&mut self, index: ProcessIndex) -> bool {
+        let has_permit = self.firings_permitted(index) > 0;
+        if !has_permit {
+            self.block(index, Wait::Saving);
+            self.ask_for_permit();
+        }
+        has_permit
+    }
+
+    #[inline]
+    pub(crate) fn firings_permitted(&self, index: ProcessIndex) -> u64 {
+        let process = &self.processes[index];
+        if process.is_own_sink { self.channels.firings_permitted(process.output(0)) } else { u64::MAX }
+    }
+
+    pub(crate) fn check_permitted(&mut self) {
+        for &index in self.permits.sinks.iter().filter(|_| matches!(self.phase, Phase::Running { .. })) {
+            let process = &self.processes[index];
+            if process.is_open() && self.channels.check_permitted(process.output(0)).is_err() {
+                return self.halt(Notice::Diverged(process.id));
+            }
+        }
+    }
+
+    /// For a shard that is frozen, so that a mend finds each sink just where the log has it.
+    pub(crate) fn surrender_permits(&mut self) {
+        let read = |&index: &ProcessIndex| {
+            let process = &self.processes[index];
+            Some((process.id, self.channels.surrender_permit(process.output(0))?))
+        };
+        let consumed = Vec::from_iter(self.permits.sinks.iter().filter_map(read));
+        if !consumed.is_empty() && matches!(self.phase, Phase::Running { .. }) {
+            self.outbox.notify(Notice::Consumed(consumed));
+        }
+    }
+}
