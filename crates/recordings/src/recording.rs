@@ -168,7 +168,7 @@ impl Recording {
 
 impl Kind for Recording {
     const NAME: &str = "recording";
-    const VERSION: u32 = 3;
+    const VERSION: u32 = 4;
     type State = Playing;
     type Input = ();
 

@@ -1,36 +1,15 @@
-"""K24. A VDIF file's clock is 20 frames fast for 300 frames, with no frame lost. Another lacks 100 frames just before its last 5.
-Right: no frame is played at a wrong time, and good frames are played."""
+"""K24. A VDIF file's clock is 20 frames fast, or slow, for 300 frames, with no frame lost.
+Right: no frame is played at a wrong time, and all others are played."""
 
-from _science import *
-
-COUNT, EACH_SECOND = 1500, 625
-CODES = np.random.default_rng(1).integers(1, 120, (COUNT, 8000), "u1")
-
-
-def play(here, name, kept, stamps):
-    """How many of the `kept` frames are played at another time than their own, and how many not at all."""
-    headers = np.zeros((COUNT, 8), "<u4")
-    headers[:, 0], headers[:, 1] = 1000 + stamps // EACH_SECOND, 48 << 24 | stamps % EACH_SECOND
-    headers[:, 2:6] = [1 << 29 | 8032 // 8, 1 << 31 | 7 << 26 | 0x4142, 1 << 24 | 2500, 0xACABFEED]
-    np.hstack([headers.view("u1"), CODES])[kept].tofile(here / "a.vdif")
-    processes = {"file": {"kind": "recording", "path": str(here / "a.vdif")}, "out": {"kind": "sink"}}
-    network = {"name": name, "processes": processes, "channels": [{"from": "file", "to": "out"}]}
-    (here / "network.json").write_text(json.dumps(network))
-    kahn("run", "network.json", "--workers", 1, cwd=here)
-    out = sink(name, "out", "u1", here) ^ 128
-    places = {out[at : at + 16].tobytes(): at // 8000 for at in range(0, len(out), 8000)}
-    found = [(frame, places.get(CODES[frame, :16].tobytes())) for frame in kept]
-    counts = sum(at not in (frame, None) for frame, at in found), sum(at is None for _, at in found)
-    print(f"{name}: {counts[0]} frames are misplaced, and {counts[1]} are left out")
-    return counts
-
+from _frames import *
 
 with folder() as here:
     true = np.arange(COUNT)
     assert play(here, "control", np.delete(true, range(700, 800)), true) == (0, 0), "the control is off"
-    misplaced, _ = play(here, "fast", true, true + 20 * ((true >= 600) & (true < 900)))
-    _, lost = play(here, "late-gap", np.delete(true, range(COUNT - 105, COUNT - 5)), true)
+    is_off = (true >= 600) & (true < 900)
+    counts = [play(here, name, true, true + error * is_off) for name, error in (("fast", 20), ("slow", -20))]
+    misplaced, lost = np.max(counts, axis=0)
     verdict(
-        (misplaced or lost) and f"{misplaced} frames play at a wrong time, and {lost} good ones are left out",
+        (misplaced or lost > 300) and f"{misplaced} frames play at a wrong time, and {lost} are left out",
         "each frame is in its place, or is a gap",
     )

@@ -1,5 +1,6 @@
 //! The VLBI Data Interchange Format: a sequence of timestamped frames.
 
+mod clock;
 mod extent;
 mod file;
 mod stream;

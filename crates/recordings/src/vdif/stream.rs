@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
 use super::FrameFormat;
+use super::clock::{Clock, Placed};
 use super::extent::{self, Extent};
 use super::file::{Frame, Frames, find_format};
 use super::packet::VTP_BYTES;
@@ -28,13 +29,18 @@ pub(crate) struct Cursor {
     next_slot: i64,
     /// The end of the last frame that was out of order. Most gaps have none to look back for.
     misplaced_end: u64,
+    /// From where to where the last run of frames lies whose clock was wrong.
+    mistimed: [u64; 2],
+}
+
+impl Cursor {
+    fn is_mistimed(&self, frame: &Frame) -> bool {
+        (self.mistimed[0]..self.mistimed[1]).contains(&frame.offset)
+    }
 }
 
 /// How far beyond the frames that are wanted junk is searched at once, if time is seen to go on within it.
 const JUNK_BYTES: u64 = 4 << 20;
-
-/// A frame and its slot, counted from the start of the recording.
-type Placed = (i64, Frame);
 
 #[derive(Debug)]
 pub(crate) struct Stream {
@@ -164,9 +170,19 @@ impl Stream {
             faults.junk_bytes += if skipped == VTP_BYTES as u64 { 0 } else { skipped };
             cursor.offset += skipped;
             let Some(frame) = frame else { return Ok(None) };
-            if let Some((slot, _)) = self
-                .place(&frame)
-                .filter(|&(slot, _)| slot >= cursor.next_slot && frame.offset >= self.first_offset)
+            let placed = self.place(&frame).filter(|_| frame.offset >= self.first_offset);
+            if let Some((slot, _)) = placed
+                && slot != cursor.next_slot
+                && cursor.last_end > cursor.misplaced_end
+            {
+                let clock = Clock { thread: &self.thread, place: &|frame| self.place(frame) };
+                let error = slot - self.slot_in_step(cursor, &frame);
+                if let Some(end) = clock.end_of_fault(&mut frames.headers(), (slot, frame), error)? {
+                    cursor.mistimed = [frame.offset, end];
+                }
+            }
+            if let Some((slot, _)) =
+                placed.filter(|&(slot, _)| slot >= cursor.next_slot && !cursor.is_mistimed(&frame))
             {
                 let follows_on = slot == cursor.next_slot && slot > 0;
                 if follows_on || !self.is_contradicted(&mut frames.headers(), cursor, (slot, frame))? {
@@ -262,7 +278,9 @@ impl Stream {
             if searched.replace(offset) != Some(offset) {
                 let earliest = offset.saturating_sub(reach);
                 let from = if cursor.misplaced_end > earliest { earliest } else { offset };
-                near = frames.all(from, offset + reach, |frame| self.place(frame))?;
+                near = frames.all(from, offset + reach, |frame| {
+                    self.place(frame).filter(|_| !cursor.is_mistimed(frame))
+                })?;
             }
             for &(slot, frame) in near.iter().filter(|(slot, _)| empty.contains(slot)) {
                 let in_step = expected + self.thread.frames_in(frame.offset) - self.thread.frames_in(offset);

@@ -124,7 +124,9 @@ fn a_wrong_time_displaces_no_frame_and_stretches_no_recording() {
                 let is_outward = if error > 0 { wrong.end >= FRAMES - 1 } else { wrong.start <= 1 };
                 let is_gap = is_outward
                     && (error.abs() <= 16 * length || length > 32 && error.abs() < 60 * PER_SECOND);
-                let is_small = error.abs() < length && (error < 0 || error < PER_SECOND || wrong.start <= 1);
+                // A clock that steps only once, by less than the run is long, may be wrong on either side.
+                let is_small = error.abs() < length
+                    && (wrong.start <= 1 || wrong.end >= FRAMES - 1 && error < PER_SECOND);
                 let is_alone = length > 3 && (wrong.start == 1 || wrong.end == FRAMES - 1);
                 if is_gap || is_small || is_alone {
                     continue;
@@ -148,6 +150,18 @@ fn reordered_and_repeated_frames_lose_nothing() {
             }
         }
         assert_eq!(night.assert_loses(0..0, &format!("seed {seed}")).gap_samples, 0);
+    }
+}
+
+#[test]
+fn lost_frames_and_as_many_repeated_ones_are_no_wrong_clock() {
+    for (count, later) in [(1, 2), (1, 900), (20, 300), (100, 150)] {
+        let again = |last: i64| (last + 1 - count..=last).flat_map(|slot| frame(timed(0, slot), slot));
+        let repeat = |slot| frame(timed(0, slot), slot).into_iter().chain(again(slot)).collect();
+        for at in [1000 - later, 1000 + count + later] {
+            let night = Night::new(1).with(1000..1000 + count, |_| Vec::new()).with(at..at + 1, repeat);
+            night.assert_loses(1000..1000 + count, &format!("repeats at {at}"));
+        }
     }
 }
 
