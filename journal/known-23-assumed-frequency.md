@@ -10,4 +10,9 @@
 
 **Test.** `a_seconds_last_frame_changes_no_rate_and_no_frequency_is_assumed`.
 
-**Not done.** Live antennas at 2.5 MS/s keep the default, which is the band of the array that kahn is for. `ut1_offset` still defaults to 0, and refraction is left out.
+**Live antennas** are refused likewise (`tests/bugs/science/live_band_is_assumed.py`). An array file that relied on the default needs one more line.
+
+**UT1.** No formula gives it, a table would go out of date, and a refusal would stop arrays too small to notice. So if `ut1_offset` is missing, the manifest and UVH5 state the error, and `observe` warns where it
+matters (`tests/bugs/science/unknown_ut1_is_not_stated.py`).
+
+**Refraction** needs no term: in level layers `n sin(z)` is constant, so a level baseline's delay is that of the vacuum. Bending the directions would add an error. The Earth's curvature and uneven heights are still left out.

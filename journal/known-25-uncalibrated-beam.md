@@ -10,4 +10,8 @@
 
 **Test.** `test_a_candidate_in_uncalibrated_beams_is_marked`.
 
+**Weights.** Uncalibrated data also kept weight 1 in the sinks, where phases were up to 180 degrees off. `weight_mask` (version 3) now gives it 0. Zeroing the visibilities, as for a jump, would lose
+data that can be calibrated later, and a weight of 2 would pass for good in readers that multiply. So the new sinks `summed_S` hold what `weights_S` did, at 3 MB/s more at full size.
+`tests/bugs/science/uncalibrated_data_keeps_its_weight.py` shows it. Tests of flagging in uncalibrated data now read `summed_S`, with the same limits.
+
 **Not done.** The records of the `candidates` sink have no such mark.

@@ -12,4 +12,6 @@
 
 **Cost.** Up to two sums of good data before a jump are flagged, and each call reads up to 32 MiB more of gains, and their qualities.
 
-**Not fixed.** The weights in the sinks miss such a jump. So do the products, if it comes after the last saved fit or the next fit is beyond what they read ahead.
+**In the sinks, and after the last fit.** Reading ahead could mend neither. But a jump is in all channels, and together they show it in its own integration: `band_check.rs`.
+Each solver sends three spare bytes of its solution, so that its ports stay as they are, and the gain table (version 3) takes the weight. `tests/bugs/science/faint_jump_keeps_its_weight.py` shows both.
+Waiting for two fits in every channel cost a bright calibrator a third integration, which an existing test caught. A jump in only a few faint channels is still found only by reading ahead.

@@ -19,7 +19,7 @@ def array_file(antennas: int) -> str:
     )
     rows = ", ".join(f"{{ position = {position} }}" for position in positions)
     beams = ", ".join(f"{{ ra = {60 + n}, dec = -30 }}" for n in range(min(32, math.ceil(antennas / 8))))
-    site = "latitude = -26.7\nlongitude = 116.67\nstart = 2027-01-05T14:00:00Z\n"
+    site = "centre_frequency = 150e6\nlatitude = -26.7\nlongitude = 116.67\nstart = 2027-01-05T14:00:00Z\n"
     return f"{site}sources = [{{ ra = 50.67, dec = -37.21, flux = 0.05 }}]\nbeams = [{beams}]\nantennas = [{rows}]\n"
 
 

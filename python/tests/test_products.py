@@ -52,7 +52,7 @@ def test_the_waterfall_and_the_records_have_the_pulse(night):
     events = observation.rfi_events()
     spells = events[(events["channel"] == 65_535) & (events["antenna"] == 12)]
     # Channel 0 has no weight whether it is flagged or not.
-    assert 0 <= spells["flagged"].sum() - (observation.weights()[:, 12, 1:] == 0).sum() <= observation.blocks
+    assert 0 <= spells["flagged"].sum() - (observation.summed()[:, 12, 1:] == 0).sum() <= observation.blocks
 
 
 def test_the_commands_write_their_files(night, seeded, tmp_path):

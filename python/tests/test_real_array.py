@@ -142,7 +142,7 @@ def test_the_documented_changes_from_python(tmp_path, monkeypatch):
     observation = Observation(kahn.Cluster().job("observation"))
     is_loud = observation.job.read("spectra_2", ("<f4", 256)) > 5 * 2 * (16 * 14.277) ** 2
     assert is_loud.sum(axis=1).min() >= 4
-    assert np.array_equal(observation.weights()[:, 2, 1:] == 0, is_loud[:, 1:])
+    assert np.array_equal(observation.summed()[:, 2, 1:] == 0, is_loud[:, 1:])
 
 
 class Short(kahn.Stage):
@@ -203,7 +203,7 @@ def test_sixty_four_antennas_with_a_numpy_flagger_survive_a_killed_worker(tmp_pa
     data = read_products(job, tmp_path, positions)
     assert (data.Nbls, data.Nfreqs, data.Ntimes, data.freq_array[512]) == (2080, 1024, 4, CENTRE)
     # The flagger has found the five tones, and calibration has brought out the source.
-    assert 0.004 < 1 - Observation(job).weights()[..., 1:].mean() < 0.2
+    assert 0.004 < 1 - Observation(job).summed()[..., 1:].mean() < 0.2
     good = ~data.flag_array & (data.ant_1_array != data.ant_2_array)[:, None, None]
     assert good[-2080:].mean() > 0.8
     assert data.data_array.mean(axis=(0, 1), where=good, dtype=complex) == pytest.approx(

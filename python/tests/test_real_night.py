@@ -138,7 +138,7 @@ def test_the_band_and_the_times_are_the_recordings(night):
 
 
 def test_late_starts_and_damaged_frames_cost_only_their_blocks_and_are_counted(night):
-    is_gap = ~night.observation.weights().any(axis=2)
+    is_gap = ~night.observation.summed().any(axis=2)
     gaps = [np.flatnonzero(antenna).tolist() for antenna in is_gap.T]
     # The first frame is junk, so antenna 2 starts late by one.
     assert (len(is_gap), gaps) == (48, [[], [0, 1], [0, 3, 13, 45], [], [], [0, 1]])

@@ -52,7 +52,7 @@ def test_every_value_and_length_matches_the_saved_bytes(run, lengths, request, t
     assert np.allclose(data.phase_center_app_ra, data.lst_array, atol=2e-4)
 
     sums = np.stack([np.fromfile(run.raw / f"visibilities_{c}.bin", "<c8") for c in range(256)], axis=1)
-    stations = [np.fromfile(path, "u1") for path in sorted(run.raw.glob("weights_*"))]
+    stations = [np.fromfile(path, "u1") for path in sorted(run.raw.glob("summed_*"))]
     weights = np.concatenate([station.reshape(sum(lengths), -1, 256) for station in stations], axis=1)
     parts = np.split(weights, np.cumsum(lengths)[:-1])
     i, j = data.ant_2_array[: data.Nbls], data.ant_1_array[: data.Nbls]
@@ -113,7 +113,7 @@ def test_real_delays_are_undone_in_every_channel_while_the_job_runs_and_after(cl
     positions = np.array([[0, 0, 0], [310, 40, 3], [-120, 260, -2], [60, -330, 5]])
     antennas = ", ".join(f'{{ position = {p}, input = {{ kind = "live" }} }}' for p in positions.tolist())
     (tmp_path / "array.toml").write_text(
-        f"latitude = 52.9\nlongitude = -6.87\nstart = {START.isot}Z\n"
+        f"centre_frequency = 150e6\nlatitude = 52.9\nlongitude = -6.87\nstart = {START.isot}Z\n"
         f"beams = [{{ ra = 350.85, dec = 58.82 }}]\nantennas = [{antennas}]"
     )
     job = cluster.submit(observation_network(cluster, array=tmp_path / "array.toml", integration=2))
@@ -155,7 +155,7 @@ def test_a_phase_that_jumps_is_flagged_until_its_new_gain_applies(tmp_path):
     random, cluster = np.random.default_rng(1), kahn.Cluster(tmp_path / "store")
     antennas = ", ".join(f'{{ position = [{east}, 0, 0], input = {{ kind = "live" }} }}' for east in range(5))
     (tmp_path / "array.toml").write_text(
-        f"latitude = 0\nlongitude = 0\nstart = {START.isot}Z\nantennas = [{antennas}]\n"
+        f"centre_frequency = 150e6\nlatitude = 0\nlongitude = 0\nstart = {START.isot}Z\nantennas = [{antennas}]\n"
         "sources = [{ ra = 314.3, dec = 0, flux = 1 }]\nbeams = [{ ra = 314.3, dec = 0 }]"
     )
     job = cluster.submit(observation_network(cluster, array=tmp_path / "array.toml", integration=1))

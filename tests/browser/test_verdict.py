@@ -102,7 +102,7 @@ def test_a_machine_that_holds_the_others_up_is_named(scene, page):
 
 def test_a_night_that_has_not_started_is_not_stalled(scene, page):
     antenna = '{{ position = [{}, 0, 0], input = {{ kind = "live" }} }}'
-    site = "latitude = 0\nlongitude = 0\nstart = 2027-01-05T14:00:00Z\nbeams = [{ ra = 0, dec = 0 }]"
+    site = "centre_frequency = 150e6\nlatitude = 0\nlongitude = 0\nstart = 2027-01-05T14:00:00Z\nbeams = [{ ra = 0, dec = 0 }]"
     (scene.directory / "array.toml").write_text(
         f"{site}\nantennas = [{antenna.format(0)}, {antenna.format(9)}]"
     )

@@ -44,7 +44,9 @@ def carrier(channel, power, block):
 @pytest.mark.parametrize("level", [1 / 16, 1 / 4, 2.3])
 def test_any_ordinary_level_calibrates(kahn, tmp_path, level):
     night = calibrate(kahn, tmp_path, 0.3, 4, plain, GAINS * level)
-    assert night.weights[:, :, 1:].mean() > 0.99
+    assert night.summed[:, :, 1:].mean() > 0.99
+    assert not night.weights[: 2 * BLOCKS].any()
+    assert night.weights[2 * BLOCKS :, :, 1:].mean() > 0.99
     assert error(night, 3, 0.3) < 0.1
 
 
@@ -68,7 +70,7 @@ def test_the_stated_error_is_the_true_one(kahn, tmp_path):
 @pytest.mark.parametrize("flux", [0.002, 0.02, 0.04])
 def test_a_faint_calibrator_does_not_spoil_good_antennas(kahn, tmp_path, flux):
     night = calibrate(kahn, tmp_path, flux, 6, plain, np.ones(6))
-    assert night.weights[:, :, 1:].mean() > 0.9
+    assert night.summed[:, :, 1:].mean() > 0.9
     assert error(night, 5, flux) < 1.15 * error(night, 0, flux)
     assert np.nanmedian(abs(night.fluxes(5)[:, ~IS_CROSS] - 1 - flux)) < 0.1
 
@@ -79,7 +81,7 @@ def test_a_carrier_too_faint_to_flag_spoils_no_later_integration(kahn, tmp_path,
         return source + own + (integration == 2) * carrier(100, 0.3, block) * np.exp(1j * phases[antenna])
 
     night = calibrate(kahn, tmp_path, 0.2, 6, change)
-    assert np.delete(night.weights[:, :, 100].reshape(6, -1), 2, axis=0).mean() > 0.98
+    assert np.delete(night.summed[:, :, 100].reshape(6, -1), 2, axis=0).mean() > 0.98
     assert max(error(night, integration, 0.2, 100) for integration in (3, 4, 5)) < 0.15
 
 
@@ -88,7 +90,7 @@ def test_a_deaf_antenna_has_no_weight_until_it_hears_again(kahn, tmp_path):
         return own + source * (antenna != 3 or integration not in (1, 2))
 
     night = calibrate(kahn, tmp_path, 0.3, 6, change)
-    kept = night.weights[:, :, 1:].reshape(6, BLOCKS, 6, -1).mean(axis=(1, 3))
+    kept = night.summed[:, :, 1:].reshape(6, BLOCKS, 6, -1).mean(axis=(1, 3))
     assert kept[:, 3].round(1).tolist() == [1, 1, 0, 0, 0, 1]
     assert not night.sink("visibilities_9", "<c8", 21)[3, (ROWS == 3) | (COLUMNS == 3)].any()
     assert np.delete(kept, 3, axis=1).min() > 0.98
@@ -101,8 +103,9 @@ def test_a_gain_that_jumps_has_no_weight_until_it_is_solved_again(kahn, tmp_path
         return own + source * (factor if antenna == 3 and integration >= 3 else 1)
 
     night = calibrate(kahn, tmp_path, 0.3, 6, change)
-    kept = night.weights[:, :, 1:].reshape(6, BLOCKS, 6, -1).mean(axis=(1, 3))
+    kept = night.summed[:, :, 1:].reshape(6, BLOCKS, 6, -1).mean(axis=(1, 3))
     assert kept[:, 3].round(1).tolist() == [1, 1, 1, 0, 0, factor != 0]
+    assert night.weights[5 * BLOCKS :, :, 1:].mean() > (0.98 if factor else 0.8)
     assert not night.sink("visibilities_9", "<c8", 21)[3:5, (ROWS == 3) | (COLUMNS == 3)].any()
     assert np.delete(kept, 3, axis=1).min() > 0.98
     assert max(error(night, integration, 0.3) for integration in range(2, 6)) < 0.1
@@ -125,7 +128,7 @@ def test_saturated_loud_and_masked_data_has_no_weight(kahn, tmp_path):
         quiet = noise(random) / 8 * (1 + 9 * (block in (5, 6)))
         return [noise(random) * (1 + 7 * (block == 3)), quiet, sky(random, bursts, block, BAND, floor=1)]
 
-    weights = observe(kahn, tmp_path, 12, voltages, settings="flagging.masked = [7, 200]").weights
+    weights = observe(kahn, tmp_path, 12, voltages, settings="flagging.masked = [7, 200]").summed
     expected = np.ones_like(weights)
     expected[:, :, [0, 7, 200]] = expected[3, 0] = expected[5:7, 1] = expected[5:11, 2, 150:171] = 0
     assert not weights[expected == 0].any()

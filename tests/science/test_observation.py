@@ -130,9 +130,9 @@ def real_array(kahn, tmp_path_factory, request):
 
 def test_a_real_array_agrees(real_array):
     product, exact = real_array.product, real_array.exact
-    for sink in ("weights", "rfi_log", "verdicts", "dumps"):
+    for sink in ("weights", "summed", "rfi_log", "verdicts", "dumps"):
         assert_array_equal(getattr(product, sink), getattr(exact, sink))
-    assert 0.7 < product.weights.mean() < 0.99
+    assert 0.7 < product.summed.mean() < 0.99
     # A phase that differs in its last bit moves one sample in millions by a step.
     for sink in ("visibilities", "beams"):
         assert (getattr(product, sink) == getattr(exact, sink)).mean() > 0.999
@@ -178,8 +178,8 @@ def test_the_troubled_scene_reaches_every_rule(troubled):
     assert set(candidates["confirmed"]) == {0, 1}
     assert candidates["verdict_blocks"].max() == search.LONGEST_VERDICT
     assert troubled.exact.dumps.size > 0
-    assert troubled.exact.weights[48:80, 0].mean() < 0.01
-    assert troubled.exact.weights[80:, 0].mean() > 0.9
+    assert troubled.exact.summed[48:80, 0].mean() < 0.01
+    assert troubled.exact.summed[80:, 0].mean() > 0.9
 
 
 def test_new_gains_make_no_pulse(turning_sky, two_stations):
@@ -194,7 +194,7 @@ def test_the_sky_of_an_array_file_turns(turning_sky):
     assert [source["direction"][2] > 0 for source in manifest["sources"]] == [True, True, False]
 
 
-@pytest.mark.parametrize("sink", ["weights", "rfi_log", "visibilities", "beams", "verdicts"])
+@pytest.mark.parametrize("sink", ["weights", "summed", "rfi_log", "visibilities", "beams", "verdicts"])
 def test_sinks_of_exact_arithmetic_are_equal(scene, sink):
     assert_array_equal(getattr(scene.product, sink), getattr(scene.exact, sink))
 
@@ -271,7 +271,7 @@ def test_the_ideal_model_agrees_within_the_noise_of_fixed_point(two_stations):
 
     # A kurtosis moves by about 0.001, which flips a weight only right at a threshold. Such a channel
     # then differs for good, through its gains.
-    is_flipped = product.weights != ideal.weights
+    is_flipped = product.summed != ideal.summed
     assert is_flipped.mean() < 2e-4
     alike = ~is_flipped.any(axis=(0, 1))
 

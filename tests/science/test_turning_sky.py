@@ -34,6 +34,7 @@ def night(kahn, tmp_path_factory):
             feed.append((delayed.view(float) + random.normal(0, 16, 2 * BLOCK)).round().astype("i1"))
     antennas = ", ".join(f'{{ position = {at.tolist()}, input = {{ kind = "live" }} }}' for at in POSITIONS)
     (folder / "array.toml").write_text(
+        "centre_frequency = 150e6\n"
         f"latitude = {LATITUDE}\nlongitude = {LONGITUDE}\nstart = {START}Z\nantennas = [{antennas}]\n"
         f"sources = [{{ ra = {RA}, dec = {DEC}, flux = {FLUX} }}]\nbeams = [{{ ra = {RA}, dec = {DEC} }}]\n"
     )

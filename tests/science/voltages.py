@@ -25,7 +25,7 @@ ZENITH = "ra = 280.4606, dec = 0"
 FRAME = 1024
 """Bursts are drawn as spectra of this many samples, so four times as fine as a channel and as a beam's value."""
 
-READ_SINKS = "manifest,candidates,verdicts,gains,gain_quality,weights_0,beam_0,visibilities_*"
+READ_SINKS = "manifest,candidates,verdicts,gains,gain_quality,weights_0,summed_0,beam_0,visibilities_*"
 """The dumps are most of what is saved, and `verdicts` tells what they hold."""
 
 Voltages = NDArray[np.complex64]
@@ -115,6 +115,10 @@ class Night:
         return self.sink("weights_0", "u1", self.antennas, CHANNELS)
 
     @property
+    def summed(self) -> NDArray[np.uint8]:
+        return self.sink("summed_0", "u1", self.antennas, CHANNELS)
+
+    @property
     def gains(self) -> NDArray[np.complex64]:
         return self.sink("gains", "<c8", self.antennas, CHANNELS)
 
@@ -123,9 +127,9 @@ class Night:
         return self.sink("gain_quality", QUALITY, self.antennas, CHANNELS)
 
     def fluxes(self, integration: int) -> NDArray[np.complex128]:
-        """`[channel][baseline]` in fractions of an antenna's noise, and NaN where there is no weight."""
+        """`[channel][baseline]` in fractions of an antenna's noise, and NaN where nothing was summed."""
         length, (i, j) = self.manifest["integration_blocks"], np.tril_indices(self.antennas)
-        weights = self.weights[integration * length :][:length]
+        weights = self.summed[integration * length :][:length]
         blocks = (weights[:, i] & weights[:, j]).sum(axis=0).T
         sums = np.array([self.sink(f"visibilities_{c}", "<c8", len(i))[integration] for c in range(CHANNELS)])
         return np.asarray(sums * (1 / np.where(blocks > 0, blocks, np.nan) / self.manifest["block_flux"]))

@@ -6,6 +6,7 @@ use kahn_process::prelude::*;
 pub use kahn_recordings::Sample;
 use num_complex::Complex32;
 
+pub use crate::channel::band_check::Check;
 pub use crate::channel::solution::Solution;
 pub use crate::search::Boxcar;
 

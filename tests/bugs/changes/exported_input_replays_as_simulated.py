@@ -7,6 +7,7 @@ import numpy as np
 from _changes import Cluster, conclude
 
 ARRAY = """
+centre_frequency = 150e6
 latitude = -26.7
 longitude = 116.67
 start = 2027-01-05T14:00:00Z

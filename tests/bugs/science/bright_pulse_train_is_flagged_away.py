@@ -23,7 +23,7 @@ def found(here, sky, name, flux):
     candidates = sink(name, "candidates", CANDIDATE, here)
     real = candidates[(candidates["confirmed"] == 1) & (abs(candidates["measure"] - MEASURE) < 3)]
     ratios = [int(real["snr"][abs(real["time"] - at - WIDTH / 2) < 0.01].max(initial=0)) for at in TIMES]
-    weight = sink(name, "weights_0", "u1", here).reshape(-1, ANTENNAS * 256)[13:19].mean()
+    weight = sink(name, "summed_0", "u1", here).reshape(-1, ANTENNAS * 256)[13:19].mean()
     print(
         f"{name}: signal-to-noise ratios {ratios}; in the middle of the train {1 - weight:.0%} of the data is flagged"
     )

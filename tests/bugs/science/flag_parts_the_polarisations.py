@@ -22,7 +22,7 @@ with folder() as here:
         until(lambda: saved("observation", "beam_0", here))
         kahn("set", "observation", "--flag", "0,1,2", cwd=here)
         night.wait(120)
-    has_weight = sink("observation", "weights_0", "u1", here).reshape(-1, 8, 64).any(axis=2)
+    has_weight = sink("observation", "summed_0", "u1", here).reshape(-1, 8, 64).any(axis=2)
     ends = [int(np.flatnonzero(has_weight[:, one])[-1]) + 1 for one in range(6)]
     verdict(
         len(set(ends)) > 1 and f"the inputs 0 X, 0 Y, 1 X ... lost their weight at blocks {ends}",

@@ -38,7 +38,7 @@ def flux(here, sky, stream, channels):
         (data.time_array > np.unique(data.time_array)[3]) & (data.ant_1_array == 0) & (data.ant_2_array != 0)
     )
     kept = ~data.flag_array[:, :, 0] & late[:, None]
-    weight = sink(name, "weights_0", "u1", here).reshape(-1, ANTENNAS, 256)[SOUND:-1, 0].mean()
+    weight = sink(name, "summed_0", "u1", here).reshape(-1, ANTENNAS, 256)[SOUND:-1, 0].mean()
     ratio = float((data.data_array[:, :, 0] / sky.visibility(data))[kept].mean().real) if kept.any() else None
     print(
         f"frames of {frame} samples: the damaged blocks' mean weight is {weight:.2f}; unflagged flux over true: {ratio}"

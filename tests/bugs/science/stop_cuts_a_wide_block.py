@@ -17,7 +17,7 @@ def differing(here, channels, pause):
     kahn("export", "observation", "got", cwd=here)
     kahn(*options, "--seconds", blocks * channels * 1024 / 2.5e6, "--reference", "right", cwd=here)
     _, differ, _ = filecmp.cmpfiles(here / "got", here / "right", os.listdir(here / "right"), shallow=False)
-    last = sink("observation", "weights_0", "u1", here)[-4 * channels :].mean()
+    last = sink("observation", "summed_0", "u1", here)[-4 * channels :].mean()
     print(
         f"{channels} channels, {blocks} blocks: {len(differ)} sinks differ; the last block's mean weight is {last:.2f}"
     )

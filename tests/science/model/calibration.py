@@ -1,6 +1,6 @@
 """Applying gains, fitting them, and following them from one integration to the next."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -41,6 +41,8 @@ class Fit:
     variance: Real
     power: Real
     misfit: Real
+    excess: Real = field(default_factory=lambda: np.zeros((2, 1)))
+    """Its sizes, and their variances."""
 
     @property
     def is_usable(self) -> NDArray[np.bool_]:
@@ -58,13 +60,19 @@ class Sums:
     blocks: Real
     squares: Real
     terms: Real
+    flux: Real
 
     @classmethod
-    def of(cls, visibilities: Complex, blocks: NDArray[np.int_], model: Complex, applied: Complex) -> "Sums":
+    def of(cls, visibilities: Complex, blocks: NDArray[np.int_], models: Complex, applied: Complex) -> "Sums":
+        """`models` has the model with its smears, and without."""
+        model, whole = models
         visibilities = visibilities * np.outer(applied, applied.conj())
         power = visibilities.diagonal().real / BLOCK_FLUX
         inverse, present = _divide(blocks.diagonal(), power), np.count_nonzero(power)
         weights = np.outer(inverse, inverse) * (1 - np.eye(len(power))) * (present >= 3 and model.any())
+        between = whole * (weights > 0) / BLOCK_FLUX
+        square = between @ between
+        flux = _divide(np.trace(square @ between).real, np.trace(square).real * (present - 2))
         return cls(
             weights * visibilities * model.conj(),
             weights * blocks * abs(model) ** 2,
@@ -72,12 +80,27 @@ class Sums:
             blocks.diagonal().astype(float),
             (weights * abs(visibilities) ** 2 / blocks.clip(1)).sum(axis=1),
             (present - 1.0) * (power > 0),
+            flux.clip(0) * blocks.diagonal(),
         )
 
     def __add__(self, other: "Sums") -> "Sums":
         return Sums(
             *(own + more for own, more in zip(vars(self).values(), vars(other).values(), strict=True))
         )
+
+    @np.errstate(all="ignore")
+    def responses(self, applied: Complex, quality: NDArray[np.void], own: Fit) -> tuple[Complex, Real]:
+        """What the band's check gets of this channel: distances from 1, and their weights."""
+        is_trusted = is_solved(quality) & (own.power.any() and np.median(own.misfit[own.power > 0]) <= 4)
+        square = abs(applied) ** 2
+        divisor = self.expected @ (square * is_trusted) * square
+        distances = self.projected @ (applied * is_trusted) * applied.conj() / divisor - 1
+        common = (self.terms - 1) * self.flux * square / self.power
+        variances = (1 + common) * THERMAL / divisor + quality["error"].astype(float) ** 2
+        is_made = is_trusted & (divisor > 0) & (variances > 0.04**2)
+        errors = 0.04 * 2 ** (np.rint(8 * np.log2(np.sqrt(variances) / 0.04)) / 8)
+        steps = np.rint((8 * distances / errors).view(float)).clip(-128, 127).view(complex)
+        return np.where(is_made, steps * errors / 8, 0), np.where(is_made, errors**-2, 0)
 
     @np.errstate(all="ignore")
     def fit(self, applied: Complex, priors: Real) -> Fit:
@@ -95,10 +118,18 @@ class Sums:
         freedom = self.terms - 2 + 1 / np.count_nonzero(power)
         misfit = (self.squares - abs(update) ** 2 * divisor).clip(0) / (freedom * THERMAL) * (divisor > 0)
         own = _divide(misfit.clip(1) * THERMAL, divisor)
-        shared = _divide((ratios - 1).clip(0) * own, abs(update) ** 2)
-        variance = (own + (shared + (20 * change) ** 2) * abs(update) ** 2) * square
+        keenness = (abs(update) ** 2 * square / power)[power > 0].mean()
+        sky, thermal = (keenness * _divide(self.flux, self.blocks)).clip(max=1), _divide(THERMAL, divisor)
+        common = (np.count_nonzero(power) - 2) * sky
+        shared = _divide((ratios - 1).clip(0) * (1 + common / 2) ** 2 * own, abs(update) ** 2)
+        variance = (own + common * thermal + (shared + (20 * change) ** 2) * abs(update) ** 2) * square
+        leverage = ratios.clip(1) * thermal / np.maximum(abs(update) ** 2, thermal)
+        noise = (1 - sky) ** 2 * leverage
+        excess = np.array([misfit * leverage - noise, noise**2 / freedom])
         gain = update * applied * (1 + (ratios > 2) * shared.clip(max=LOOSEST) / 2)
-        return Fit(gain, np.where((divisor > 0) & (shared <= LOOSEST), variance, np.inf), power, misfit)
+        return Fit(
+            gain, np.where((divisor > 0) & (shared <= LOOSEST), variance, np.inf), power, misfit, excess
+        )
 
 
 def _settle(projected: Complex, expected: Real, residual: Complex) -> tuple[Complex, Real, float]:
@@ -150,13 +181,30 @@ def were_wrong(applied: Complex, quality: NDArray[np.void], new: Fit) -> NDArray
     return np.asarray(is_judged & (abs(ratio - shared) > allowed))
 
 
+def is_solved(quality: NDArray[np.void]) -> NDArray[np.bool_]:
+    return np.asarray((quality["error"] <= np.float32(0.1)) & (quality["weight"] == 1))
+
+
+def doubt(doubts: NDArray[np.int_], distances: Complex, weights: Real, is_fresh: NDArray[np.bool_]) -> None:
+    """Hindsight over the band, on one polarisation. Each is `[antenna][channel]`."""
+    weights = weights * (doubts == 0)
+    if (has := weights.any(axis=1)).any():
+        totals = weights.sum(axis=1)
+        means, least = _divide((distances * weights).sum(axis=1), totals), 5 * np.sqrt(_divide(1, totals))
+        usual = np.median(means[has].real) + 1j * np.median(means[has].imag)
+        has_jumped = (abs(means - usual) > least.clip(0.2)) | (abs(means) > least.clip(0.7))
+        is_new = has_jumped[:, None] & (weights > 0)
+        doubts[is_new] = (3 - (is_fresh & (weights > 0.2**-2)))[is_new]
+
+
 class Estimates:
     """What is known of one channel's gains. It leaves out the rules that take a minute or more to matter."""
 
     def __init__(self, antennas: int) -> None:
-        self.gain, self.trend = np.zeros((2, antennas), complex)
-        self.power, self.age = np.zeros((2, antennas))
+        self.gain, self.trend, self.lag = np.zeros((3, antennas), complex)
+        self.power, self.age, self.lag_variance = np.zeros((3, antennas))
         self.variance, self.misfit = np.full(antennas, np.inf), np.inf
+        self.excess = np.zeros((2, antennas))
         self.pool: Sums | None = None
         self.pooled = 0.0
 
@@ -216,24 +264,42 @@ class Estimates:
             np.maximum(abs(surprise(turn)) ** 2, abs(trend) ** 2 * (1 - MEMORY**2)) > JUMP
         )
         share = np.where(is_fresh, 1, old / (old + new.variance))
-        before, is_steady = self.gain.copy(), has & self.is_known & (abs(surprise(turn)) ** 2 <= 4 * JUMP)
+        step, spread = new.gain * turn / self.gain - 1, (old + new.variance) / abs(self.gain) ** 2
+        is_sharp = self.is_good & (6 * spread <= 0.2**2)
+        is_drift = has & is_sharp & (abs(step) <= 0.2)
+        self.lag[is_drift] = (MEMORY * self.lag + (1 - MEMORY) * step)[is_drift]
+        self.lag_variance[is_drift] = (MEMORY**2 * self.lag_variance + (1 - MEMORY) ** 2 * spread)[is_drift]
+        self.lag[has & ~is_sharp] = self.lag_variance[has & ~is_sharp] = 0
+        averaged = [(1 - share) ** n * self.excess[n - 1] + share**n * new.excess[n - 1] for n in (1, 2)]
+        self.excess[:, has] = np.array(averaged)[:, has]
         self.gain[has] += (share * (new.gain * turn - self.gain))[has]
         self.variance[has], self.trend[has] = (share * new.variance)[has], np.where(is_fresh, 0, trend)[has]
         self.power[has], self.age[has] = new.power[has], 0
-        if (is_steady := is_steady & self.is_known).any():
-            back = np.exp(-1j * np.angle(self.gain / before)[is_steady].mean())
-            self.gain, self.trend = self.gain * back, self.trend * back
         return True
+
+    @property
+    def is_good(self) -> NDArray[np.bool_]:
+        return np.asarray(self.is_known & (self.variance <= GOOD * abs(self.gain) ** 2))
+
+    def _bias(self) -> Real:
+        """The relative variance that does not average down."""
+        (sizes, variances), shared = self.excess[:, self.is_known], 0.0
+        if len(sizes) and (noise := np.median(variances)):
+            weights = noise / variances.clip(noise)
+            mean, count = np.average(sizes, weights=weights), weights.sum()
+            spread = max(np.median((sizes - np.median(sizes)) ** 2) - noise, 0)
+            lobe = min(spread / (2 * (mean**2 + 4 * noise)), 1)
+            shared = max(mean - np.sqrt(2 * noise / count), 0) * (1 + min(8 / count, 1) + (count - 1) * lobe)
+        lag = 4 * (abs(self.lag) ** 2 - 6 * self.lag_variance).clip(0)
+        return np.asarray((self.excess[0] - 3 * np.sqrt(self.excess[1])).clip(shared) + lag)
 
     @np.errstate(all="ignore")
     def solutions(self) -> tuple[Complex, NDArray[np.void]]:
         square, distance, is_known = abs(self.gain) ** 2, abs(self.gain - 1) ** 2, self.is_known
-        is_good = is_known & (self.variance <= GOOD * square)
+        is_good, variance = self.is_good, self.variance_now() + self._bias() * square
         is_applied = is_good | is_known & (distance > 4 * self.variance)
         qualities = np.full(len(self.gain), UNSOLVED)
-        qualities["error"][is_known] = np.sqrt((self.variance_now() + distance * ~is_applied) / square)[
-            is_known
-        ]
+        qualities["error"][is_known] = np.sqrt((variance + distance * ~is_applied) / square)[is_known]
         qualities["weight"][is_applied & ~is_good] = 0
         if is_applied.any():
             noise = self.power / square
@@ -242,6 +308,26 @@ class Estimates:
         if is_good.any():
             qualities[~is_known] = (np.inf, 0, 0)
         return np.where(is_applied, self.gain, 1), qualities
+
+
+class CrossPhase:
+    """Holds the phase between one channel's polarisations."""
+
+    def __init__(self, antennas: int) -> None:
+        self.product, self.variance = np.zeros(antennas, complex), np.zeros(antennas)
+
+    @np.errstate(all="ignore")
+    def hold(self, x: Estimates, y: Estimates) -> None:
+        variance = sum(own.variance_now() / abs(own.gain) ** 2 for own in (x, y)) / 2
+        is_good, moves = x.is_good & y.is_good, np.angle(x.gain * y.gain.conj() * self.product.conj())
+        is_steady = is_good & (self.variance > 0)
+        if is_steady.any():
+            is_steady &= (moves - np.median(moves[is_steady])) ** 2 <= JUMP * (variance + self.variance)
+        if is_steady.any():
+            turn = np.exp(1j * moves[is_steady].mean())
+            y.gain, y.trend = y.gain * turn, y.trend * turn
+        self.product = np.where(is_good & ~is_steady, x.gain * y.gain.conj(), self.product)
+        self.variance = np.where(is_good & ~is_steady, variance, self.variance)
 
 
 def choose_phase(polarisations: list[Estimates]) -> None:

@@ -22,6 +22,7 @@ SOLUTION_LAG = 2
 @dataclass
 class Results:
     weights: NDArray[np.bool_]  # [block][antenna][channel]
+    summed: NDArray[np.bool_]  # [block][antenna][channel]
     rfi_log: NDArray[np.void]
     visibilities: NDArray[np.complex64]  # [integration][channel][baseline]
     gains: NDArray[np.complex64]  # [integration][antenna][channel]
@@ -55,7 +56,8 @@ def observe(
         for samples, shift in zip(antennas, sky.shifts(), strict=True)
     ]
     count, blocks = len(antennas), len(antennas[0])
-    weights, flags = np.zeros((2, blocks, count, band.channels), bool)
+    doubts = np.zeros((count, band.channels), int)
+    weights, summed, flags = np.zeros((3, blocks, count, band.channels), bool)
     classes, filters = np.zeros((blocks, count), int), [rfi.Filter(band) for _ in antennas]
     beams = np.zeros(
         (blocks, band.channels, len(sides) ** 2 * len(manifest["beams"]), BLOCK_VALUES), np.float32
@@ -68,6 +70,7 @@ def observe(
             for side in sides
         },
     )
+    crosses = [calibration.CrossPhase(count // 2) for _ in range(band.channels)]
     visibilities, gains, qualities = [], np.empty_like(product.gains), np.empty_like(product.qualities)
     for integration, first in enumerate(range(0, blocks, length)):
         applied, quality = (
@@ -97,7 +100,7 @@ def observe(
                     levels > calibration.SATURATED * abs(applied[antenna]) ** 2
                 )
                 is_saturated[1:, antenna] |= is_clipped
-                weights[block, antenna] = (
+                summed[block, antenna] = (
                     is_passed & ~is_saturated[:, antenna] & (quality["weight"][antenna] == 1)
                 )
                 calibrated[:, antenna] = calibration.apply(
@@ -114,6 +117,7 @@ def observe(
             sums += calibrated @ calibrated.conj().mT
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
+        distances, strengths, is_fresh = (np.zeros(doubts.shape, kind) for kind in (complex, float, bool))
         models = cache(sky.block_visibilities)
         for channel in range(band.channels):
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
@@ -126,13 +130,24 @@ def observe(
                     sums[channel, side, side], shared_blocks[channel, side, side], model, own
                 )
                 fit = estimate.update(new, own, length * band.block_seconds)
+                distances[side, channel], strengths[side, channel] = new.responses(
+                    own, quality[side, channel], fit
+                )
+                is_fresh[side, channel] = estimate.age == 0
                 quality["weight"][side, channel] &= ~calibration.were_wrong(own, quality[side, channel], fit)
+            if len(both) == 2:
+                crosses[channel].hold(*both)
             calibration.choose_phase(both)
             for side, estimate in zip(sides, both, strict=True):
                 gains[integration, side, channel], qualities[integration, side, channel] = (
                     estimate.solutions()
                 )
-        weights[first : first + length] &= quality["weight"] == 1
+        for side in sides:
+            calibration.doubt(doubts[side], distances[side], strengths[side], is_fresh[side])
+        summed[first : first + length] &= quality["weight"] == 1
+        is_calibrated = calibration.is_solved(quality) & (doubts == 0) | (not manifest["sources"])
+        weights[first : first + length] = summed[first : first + length] & is_calibrated
+        doubts -= (doubts == 1) | (doubts > 1) & is_fresh
         rows, columns = np.tril_indices(count)
         visibilities.append(sums[:, rows, columns] * (quality["weight"][rows] & quality["weight"][columns]).T)
     qualities["weight"][..., 0] = 0
@@ -140,6 +155,7 @@ def observe(
     verdicts = search.verdicts(band, product.candidates, blocks, manifest["search"].get("dump_blocks"))
     return Results(
         weights=weights,
+        summed=summed,
         rfi_log=rfi.log(band, flags, classes),
         visibilities=np.array(visibilities, np.complex64),
         gains=gains,

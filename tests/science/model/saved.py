@@ -35,9 +35,12 @@ def load(directory: Path) -> tuple[dict[str, Any], Results]:
     stations = [min(STATION_ANTENNAS, count - first) for first in range(0, count, STATION_ANTENNAS)]
     baselines = count * (count + 1) // 2
     results = Results(
-        weights=np.hstack(
-            [sink(f"weights_{index}", "u1", size, band.channels) for index, size in enumerate(stations)]
-        ),
+        **{
+            stage: np.hstack(
+                [sink(f"{stage}_{n}", "u1", size, band.channels) for n, size in enumerate(stations)]
+            )
+            for stage in ("weights", "summed")
+        },
         rfi_log=sink("rfi_log", EVENT),
         visibilities=np.stack(
             [sink(f"visibilities_{index}", "<c8", baselines) for index in range(band.channels)], 1

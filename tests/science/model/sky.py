@@ -71,11 +71,14 @@ class Sky:
         return np.exp(2j * np.pi * np.outer(self.frequencies, lead))
 
     def block_visibilities(self, start: float, end: float) -> NDArray[np.complex128]:
-        """What the sources above the horizon add in a block between two times: `[channel][antenna][antenna]`."""
+        """What the sources above the horizon add in a block between two times: `[channel][2][antenna][antenna]`.
+
+        The second of each two leaves out the smears.
+        """
         positions = np.array(self.manifest["positions"])
         baselines = (positions[:, None] - positions) / LIGHT_SPEED
         band, half = self.band, self.band.block_seconds / 2
-        model = np.zeros((band.channels, *baselines.shape[:2]), complex)
+        model = np.zeros((band.channels, 2, *baselines.shape[:2]), complex)
         taps, times = window(band.channels).ravel(), np.linspace(start, end, 3)
         coherence = np.correlate(taps, taps, "full")[len(taps) - 1 :]
         step = self.centre(times[1] + half) - self.centre(times[1] - half)
@@ -89,7 +92,7 @@ class Sky:
                 kept *= np.interp(lags, np.arange(len(coherence)), coherence / coherence[0])
                 arrival = self.arrival(middle)
                 waves = BLOCK_FLUX * source["flux"] * arrival[:, :, None] * arrival[:, None, :].conj()
-                model += waves * (kept if kept.min() < 0.997 else 1)
+                model += np.stack([waves * (kept if kept.min() < 0.997 else 1), waves], axis=1)
         return model
 
     def beam_weights(self, seconds: float, shares: NDArray[np.float64]) -> NDArray[np.complex128]:

@@ -13,6 +13,7 @@ const BLOCK_BYTES: u64 = 512 << 10;
 const INTEGRATION: u64 = 3;
 
 const ARRAY: &str = r#"
+centre_frequency = 150e6
 latitude = -26.7
 longitude = 116.67
 sources = [{ ra = 83.63, dec = 22.01, flux = 0.2 }]

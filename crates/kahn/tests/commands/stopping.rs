@@ -169,8 +169,9 @@ fn a_dead_antenna_does_not_cut_an_observation_short() {
     const BLOCK_BYTES: usize = 512 << 10;
     let scene = scene("");
     let live = "{ position = [0, 0, 0], input = { kind = 'live' } }";
-    let array =
-        format!("latitude = 0\nlongitude = 0\nbeams = [{{ ra = 0, dec = 0 }}]\nantennas = [{live}, {live}]");
+    let array = format!(
+        "centre_frequency = 150e6\nlatitude = 0\nlongitude = 0\nbeams = [{{ ra = 0, dec = 0 }}]\nantennas = [{live}, {live}]"
+    );
     std::fs::write(scene.path("array.toml"), array).unwrap();
     let run = scene.start("observe --array array.toml --start 2027-01-05T14:00:00Z --name night --workers 2");
     scene.await_saved("night", "manifest", 0);

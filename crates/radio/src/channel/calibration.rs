@@ -3,6 +3,7 @@
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
+use super::band_check::Check;
 use super::estimates::{Estimates, is_usable};
 use super::hindsight::wrong_gains;
 use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
@@ -47,9 +48,9 @@ pub struct Calibration {
 }
 
 impl Calibration {
-    /// Takes in an integration, and tells for each antenna whether the gain that was applied to it was wrong. If it
-    /// `may_pool`, one that is too noisy is summed with the next ones first.
-    pub fn update(&mut self, integration: &Integration, may_pool: bool) -> Vec<bool> {
+    /// Takes in an integration, and tells for each antenna whether the gain that was applied to it was wrong, with
+    /// what the band's check needs. If it `may_pool`, one that is too noisy is summed with the next ones first.
+    pub fn update(&mut self, integration: &Integration, may_pool: bool) -> Vec<(bool, Check)> {
         let &Integration { measured, presence, model, applied, seconds } = integration;
         let gains = Vec::from_iter(applied.iter().map(|solution| solution.gain));
         self.estimates.pass(presence.iter().map(|&own| own.shared_with(own) > 0), seconds);
@@ -61,17 +62,20 @@ impl Calibration {
         if let Some(pool) = &mut self.pool {
             pool.seconds += seconds;
         }
-        Sums::of(measured, presence, model, |sums| {
+        let (wrong, responses) = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
             let wrong = wrong_gains(applied, &own);
             let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
             let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
+            let trusted =
+                Vec::from_iter(applied.iter().map(|solution| solution.quality.is_solved() && !is_spoilt));
+            let responses = sums.responses(&trusted);
             if !may_pool || is_spoilt || sums.is_empty() || self.pool.is_none() && is_ripe(&own) {
                 self.pool.take_if(|pool| pool.seconds >= LONGEST_POOL);
                 if self.estimates.take_in(own, seconds) {
                     self.pool = None;
                 }
-                return wrong;
+                return (wrong, responses);
             }
             let applied = Token::from_slice(bytemuck::cast_slice(&gains));
             let (pool, fits) = match self.pool.take() {
@@ -89,8 +93,15 @@ impl Calibration {
             } else {
                 self.pool = Some(pool);
             }
-            wrong
-        })
+            (wrong, responses)
+        });
+        let checks = responses.into_iter().zip(applied).zip(self.estimates.are_fresh()).map(
+            |((response, applied), is_fresh)| {
+                let stated = applied.quality.error * applied.quality.error;
+                Check::new(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
+            },
+        );
+        wrong.into_iter().zip(checks).collect()
     }
 }
 

@@ -4,6 +4,8 @@ use bytemuck::{Pod, Zeroable};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
+use super::excess::Excess;
+use super::lag::Lag;
 use super::least_squares::{FEWEST_ANTENNAS, Fit};
 use super::solution::Solution;
 use crate::elements::Quality;
@@ -23,13 +25,10 @@ const DRIFT: f32 = 1e-5;
 const STEADY_DRIFT: f32 = 1e-3;
 
 /// How much of a gain's earlier surprises is remembered at each fit.
-const MEMORY: f32 = 0.8;
+pub const MEMORY: f32 = 0.8;
 
 /// Gains that differ by more than this many variances, or four standard errors, are not the same.
-const JUMP: f32 = 16.0;
-
-/// With this many, it is the antenna that has moved, and not an estimate that has lagged.
-const LEAP: f32 = 4.0 * JUMP;
+pub const JUMP: f32 = 16.0;
 
 /// An antenna that has been silent for this many seconds may come back with any gain.
 const LONGEST_ABSENCE: f32 = 60.0;
@@ -54,6 +53,8 @@ pub struct Estimate {
     /// Seconds since it last had a block, and a fit.
     absence: f32,
     age: f32,
+    excess: Excess,
+    lag: Lag,
 }
 
 impl Element for Estimate {
@@ -68,10 +69,12 @@ impl Estimate {
         power: 0.0,
         absence: 0.0,
         age: 0.0,
+        excess: Excess::NONE,
+        lag: Lag::NONE,
     };
 
     fn is_known(&self) -> bool {
-        is_usable(&Fit { gain: self.gain, variance: self.variance, power: self.power, misfit: 0.0 })
+        is_usable(&Fit { gain: self.gain, variance: self.variance, power: self.power, ..Fit::NONE })
     }
 
     /// When it was last fitted.
@@ -97,14 +100,21 @@ impl Estimate {
 
     fn take_in(&mut self, fit: &Fit, seconds: f32) {
         let (variance, surprise) = (self.variance_now(seconds), self.surprise(fit, seconds));
+        if self.was_good() {
+            self.lag.take_in(fit.gain / self.gain - 1.0, (variance + fit.variance) / self.gain.norm_sqr());
+        } else {
+            self.lag = Lag::NONE;
+        }
         self.trend = self.trend * MEMORY + surprise;
         let has_jumped = surprise.norm_sqr().max(self.trend.norm_sqr() * (1.0 - MEMORY * MEMORY)) > JUMP;
         if variance.is_infinite() || has_jumped {
             (self.gain, self.variance, self.trend) = (fit.gain, fit.variance, Complex32::ZERO);
+            self.excess = fit.excess;
         } else {
             let share = variance / (variance + fit.variance);
             self.gain += (fit.gain - self.gain) * share;
             self.variance = fit.variance * share;
+            self.excess.take_in(fit.excess, share);
         }
         (self.power, self.age) = (fit.power, 0.0);
     }
@@ -169,24 +179,12 @@ impl Estimates {
             let turn = phase_of(usable().map(|(old, fit)| old.gain * fit.gain.conj()).sum());
             turn.or(phase_of(usable().map(|(_, fit)| fit.gain.conj()).sum())).unwrap_or(Complex32::ONE)
         });
-        let mut moves = Vec::new();
         for (estimate, fit) in self.antennas.make_mut().iter_mut().zip(&mut fits) {
             if let Some(fit) = fit.as_mut().filter(|fit| fit.variance.is_finite()) {
                 fit.gain *= turn;
-                let before = *estimate;
                 estimate.take_in(fit, seconds);
-                if before.is_known()
-                    && estimate.is_known()
-                    && before.surprise(fit, seconds).norm_sqr() <= LEAP
-                {
-                    let change = estimate.gain * before.gain.conj();
-                    moves.push(libm::atan2f(change.im, change.re));
-                }
             }
         }
-        // The mean phase is held, or the noise of each match would add up in the phase between the polarisations.
-        let (sin, cos) = libm::sincosf(moves.iter().sum::<f32>() / moves.len().max(1) as f32);
-        self.turn(Complex32::new(cos, -sin));
         true
     }
 
@@ -199,7 +197,18 @@ impl Estimates {
         polarisations.iter_mut().for_each(|estimates| estimates.turn(turn));
     }
 
-    fn turn(&mut self, turn: Complex32) {
+    /// For each gain, whether it has taken in a fit since time last passed.
+    pub fn are_fresh(&self) -> impl Iterator<Item = bool> {
+        self.antennas.iter().map(|estimate| estimate.age == 0.0)
+    }
+
+    /// Each good gain, with its relative variance.
+    pub fn good_gains(&self) -> impl Iterator<Item = Option<(Complex32, f32)>> {
+        let gain = |it: &Estimate| (it.gain, it.variance_now(0.0) / it.gain.norm_sqr());
+        self.antennas.iter().map(move |estimate| estimate.was_good().then(|| gain(estimate)))
+    }
+
+    pub fn turn(&mut self, turn: Complex32) {
         for estimate in self.antennas.make_mut() {
             (estimate.gain, estimate.trend) = (estimate.gain * turn, estimate.trend * turn);
         }
@@ -248,9 +257,12 @@ impl Estimates {
     pub fn solutions(&self) -> Vec<Solution> {
         let is_calibrated = self.antennas.iter().any(Estimate::was_good);
         let known = self.antennas.iter().filter(|estimate| estimate.is_known());
+        let excess = Excess::shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
         let solution = |estimate: &Estimate| {
-            let (variance, distance) = (estimate.variance_now(0.0), (estimate.gain - 1.0).norm_sqr());
+            let bias = estimate.excess.bias(excess) + estimate.lag.bias();
+            let variance = estimate.variance_now(0.0) + bias * estimate.gain.norm_sqr();
+            let distance = (estimate.gain - 1.0).norm_sqr();
             if !estimate.is_known() {
                 let (weight, beam_weight) =
                     if is_calibrated { (0, 0) } else { (1, Quality::FULL_BEAM_WEIGHT) };
@@ -284,6 +296,7 @@ pub fn phase_of(value: Complex32) -> Option<Complex32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::channel::cross_phase::CrossPhase;
 
     const GAINS: [Complex32; 4] = [
         Complex32::new(1.0, 0.5),
@@ -296,7 +309,13 @@ mod tests {
     fn fits(change: impl Fn(usize, Fit) -> Option<Fit>) -> Vec<Option<Fit>> {
         let fit = |gain: Complex32| {
             let power = gain.norm_sqr();
-            Fit { gain: gain * Complex32::cis(2.0), variance: 4e-4 * power, power: 1.2 * power, misfit: 1.0 }
+            Fit {
+                gain: gain * Complex32::cis(2.0),
+                variance: 4e-4 * power,
+                power: 1.2 * power,
+                misfit: 1.0,
+                ..Fit::NONE
+            }
         };
         (0..4).map(|antenna| change(antenna, fit(GAINS[antenna]))).collect()
     }
@@ -345,7 +364,7 @@ mod tests {
     #[test]
     fn the_phase_between_the_polarisations_outlasts_an_antenna() {
         let [mut x, mut y] = [(); 2].map(|()| Estimates::default());
-        let mut phases = Vec::new();
+        let (mut phases, mut cross) = (Vec::new(), CrossPhase::default());
         for integration in 0..10 {
             for (estimates, twist) in [(&mut x, 0.0), (&mut y, 1.0)] {
                 let fits = fits(|n, fit| {
@@ -355,6 +374,7 @@ mod tests {
                 estimates.pass(fits.iter().map(Option::is_some), 10.0);
                 estimates.take_in(fits, 10.0);
             }
+            cross.hold(&x, &mut y);
             Estimates::choose_phase(&mut [&mut x, &mut y]);
             phases.push((x.solutions()[0].gain / y.solutions()[0].gain).arg());
         }

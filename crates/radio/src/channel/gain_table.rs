@@ -1,5 +1,6 @@
 use kahn_process::prelude::*;
 
+use super::band_check::Doubts;
 use super::solution::Solution;
 use crate::band::Band;
 use crate::check_integration;
@@ -7,7 +8,8 @@ use crate::elements::{Cf32, Quality, gathered};
 use crate::units::STATION_ANTENNAS;
 
 /// Turns each integration's solutions from channel order to antenna order. It writes the tables of gains and of their
-/// qualities, and to each station a token for each of its antennas.
+/// qualities, and to each station a token for each of its antennas. Since it sees the whole band, it also marks the
+/// applied gains whose jumps are too faint for one channel to show.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GainTable {
@@ -27,12 +29,13 @@ pub const STATIONS: Out<Solution> = Out::new(2, "station");
 
 impl Kind for GainTable {
     const NAME: &str = "gain_table";
-    const VERSION: u32 = 2;
-    type State = ();
+    const VERSION: u32 = 3;
+    type State = Doubts;
     type Input = Vec<Token<Solution>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         crate::check_size(self.antennas, 1)?;
+        ensure!(self.antennas >= self.band.polarisations, "each polarisation needs an input");
         check_integration(self.integration)?;
         let (bytes, blocks) = (self.band.channels * size_of::<Solution>(), self.integration as f64);
         declare.input_row(SOLUTIONS, self.band.channels);
@@ -43,16 +46,19 @@ impl Kind for GainTable {
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
             .traffic(self.band.per_second(STATION_ANTENNAS * bytes) / blocks);
+        declare.state_bytes = self.antennas * self.band.channels + 16;
         declare.cost = self.band.wide_cost(5.0 * self.antennas as f64 / blocks);
         Ok(())
     }
 
-    fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
+    fn read(&self, _: &Doubts, reads: &mut Reads) -> Read<Self::Input> {
         reads.read_row(SOLUTIONS, self.band.channels)
     }
 
-    fn fire(&mut self, (): &mut (), solutions: Self::Input, writes: &mut Writes) -> Result<()> {
-        let antennas: Vec<_> = (0..self.antennas).map(|antenna| gathered(&solutions, antenna, 1)).collect();
+    fn fire(&mut self, doubts: &mut Doubts, solutions: Self::Input, writes: &mut Writes) -> Result<()> {
+        let mut antennas: Vec<_> =
+            (0..self.antennas).map(|antenna| gathered(&solutions, antenna, 1)).collect();
+        doubts.judge(&mut antennas, self.band.polarisations);
         let all = antennas.iter().flat_map(|solutions| solutions.iter());
         let (gains, qualities): (Vec<_>, Vec<_>) =
             all.map(|solution| (Cf32(solution.gain), solution.quality)).unzip();

@@ -7,10 +7,10 @@ use super::least_squares::{FEWEST_ANTENNAS, Fit};
 use super::solution::Solution;
 
 /// A gain that is off by less than this share is still of use, and drift stays well under it.
-const TOLERANCE: f32 = 0.2;
+pub const TOLERANCE: f32 = 0.2;
 
 /// By how many standard errors a good gain must be off, and a poor one, in whose place 1 was applied.
-const ERRORS: [f32; 2] = [5.0, 7.0];
+pub const ERRORS: [f32; 2] = [5.0, 7.0];
 
 /// For each antenna, whether its fit contradicts a solved gain that was applied with weight.
 pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {

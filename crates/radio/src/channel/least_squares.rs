@@ -12,8 +12,9 @@ use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_process::prelude::{Deserialize, Serialize};
 use num_complex::{Complex32, Complex64};
 
+use super::excess::Excess;
 use super::presence::Presence;
-use super::sky_model::ModelSource;
+use super::sky_model::{ModelSource, shared_flux};
 use super::ties::{self, Tie, Ties};
 use crate::units::BLOCK_FLUX;
 
@@ -50,9 +51,14 @@ pub struct Fit {
     pub power: f32,
     /// What its baselines leave unexplained, where noise leaves 1.
     pub misfit: f32,
+    pub excess: Excess,
 }
 
 impl Fit {
+    /// That of an antenna that nothing is known of.
+    pub const NONE: Self =
+        Self { gain: Complex32::ONE, variance: f32::INFINITY, power: 0.0, misfit: 0.0, excess: Excess::NONE };
+
     pub fn relative_variance(&self) -> f32 {
         self.variance / self.gain.norm_sqr()
     }
@@ -87,6 +93,8 @@ struct Share {
     /// The weighted sum of its baselines' `|V|^2 / n`, and how many terms that has.
     squares: f32,
     terms: f32,
+    /// The sum of the model's [`shared_flux`] in its blocks.
+    flux: f32,
 }
 
 /// All that a fit needs of one integration, or of several.
@@ -134,8 +142,9 @@ impl Sums {
         SUMS.with_borrow_mut(|sums| {
             sums.antennas = presence.iter().enumerate().map(share).collect();
             sums.baselines.clear();
-            let present = sums.antennas.iter().filter(|share| share.blocks > 0.0).count();
-            if present >= FEWEST_ANTENNAS && !model.is_empty() {
+            let present = Vec::from_iter((0..presence.len()).filter(|&it| sums.antennas[it].blocks > 0.0));
+            if present.len() >= FEWEST_ANTENNAS && !model.is_empty() {
+                let flux = shared_flux(model, &present);
                 let weight =
                     |share: &Share| if share.blocks > 0.0 { share.blocks / share.power } else { 0.0 };
                 let weights = Vec::from_iter(sums.antennas.iter().map(weight));
@@ -143,7 +152,8 @@ impl Sums {
                 for (share, squares) in
                     sums.antennas.iter_mut().zip(squares).filter(|(it, _)| it.blocks > 0.0)
                 {
-                    (share.squares, share.terms) = (squares, present as f32 - 1.0);
+                    (share.squares, share.terms, share.flux) =
+                        (squares, present.len() as f32 - 1.0, flux * share.blocks);
                 }
             }
             work(sums)
@@ -185,6 +195,7 @@ impl Sums {
                 blocks: own.blocks + other.blocks,
                 squares: own.squares + other.squares,
                 terms: own.terms + other.terms,
+                flux: own.flux + other.flux,
             };
         }
     }
@@ -193,7 +204,7 @@ impl Sums {
     pub fn fit(&self, priors: &[f32]) -> Vec<Option<Fit>> {
         let unfitted = |share: &Share| {
             let power = share.power / share.blocks;
-            (power > 0.0).then_some(Fit { gain: Complex32::ONE, variance: f32::INFINITY, power, misfit: 0.0 })
+            (power > 0.0).then_some(Fit { power, ..Fit::NONE })
         };
         let mut fits: Vec<_> = self.antennas.iter().map(unfitted).collect();
         if self.is_empty() {
@@ -211,21 +222,51 @@ impl Sums {
         }
 
         let present = fits.iter().flatten().count() as f32;
+        let keenness = fits
+            .iter()
+            .zip(&sums)
+            .filter_map(|(fit, sum)| Some(quotient(sum).norm_sqr() / fit.as_ref()?.power));
+        let keenness = keenness.sum::<f32>() / present;
         for (((fit, sum), share), ratio) in fits.iter_mut().zip(&sums).zip(&self.antennas).zip(ratios) {
             let Some(fit) = fit.as_mut().filter(|_| sum.1 > 0.0) else { continue };
             let (gain, denominator) = (quotient(sum), sum.1);
             // Of an antenna's baselines, the gains use up about two.
             let freedom = share.terms - 2.0 + 1.0 / present;
             fit.misfit = (share.squares - gain.norm_sqr() * denominator).max(0.0) / (freedom * THERMAL);
-            let own = fit.misfit.max(1.0) * THERMAL / denominator;
-            let shared = if ratio > 1.0 { (ratio - 1.0) * own / gain.norm_sqr() } else { 0.0 };
+            let thermal = THERMAL / denominator;
+            let own = fit.misfit.max(1.0) * thermal;
+            // The sky's share of an antenna's power. That much of the noise goes into the gains, and more baselines
+            // don't lessen it. A tie between clusters has it from both.
+            let sky = (keenness * share.flux / share.blocks).min(1.0);
+            let common = (present - 2.0) * sky;
+            let tied = (ratio - 1.0).max(0.0) * (1.0 + common / 2.0) * (1.0 + common / 2.0);
+            let shared = if tied > 0.0 { tied * own / gain.norm_sqr() } else { 0.0 };
+            let expected = (1.0 - sky) * (1.0 - sky);
+            let leverage = ratio.max(1.0) * thermal / gain.norm_sqr().max(thermal);
+            let noise = expected * leverage;
+            fit.excess = Excess { size: fit.misfit * leverage - noise, variance: noise * noise / freedom };
             // Phases that scatter about the true one would average to too small a gain.
             fit.gain = if ratio > 2.0 { gain * (1.0 + shared.min(LOOSEST) / 2.0) } else { gain };
             if shared <= LOOSEST {
-                fit.variance = own + (shared + STEPS_LEFT * STEPS_LEFT * change) * gain.norm_sqr();
+                fit.variance =
+                    own + common * thermal + (shared + STEPS_LEFT * STEPS_LEFT * change) * gain.norm_sqr();
             }
         }
         fits
+    }
+
+    /// Each `trusted` antenna's response over what the model expects, if the other trusted ones' gains are 1, and its
+    /// variance. It takes no fit, so it is unbiased however faint the model is.
+    pub fn responses(&self, trusted: &[bool]) -> Vec<Option<(Complex32, f32)>> {
+        if self.is_empty() {
+            return vec![None; trusted.len()];
+        }
+        let gains = Vec::from_iter(trusted.iter().map(|&is_trusted| Complex32::from(f32::from(is_trusted))));
+        let response = |((sum, share), &is_trusted): ((&(Complex32, f32), &Share), &bool)| {
+            let common = (share.terms - 1.0) * share.flux / share.power;
+            (is_trusted && sum.1 > 0.0).then(|| (quotient(sum), (1.0 + common) * THERMAL / sum.1))
+        };
+        sum_baselines(&self.baselines, &gains).iter().zip(&self.antennas).zip(trusted).map(response).collect()
     }
 
     /// The anchor is the antenna that is best known and best fitted, so that it stays in one cluster.

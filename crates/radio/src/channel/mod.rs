@@ -1,11 +1,15 @@
 //! The stages that work on one frequency channel of every antenna, and the table of their gains.
 
+pub(crate) mod band_check;
 pub mod beamformer;
 mod calibration;
 pub mod correlator;
+mod cross_phase;
 mod estimates;
+mod excess;
 pub mod gain_table;
 mod hindsight;
+mod lag;
 mod least_squares;
 mod presence;
 mod sky_model;

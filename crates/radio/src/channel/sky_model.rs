@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use kahn_dsp::{CHANNELS, TAPS, window};
-use num_complex::Complex32;
+use num_complex::{Complex32, Complex64};
 
 use crate::band::Band;
 use crate::sky::{Catalogue, Position, lead_seconds, steering};
@@ -93,6 +93,32 @@ pub fn sky_model(
         })
     });
     model.collect()
+}
+
+/// The flux of the one source that would make these antennas' baselines share as much of their noise as the model does.
+///
+/// An antenna's noise times a source is in all its baselines. With `M` the model's visibilities between different
+/// antennas, what they share goes by `trace(M^3) / trace(M^2)`, which is `N - 2` times a single source's flux. The traces
+/// come from the sources' overlaps, with no pass over the baselines. Smears are left out, which errs on the large side.
+pub fn shared_flux(model: &[ModelSource], antennas: &[usize]) -> f32 {
+    let wide = |voltage: Complex32| Complex64::new(voltage.re.into(), voltage.im.into());
+    let overlap = |a: &ModelSource, b: &ModelSource| -> Complex64 {
+        antennas.iter().map(|&antenna| wide(a.voltages[antenna]).conj() * wide(b.voltages[antenna])).sum()
+    };
+    let overlaps = Vec::from_iter(model.iter().map(|a| Vec::from_iter(model.iter().map(|b| overlap(a, b)))));
+    let (count, mut traces) = (antennas.len() as f64, [0.0; 3]);
+    for (a, row) in overlaps.iter().enumerate() {
+        traces[0] += row[a].re;
+        for (b, overlap) in row.iter().enumerate() {
+            let back: Complex64 = overlaps[b].iter().zip(row).map(|(on, own)| on * own.conj()).sum();
+            traces[1] += overlap.norm_sqr();
+            traces[2] += (overlap * back).re;
+        }
+    }
+    let own = traces[0] / count;
+    let (squares, cubes) =
+        (traces[1] - count * own * own, traces[2] - 3.0 * own * traces[1] + 2.0 * count * own * own * own);
+    ((cubes / squares / (count - 2.0)).max(0.0).min(own) / f64::from(BLOCK_FLUX)) as f32
 }
 
 fn if_noticeable(smears: Vec<Smear>) -> Vec<Smear> {

@@ -2,6 +2,7 @@ use bytemuck::{Pod, Zeroable};
 use kahn_process::Element;
 use num_complex::Complex32;
 
+use super::band_check::Check;
 use crate::elements::Quality;
 use crate::units::ALIASED_CHANNEL;
 
@@ -14,7 +15,10 @@ pub struct Solution {
     /// How far it can be trusted.
     pub quality: Quality,
     /// 1 if the integration that this was solved from showed its own applied gain to be wrong, and otherwise 0.
-    pub was_wrong: u32,
+    /// The gain table may raise a 0 to [`Solution::IN_DOUBT`].
+    pub was_wrong: u8,
+    /// For the gain table. A solver of your own may leave it zero.
+    pub check: Check,
 }
 
 impl Solution {
@@ -23,7 +27,11 @@ impl Solution {
         gain: Complex32::ONE,
         quality: Quality { error: f32::INFINITY, weight: 1, beam_weight: Quality::FULL_BEAM_WEIGHT },
         was_wrong: 0,
+        check: Check::NONE,
     };
+
+    /// The band as a whole showed that the applied gain was wrong. The channel's visibilities have been saved.
+    pub const IN_DOUBT: u8 = 2;
 
     /// The same as it applies to this channel.
     pub fn in_channel(mut self, channel: usize) -> Self {

@@ -8,6 +8,7 @@ use kahn_process::prelude::*;
 use num_complex::Complex32;
 
 use super::calibration::{Calibration, Integration, RIPE};
+use super::cross_phase::{Cross, CrossPhase};
 use super::estimates::{Estimate, Estimates};
 use super::least_squares;
 use super::presence::Presence;
@@ -52,6 +53,7 @@ pub struct Solving {
     count: u64,
     /// For each polarisation.
     calibrations: [Calibration; 2],
+    cross_phase: CrossPhase,
     /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations.
     latest: VecDeque<Token<Solution>>,
 }
@@ -70,7 +72,7 @@ impl Solver {
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 3;
+    const VERSION: u32 = 4;
     type State = Solving;
     type Input = (Token<Cf32>, Token<u64>);
 
@@ -90,6 +92,7 @@ impl Kind for Solver {
         declare.output(VISIBILITIES, Size::Exactly(visibility_bytes)).traffic(traffic(visibility_bytes));
         declare.state_bytes =
             inputs * (size_of::<Estimate>() + SOLUTION_DELAY as usize * size_of::<Solution>());
+        declare.state_bytes += (inputs - antennas) * size_of::<Cross>();
         if self.may_pool() {
             declare.state_bytes +=
                 self.band.polarisations * least_squares::sums_bytes(antennas) + inputs * size_of::<Cf32>();
@@ -136,11 +139,16 @@ impl Kind for Solver {
             );
             estimates.push(&mut calibration.estimates);
         }
+        if let [x, y] = &mut estimates[..] {
+            state.cross_phase.hold(x, y);
+        }
         Estimates::choose_phase(&mut estimates);
         for (polarisation, (estimates, wrong)) in estimates.iter().zip(wrong).enumerate() {
-            for (antenna, (solution, is_wrong)) in estimates.solutions().into_iter().zip(wrong).enumerate() {
+            for (antenna, (solution, (is_wrong, check))) in
+                estimates.solutions().into_iter().zip(wrong).enumerate()
+            {
                 solutions[antenna * count + polarisation] =
-                    Solution { was_wrong: is_wrong.into(), ..solution.in_channel(self.channel) };
+                    Solution { was_wrong: is_wrong.into(), check, ..solution.in_channel(self.channel) };
             }
         }
         for (input, (applied, solution)) in applied.iter().zip(&solutions).enumerate() {

@@ -26,8 +26,7 @@ pub struct ArrayFile {
     latitude: Option<Angle>,
     longitude: Option<Angle>,
     height: Option<f64>,
-    #[serde(default)]
-    ut1_offset: f64,
+    ut1_offset: Option<f64>,
     /// A TOML date and time, or a string that holds one.
     start: Option<toml::Value>,
     sample_rate: Option<f64>,
@@ -170,10 +169,18 @@ impl ArrayFile {
             (None, None) if self.height.is_none() => antennas::middle(&self.antennas.listed)?,
             _ => bail!("give both `latitude` and `longitude`"),
         };
-        let ut1_offset = self.ut1_offset;
+        let (ut1_offset, ut1_error) =
+            self.ut1_offset.map_or((0.0, Some(Site::MOST_UT1_OFFSET)), |given| (given, None));
         ensure!(height.abs() <= FARTHEST, "`height` is in metres, up to 100 km");
         ensure!(ut1_offset.abs() <= 100.0, "`ut1_offset` is UT1 less UTC, in seconds, up to 100");
-        Ok(Site { latitude, longitude, height, ut1_offset, start: start.as_duration().as_secs_f64() })
+        Ok(Site {
+            latitude,
+            longitude,
+            height,
+            ut1_offset,
+            ut1_error,
+            start: start.as_duration().as_secs_f64(),
+        })
     }
 
     fn catalogue(&self, site: Site, wideband: bool) -> Result<Catalogue> {

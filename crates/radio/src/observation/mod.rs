@@ -35,9 +35,12 @@ pub use self::tuning::Tuning;
 use crate::antenna::aligner::LONGEST_SHIFT;
 use crate::band::Band;
 use crate::search::SearchRequest;
-use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius};
+use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius, fringe_rate};
 use crate::units::{CHANNELS, FULL_INTEGRATION, LONGEST_INTEGRATION};
 use crate::{Flagging, check_integration, check_size, count_inputs, selected_isa};
+
+/// A phase error of this much is that of a gain that only just counts as solved.
+const NOTICEABLE_DEGREES: f64 = 6.0;
 
 const DEFAULT_NAME: &str = "observation";
 const DEFAULT_SEED: u64 = 1;
@@ -270,6 +273,11 @@ impl Observation {
                 path.display()
             );
         }
+        ensure!(
+            !has_live || tuning.centre_frequency.is_some(),
+            "live antennas do not tell their centre frequency; give --centre-frequency and --sideband, or the array \
+             file's `centre_frequency` and `sideband`"
+        );
         let band =
             Band { channels: division.channels, polarisations: division.polarisations, ..tuning.band()? };
         ensure!(
@@ -303,6 +311,13 @@ impl Observation {
             Ok(band.source_blocks(((seconds / band.block_seconds()).round() as u64).max(1)))
         });
         let (positions, delays) = (instrument.layout.positions(), &instrument.labels.delays);
+        let ut1_error = instrument.site.and_then(|site| site.ut1_error).filter(|_| is_wideband);
+        let degrees = 360.0 * ut1_error.unwrap_or(0.0) * fringe_rate(band, &positions);
+        if degrees > NOTICEABLE_DEGREES {
+            doubts.push(format!(
+                "the array file has no `ut1_offset`, so the longest baselines' phases may be off by {degrees:.0} degrees"
+            ));
+        }
         let simulation = Simulation {
             seed: self.seed,
             antennas,

@@ -23,9 +23,15 @@ pub struct Site {
     /// UT1 less UTC, in seconds. Each second turns the sky by 15 arcseconds.
     #[serde(default)]
     pub ut1_offset: f64,
+    /// By how many seconds that may be wrong, if nobody gave it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ut1_error: Option<f64>,
 }
 
 impl Site {
+    /// Leap seconds keep UT1 within this many seconds of UTC.
+    pub const MOST_UT1_OFFSET: f64 = 0.9;
+
     /// The north celestial pole.
     pub fn pole(self) -> Direction {
         let latitude = phasor(self.latitude / 360.0);

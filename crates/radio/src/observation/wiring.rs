@@ -110,13 +110,15 @@ impl Wiring<'_> {
 
         let (all, Instrument { band, integration, .. }) = (self.plan.inputs.len(), &self.plan.instrument);
         let antennas = STATION_ANTENNAS.min(all - number * STATION_ANTENNAS);
-        let mask = WeightMask { band: *band, integration: *integration, antennas };
+        let calibrates = !self.plan.instrument.field.catalogue().sources.is_empty();
+        let mask = WeightMask { band: *band, integration: *integration, antennas, calibrates };
         let mask = network.add(format!("weight_mask_{number}"), mask);
         network.connect(solutions(1), mask.input(weight_mask::SOLUTIONS));
         network.connect(station.weights.output(Gather::OUT), mask.input(weight_mask::UNMASKED));
         let blocks = self.block_counter.output(block_counter::STATIONS.nth(number));
         network.connect(blocks, mask.input(weight_mask::BLOCKS));
         self.save(format!("weights_{number}"), mask.output(weight_mask::WEIGHTS));
+        self.save(format!("summed_{number}"), mask.output(weight_mask::SUMMED));
         station
     }
 

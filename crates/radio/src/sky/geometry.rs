@@ -153,6 +153,11 @@ pub(crate) fn lead_seconds(position: Position, direction: Direction) -> f64 {
 /// The most blocks over which no baseline's fringes turn so far under a turning sky that it loses 2% of a source.
 pub(crate) fn steady_blocks(band: Band, positions: &[Position]) -> u64 {
     const TURNS: f64 = 0.11;
+    ((TURNS / (fringe_rate(band, positions) * band.block_seconds())) as u64).max(1)
+}
+
+/// The most turns that a baseline's fringes make in a second.
+pub(crate) fn fringe_rate(band: Band, positions: &[Position]) -> f64 {
     let extent = |axis: usize| {
         let metres = positions.iter().map(|position| position[axis]);
         metres.clone().fold(f64::MAX, f64::min).midpoint(metres.fold(f64::MIN, f64::max))
@@ -161,7 +166,7 @@ pub(crate) fn steady_blocks(band: Band, positions: &[Position]) -> u64 {
     let offsets: Vec<_> = positions.iter().map(|at| [0, 1, 2].map(|axis| at[axis] - middle[axis])).collect();
     let wavelengths =
         2.0 * array_radius(&offsets) * (band.centre_frequency + band.sample_rate / 2.0) / LIGHT_SPEED;
-    ((TURNS / (wavelengths * TAU / SIDEREAL_DAY * band.block_seconds())) as u64).max(1)
+    wavelengths * TAU / SIDEREAL_DAY
 }
 
 /// The phase with which a wave from `direction` reaches `position`.

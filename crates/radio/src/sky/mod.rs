@@ -7,7 +7,7 @@ mod streams;
 mod synthesis;
 
 pub use geometry::{Catalogue, Direction, Field, Layout, Position, Source, array_radius};
-pub(crate) use geometry::{lead_seconds, phasor, steady_blocks, steering};
+pub(crate) use geometry::{fringe_rate, lead_seconds, phasor, steady_blocks, steering};
 pub use simulation::{GainDrift, Pulse, Simulation, Storm, Tone};
 pub(crate) use streams::MEMO_BYTES;
 pub use synthesis::SimulatedAntenna;

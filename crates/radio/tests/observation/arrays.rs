@@ -11,6 +11,7 @@ use num_complex::Complex32;
 use crate::{Night, seconds};
 
 const SITE: &str = "
+centre_frequency = 150e6
 latitude = -26.7
 longitude = 116.67
 start = 2025-01-05T14:00:00Z

@@ -22,7 +22,7 @@ fn taps_copy_their_streams_and_change_nothing() {
     let (copies, later) = (["copy_0", "again_0"].map(&mut take), ["later_0", "later_1", "later_2"].map(take));
     assert!(copies.iter().all(|copy| *copy == night.sinks["beam_0"]));
     assert_eq!(later.each_ref().map(Vec::len), [768, 512, 256]);
-    assert_eq!(later[2], night.sinks["weights_0"][8 * 256..]);
+    assert_eq!(later[2], night.sinks["summed_0"][8 * 256..]);
     night.assert_saved(&Night::of(&changed("{}")).sinks);
 }
 

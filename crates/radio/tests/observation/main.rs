@@ -67,10 +67,11 @@ impl Night {
         self.truth.manifest.positions.len()
     }
 
+    /// Whether the block is in the visibilities, calibrated or not.
     fn weight(&self, block: u64, antenna: usize, channel: usize) -> u8 {
         let (station, member) = (antenna / STATION_ANTENNAS, antenna % STATION_ANTENNAS);
         let members = STATION_ANTENNAS.min(self.antennas() - station * STATION_ANTENNAS);
-        self.sinks[&format!("weights_{station}")][(block as usize * members + member) * CHANNELS + channel]
+        self.sinks[&format!("summed_{station}")][(block as usize * members + member) * CHANNELS + channel]
     }
 
     /// For each antenna, how far the mean of its solved gains is from the injected one, once the phase that

@@ -126,7 +126,7 @@ fn a_file_that_is_replaced_after_its_job_was_submitted_is_refused() {
     }
 }
 
-const LIVE: &str = "start = 2025-01-05T14:00:00.25Z\ninput = { kind = 'live' }";
+const LIVE: &str = "centre_frequency = 150e6\nstart = 2025-01-05T14:00:00.25Z\ninput = { kind = 'live' }";
 
 fn noise(samples: usize) -> Vec<Sample> {
     let mut random = fastrand::Rng::with_seed(1);

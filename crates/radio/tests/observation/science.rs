@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use kahn_dsp::correlate::{baseline_count, baseline_index};
 use kahn_dsp::{CHANNELS, Isa};
-use kahn_radio::elements::{Candidate, RfiEvent};
+use kahn_radio::elements::{Candidate, Quality, RfiEvent};
 use kahn_radio::sky::{SimulatedAntenna, Simulation, array_radius};
 use kahn_radio::units::BLOCK_FLUX;
 use kahn_radio::{Observation, Truth};
@@ -172,6 +172,15 @@ fn the_log_is_in_time_order_and_reports_every_spell_within_ten_seconds() {
     let log: Vec<RfiEvent> = NIGHT.saved("rfi_log");
     assert!(log.is_sorted_by_key(|event| (event.end_block, event.antenna, event.channel)));
     assert!(log.iter().all(|event| f64::from(event.blocks) * crate::BLOCK_SECONDS <= 10.0));
+    // A poor gain takes the weight too, as where a tone has left a channel only a block or two to be solved from.
+    let qualities: Vec<Quality> = NIGHT.saved("gain_quality");
+    let is_poor = |block: u64, antenna: usize, channel: usize| {
+        let row = |solution| (solution as usize * NIGHT.antennas() + antenna) * CHANNELS;
+        (block / INTEGRATION)
+            .checked_sub(2)
+            .is_some_and(|solution| qualities[row(solution) + channel].weight == 0)
+    };
+    let mut all_poor = 0;
     for antenna in 0..NIGHT.antennas() {
         let events = log.iter().filter(|event| usize::from(event.antenna) == antenna);
         let (narrowband, spells): (Vec<&RfiEvent>, Vec<_>) =
@@ -186,15 +195,19 @@ fn the_log_is_in_time_order_and_reports_every_spell_within_ten_seconds() {
                 blocks.clone().all(|block| is_stormy(&NIGHT.truth, block, antenna) == is_storm),
                 "{spell:?}"
             );
-            let zeros =
-                |block| (1..CHANNELS).filter(|&channel| NIGHT.weight(block, antenna, channel) == 0).count();
-            // Channel 0 has no weight whether it is flagged or not.
-            let in_others = blocks.map(zeros).sum::<usize>();
-            assert!((in_others..=in_others + usize::from(spell.blocks)).contains(&(spell.flagged as usize)));
+            let cells = blocks.flat_map(|block| (1..CHANNELS).map(move |channel| (block, channel)));
+            let zeros = cells.filter(|&(block, channel)| NIGHT.weight(block, antenna, channel) == 0);
+            let (poor, in_others): (Vec<_>, Vec<_>) =
+                zeros.partition(|&(block, channel)| is_poor(block, antenna, channel));
+            // Those and channel 0 have no weight whether they are flagged or not.
+            let most = in_others.len() + poor.len() + usize::from(spell.blocks);
+            assert!((in_others.len()..=most).contains(&(spell.flagged as usize)));
+            all_poor += poor.len() as u64;
         }
         assert_eq!(next_block, BLOCKS);
         let in_quiet =
             spells.iter().filter(|spell| spell.class == RfiEvent::QUIET).map(|spell| spell.flagged);
         assert_eq!(narrowband.iter().map(|event| event.flagged).sum::<u32>(), in_quiet.sum::<u32>());
     }
+    assert!(all_poor <= 2 * INTEGRATION);
 }

@@ -73,7 +73,7 @@ def _check_folder(folder: Path, status: Status) -> None:
 def _held_by_products(manifest: Manifest) -> set[str]:
     counts = {
         "visibilities": manifest.channels,
-        "weights": -(-manifest.inputs // manifest.station_antennas),
+        **dict.fromkeys(("weights", "summed"), -(-manifest.inputs // manifest.station_antennas)),
         "beam": len(manifest.beams),
     }
     return {f"{stage}_{number}" for stage, count in counts.items() for number in range(count)}

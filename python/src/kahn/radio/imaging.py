@@ -54,7 +54,7 @@ def sky_image(observation: Observation, integration: int) -> SkyImage:
     used = (i != j) & (lengths < MOST_PIXELS / PIXELS_PER_WAVELENGTH)
     step = min(manifest.channels, -(-manifest.baselines * manifest.channels // MOST_VISIBILITIES))
     channels = range(step // 2, manifest.channels, step)
-    coverage = Coverage(observation.weights(blocks.start, blocks.stop)[:, :, channels])
+    coverage = Coverage(observation.summed(blocks.start, blocks.stop)[:, :, channels])
     # XX, and YY if there is one.
     pairs = pair_index(*manifest.products(range(manifest.antennas)))[used, : manifest.polarisations]
     total = int(coverage.counts(range(manifest.inputs))[pairs].sum())

@@ -28,7 +28,7 @@ RFI_EVENT = np.dtype(
 )
 GAP_CLASS = 2
 FACTOR = np.dtype([("factor", "<c8"), ("saturated", "<u4")])
-SOLUTION = np.dtype([("gain", "<c8"), ("quality", GAIN_QUALITY), ("was_wrong", "<u4")])
+SOLUTION = np.dtype([("gain", "<c8"), ("quality", GAIN_QUALITY), ("was_wrong", "u1"), ("check", "u1", 3)])
 BOXCAR = np.dtype(
     [("start", "<i8"), ("snr", "<f8")]
     + [(name, "<i4") for name in ("width", "sweep", "first_channel", "end_channel")]
@@ -45,6 +45,8 @@ class Site:
     start: float
     ut1_offset: float | None = None
     """UT1 less UTC, in seconds. A manifest without it has mean directions, with no nutation or aberration."""
+    ut1_error: float | None = None
+    """By how many seconds that may be wrong, if the array file did not give it."""
 
 
 NOMINAL_SITE = Site(latitude=0.0, longitude=0.0, height=0.0, start=946_728_000.0)

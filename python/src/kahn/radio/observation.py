@@ -124,12 +124,13 @@ class Observation:
         """The type of one value of a beam, for `Job.stream`."""
 
         antennas, size = range(manifest.inputs), manifest.station_antennas
-        self._stations = {
-            f"weights_{first // size}": antennas[first : first + size] for first in antennas[::size]
-        }
+        self._stations = [antennas[first : first + size] for first in antennas[::size]]
+        # In earlier versions, all that was summed had weight.
+        self._summed = "summed" if "summed_0" in sinks else "weights"
         lengths = {
             sink: sinks[sink].saved_bytes // (len(members) * manifest.channels)
-            for sink, members in self._stations.items()
+            for station, members in enumerate(self._stations)
+            for sink in (f"weights_{station}", f"{self._summed}_{station}")
         }
         self.blocks = min(lengths.values())
         """The blocks for which every antenna's weights are saved."""
@@ -183,12 +184,21 @@ class Observation:
             yield paths
 
     def weights(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
-        """`[block][input][channel]`: 1, or 0 where the data was flagged or its gain was poor."""
+        """`[block][input][channel]`: 1, or 0 where the data was flagged or is not calibrated."""
+        return self._by_station("weights", start, stop)
+
+    def summed(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
+        """`[block][input][channel]`: 1 where the data is in the visibilities' sums, calibrated or not."""
+        return self._by_station(self._summed, start, stop)
+
+    def _by_station(self, stage: str, start: int, stop: int | None) -> NDArray[np.uint8]:
         blocks, channels = range(self.blocks)[start:stop], self.manifest.channels
         result = np.empty((len(blocks), self.manifest.inputs, channels), np.uint8)
         # The last station may be smaller, and then its blocks are at other offsets.
-        for size in set(map(len, self._stations.values())):
-            stations = {sink: members for sink, members in self._stations.items() if len(members) == size}
+        for size in set(map(len, self._stations)):
+            stations = {
+                f"{stage}_{n}": members for n, members in enumerate(self._stations) if len(members) == size
+            }
             with self._files(list(stations), blocks, size * channels) as paths:
                 for path, members in zip(paths, stations.values(), strict=True):
                     part = np.fromfile(path, np.uint8).reshape(len(blocks), size, channels)
@@ -227,6 +237,22 @@ class Observation:
                     own = slice(polarisation, None, self.manifest.polarisations)
                     for judges in _judges(gains[:, own], qualities["error"][:, own], len(later), reach):
                         result[-len(later) :, own] &= _held(gains[:, own], qualities[:, own], judges)
+            result[-len(later) :] &= ~self._lost_weight(later)
+        return result
+
+    def _lost_weight(self, integrations: range) -> NDArray[np.bool_]:
+        """`[integration][input][channel]`: where data was summed, and has no weight."""
+        result, length = (
+            np.zeros((len(integrations), *self._gains_row.shape), bool),
+            self.manifest.integration_blocks,
+        )
+        step = max(1, HINDSIGHT_BYTES // (length * result[0].size))
+        for first in range(0, len(integrations), step) if self._summed != "weights" else ():
+            part = integrations[first : first + step]
+            blocks = part.start * length, part.stop * length
+            is_lost = self.summed(*blocks) > self.weights(*blocks)
+            for number in range(len(part)):
+                result[first + number] = is_lost[number * length : (number + 1) * length].any(axis=0)
         return result
 
     def beam_sinks(self, beam: int, *, stokes: bool = False) -> list[str]:

@@ -67,7 +67,7 @@ class _Batch:
 
     def __init__(self, observation: Observation, integrations: range, scratch: PathLike) -> None:
         self.integrations, self.blocks = integrations, _blocks_of(observation, integrations)
-        self.weights = observation.weights(self.blocks.start, self.blocks.stop)
+        self.weights = observation.summed(self.blocks.start, self.blocks.stop)
         self.gains = observation.applied_gains(integrations.start, integrations.stop)
         self.calibrated = observation.calibrated(integrations.start, integrations.stop)
         self._first_row = integrations.start * observation.manifest.input_pairs

@@ -24,6 +24,9 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         history += " Uncalibrated data is flagged, which includes the job's integrations 0 and 1."
     else:
         history += " There is no sky model, so nothing is calibrated."
+    if site.ut1_error:
+        arcseconds = 15.04 * site.ut1_error
+        history += f" UT1 was taken to be UTC, so right ascensions may all be off by up to {arcseconds:.1f} arcseconds."
     if not manifest.wideband:
         history += " Every channel has the geometric phases of the centre frequency."
     if manifest.polarisations == 2:

@@ -1,4 +1,4 @@
-//! Gains against the truth, from visibilities with Gaussian noise.
+//! Gains against the truth, from visibilities with the noise of Gaussian voltages, which baselines share.
 
 use std::collections::VecDeque;
 use std::f32::consts::TAU;
@@ -8,12 +8,17 @@ use kahn_dsp::SPECTRA;
 
 use super::*;
 use crate::band::Band;
+use crate::channel::cross_phase::CrossPhase;
 use crate::channel::sky_model::sky_model;
+use crate::elements::Quality;
 use crate::sky::{Catalogue, Position, Source};
 use crate::units::BLOCK_FLUX;
 
 struct Scene {
     model: Vec<ModelSource>,
+    /// How many of its last sources the solver is not told of.
+    unlisted: usize,
+    cross_phase: CrossPhase,
     gains: Vec<Complex32>,
     blocks: u32,
     calibration: Calibration,
@@ -32,6 +37,8 @@ impl Scene {
             model: sky_model(band, 100, &catalogue, positions, 0..blocks.into()),
             gains: positions.iter().map(gain).collect(),
             blocks,
+            unlisted: 0,
+            cross_phase: CrossPhase::default(),
             calibration: Calibration::default(),
             coming: vec![vec![Solution::NONE; positions.len()]; 2].into(),
             random,
@@ -45,6 +52,9 @@ impl Scene {
 
     fn integrate_all<const N: usize>(polarisations: &mut [Self; N], seconds: f32) {
         polarisations.iter_mut().for_each(|scene| scene.measure(seconds));
+        if let [x, y] = &mut polarisations[..] {
+            x.cross_phase.hold(&x.calibration.estimates, &mut y.calibration.estimates);
+        }
         Estimates::choose_phase(&mut polarisations.each_mut().map(|scene| &mut scene.calibration.estimates));
         for scene in polarisations {
             scene.coming.push_back(scene.calibration.estimates.solutions());
@@ -54,32 +64,62 @@ impl Scene {
     fn measure(&mut self, seconds: f32) {
         let (applied, blocks) = (self.coming.pop_front().unwrap(), self.blocks as f32);
         let left = Vec::from_iter(self.gains.iter().zip(&applied).map(|(gain, applied)| gain / applied.gain));
-        let mut measured = Vec::new();
-        for (i, j) in (0..left.len()).flat_map(|i| (0..=i).map(move |j| (i, j))) {
-            let size = (-(1.0 - self.random.f32()).ln() * blocks / SPECTRA as f32).sqrt() * BLOCK_FLUX;
-            let noise = Complex32::from_polar(size, TAU * self.random.f32());
+        let expected = |i: usize, j: usize| {
             let kept =
                 |source: &ModelSource| source.smears.get(i).map_or(1.0, |own| own.kept(source.smears[j]));
-            let sky: Complex32 =
-                self.model.iter().map(|it| it.voltages[i] * it.voltages[j].conj() * kept(it)).sum();
-            let sum = if i == j { Complex32::from(blocks * BLOCK_FLUX) } else { sky * blocks + noise };
-            measured.push(sum * left[i] * left[j].conj());
-        }
+            let sky = self.model.iter().map(|it| it.voltages[i] * it.voltages[j].conj() * kept(it));
+            sky.sum::<Complex32>() + f32::from(i == j) * BLOCK_FLUX
+        };
+        let means = sample_covariance(left.len(), expected, blocks * SPECTRA as f32, &mut self.random);
+        let pairs = (0..left.len()).flat_map(|i| (0..=i).map(move |j| (i, j)));
+        let measured =
+            Vec::from_iter(pairs.zip(means).map(|((i, j), mean)| mean * blocks * left[i] * left[j].conj()));
+        let model = &self.model[..self.model.len() - self.unlisted];
         let word = [(1 << self.blocks) - 1];
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
-        self.calibration.update(
-            &Integration { measured, presence, model: &self.model, applied: &applied, seconds },
-            true,
-        );
+        self.calibration.update(&Integration { measured, presence, model, applied: &applied, seconds }, true);
     }
 
     /// For each baseline that counts as calibrated: its flux over the true one, and its stated variance.
     fn baselines(&self) -> Vec<(Complex32, f32)> {
-        let solved = self.coming[1].iter().zip(&self.gains).filter(|(it, _)| it.quality.is_solved());
+        self.baselines_where(Quality::is_solved)
+    }
+
+    fn baselines_where(&self, counts: fn(Quality) -> bool) -> Vec<(Complex32, f32)> {
+        let solved = self.coming[1].iter().zip(&self.gains).filter(|(it, _)| counts(it.quality));
         let solved = Vec::from_iter(solved.map(|(it, gain)| (gain / it.gain, it.quality.error.powi(2))));
         let pairs = (0..solved.len()).flat_map(|i| (0..i).map(move |j| (i, j)));
         pairs.map(|(i, j)| (solved[i].0 * solved[j].0.conj(), solved[i].1 + solved[j].1)).collect()
     }
+}
+
+/// The lower triangle of the mean products of so many samples, by Bartlett's decomposition of Wishart's distribution.
+fn sample_covariance(
+    size: usize,
+    expected: impl Fn(usize, usize) -> Complex32,
+    samples: f32,
+    random: &mut Rng,
+) -> Vec<Complex32> {
+    let dot =
+        |a: &[Complex32], b: &[Complex32]| a.iter().zip(b).map(|(a, b)| a * b.conj()).sum::<Complex32>();
+    let mut normal = || Complex32::from_polar((-(1.0 - random.f32()).ln()).sqrt(), TAU * random.f32());
+    let (mut root, mut draws, mut rows) = (Vec::<Vec<Complex32>>::new(), Vec::new(), Vec::new());
+    for i in 0..size {
+        let mut row = Vec::new();
+        for (j, other) in root.iter().enumerate() {
+            row.push((expected(i, j) - dot(&row, other)) / other[j]);
+        }
+        row.push((expected(i, i) - dot(&row, &row)).re.sqrt().into());
+        let mut own = Vec::from_iter((0..=i).map(|_| normal()));
+        own[i] = (samples - i as f32 + (2.0 * samples).sqrt() * own[i].re).sqrt().into();
+        draws.push(own);
+        rows.push(Vec::from_iter((0..=i).map(|j| (j..=i).map(|k| row[k] * draws[k][j]).sum::<Complex32>())));
+        root.push(row);
+    }
+    (0..size)
+        .flat_map(|i| (0..=i).map(move |j| (i, j)))
+        .map(|(i, j)| dot(&rows[i], &rows[j]) / samples)
+        .collect()
 }
 
 fn source(flux: f64, [east, north]: [f64; 2]) -> Source {
@@ -204,4 +244,85 @@ fn the_phase_between_the_polarisations_holds_through_a_night_of_drift() {
         phases.push(offset(&both[0]) / offset(&both[1]));
     }
     assert!(phases[10..].iter().all(|phase| (phase / phases[10]).arg().abs() < 0.02));
+}
+
+#[test]
+fn antennas_that_drift_or_jump_in_turn_leave_the_others_phase_between_the_polarisations() {
+    for (drift, jump) in [(0.001, 0.0), (0.01, 0.0), (-0.05, 0.0), (0.0, 1.0)] {
+        let mut random = Rng::with_seed(1);
+        let positions = clusters(6, 1, 0.0, &mut random);
+        let mut both =
+            [(); 2].map(|()| Scene::new(&positions, vec![source(0.3, [0.1, 0.2])], 32, random.fork()));
+        let mut phases = Vec::new();
+        for integration in 0..1000 {
+            both[1].gains[0] *= Complex32::cis(drift);
+            if integration % 100 == 50 {
+                both[1].gains[integration / 100 % 5] *= Complex32::cis(jump);
+            }
+            Scene::integrate_all(&mut both, 3.0);
+            phases
+                .push(both.iter().map(|it| it.coming[1][5].gain / it.gains[5]).reduce(|x, y| x / y).unwrap());
+        }
+        let [first, last] = [&phases[..50], &phases[950..]].map(|it| it.iter().sum::<Complex32>());
+        assert!((last / first).arg().abs() < 0.02, "{drift}, {jump}: {}", (last / first).arg());
+    }
+}
+
+/// The true errors of baselines over the stated ones, and the share that is solved, in twenty random arrays.
+fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f32) {
+    let (mut squares, mut solved) = (Vec::new(), 0);
+    for seed in 0..20 {
+        let mut random = Rng::with_seed(seed);
+        let positions = clusters(antennas, 1, 0.0, &mut random);
+        let sources =
+            fluxes.iter().map(|&flux| source(flux, [0; 2].map(|_| 1.2 * random.f64() - 0.6))).collect();
+        let mut scene = Scene { unlisted, ..Scene::new(&positions, sources, 2, random) };
+        (0..30).for_each(|_| _ = scene.integrate(0.01));
+        solved += scene.baselines().len();
+        let known = scene.baselines_where(|quality| quality.error.is_finite());
+        squares.extend(known.iter().map(|(flux, variance)| (flux - 1.0).norm_sqr() / variance));
+    }
+    (mean(squares.iter().copied()).sqrt(), solved as f32 / (10 * antennas * (antennas - 1)) as f32)
+}
+
+#[test]
+fn stated_errors_are_true_for_any_number_of_antennas_and_sources() {
+    for antennas in [4, 10, 40, 100] {
+        for fluxes in [&[0.05][..], &[0.5], &[0.12, 0.06, 0.03], &[0.1; 8]] {
+            let (ratio, solved) = true_over_stated(antennas, fluxes, 0);
+            println!("{antennas} antennas, {fluxes:?}: {ratio}, {solved}");
+            assert!((0.7..1.2).contains(&ratio) && solved > 0.9);
+        }
+    }
+}
+
+#[test]
+fn a_source_that_the_model_lacks_is_in_the_stated_errors() {
+    for (antennas, flux) in [(8, 0.005), (8, 0.01), (8, 0.02), (30, 0.01), (30, 0.03), (80, 0.01)] {
+        let (ratio, solved) = true_over_stated(antennas, &[0.1, flux], 1);
+        println!("{antennas} antennas, {flux}: {ratio}, {solved}");
+        assert!((0.6..1.5).contains(&ratio) && (solved > 0.8 || flux > 0.01));
+    }
+}
+
+#[test]
+fn a_gain_that_drifts_is_within_its_stated_error_when_it_is_applied() {
+    for (radians, is_solved) in [(0.0, true), (0.02, true), (0.03, true), (0.08, false)] {
+        let mut random = Rng::with_seed(1);
+        let mut scene =
+            Scene::new(&clusters(12, 1, 0.0, &mut random), vec![source(0.3, [0.0; 2])], 32, random);
+        let mut squares = Vec::new();
+        for _ in 0..200 {
+            scene.gains[0] *= Complex32::cis(radians);
+            let [own, other] =
+                [0, 1].map(|at| (scene.gains[at] / scene.coming[0][at].gain, scene.coming[0][at].quality));
+            squares.push(
+                (own.0 * other.0.conj() - 1.0).norm_sqr() / (own.1.error.powi(2) + other.1.error.powi(2)),
+            );
+            scene.integrate(3.0);
+        }
+        let ratio = mean(squares.split_off(20)).sqrt();
+        println!("{radians} radians an integration: {ratio}");
+        assert!((0.6..1.5).contains(&ratio) && scene.coming[0][0].quality.is_solved() == is_solved);
+    }
 }
