@@ -47,7 +47,7 @@ The deletes of objects and of named logs first pass `Guard::may_delete`: the key
 
 | place | what goes | proof |
 | --- | --- | --- |
-| `client/src/archive.rs` | the end of a file | only what this export added, or what was never synced and so never freed |
+| `client/src/archive.rs` | the end of a file is written over | it was never synced, and so never freed |
 | `client/src/destination.rs`, `export.rs` | `.kahn-partial-*` | this export's, or one whose lock is free |
 | | `DIR/SINK.bin` | `export` was told to write it, and has read and synced the whole. It spares archives and the network's own files |
 | `python/.../files.py`, `network.py`, `kahn/.../antenna_sim.rs` | a product, a network file, a record | the user named that file or its folder |

@@ -11,3 +11,10 @@ Found by an independent tester (a model).
 **Test.** `a_restored_store_adds_to_an_archive_only_what_follows_it`, with both kinds of label; `what_a_power_cut_left_unsynced_is_written_again`.
 
 **Cost and limits.** One more sync of the label, and a CRC of what is exported. If a power cut spoils the very first export to a directory, it is refused; nothing has been freed then.
+
+## A refused export left another history in the files
+
+Found by an independent tester (a model), after that fix, and missed by [the audit](deletions.md).
+
+The CRC was compared only once the new bytes had been added, and then only the first file that differed was cut back. It is now compared with each sink's first segment, before
+anything is added, so no file is ever cut. The test is `tests/bugs/operator/refused_freeing_export_splices_the_archive.py`.

@@ -110,6 +110,15 @@ impl Archive {
         Durability::Synced.ensure_directory(&self.directory)
     }
 
+    /// The checksums that the store's output must go on from, before anything is added.
+    pub fn held(&self) -> BTreeMap<ProcessId, SinkPosition> {
+        self.files.iter().filter_map(|(&sink, file)| Some((sink, file.position?))).collect()
+    }
+
+    pub fn differs(&self, sink: ProcessId) -> anyhow::Error {
+        self.files[&sink].differs()
+    }
+
     /// Takes a sink's next bytes. They go over any that an interrupted export left unsynced.
     pub fn add(&mut self, sink: ProcessId, mut bytes: &[u8]) -> Result<()> {
         let file = self.files.get_mut(&sink).context("the sink has no file")?;
@@ -142,8 +151,6 @@ impl Archive {
         let is_other =
             |file: &&SinkFile| file.position.zip(file.saved).is_some_and(|(own, saved)| own != saved);
         if let Some(file) = self.files.values().find(is_other) {
-            // Only what has just been added goes, which the store has.
-            file.open()?.set_len(file.end - file.first)?;
             return Err(file.differs());
         }
         Durability::Synced.ensure(&Vec::from_iter(self.files.values().map(|file| file.path.clone())))?;

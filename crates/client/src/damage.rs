@@ -25,6 +25,11 @@ pub struct Loss {
     message: String,
 }
 
+/// What a reader holds of this sink is not the start of its output.
+#[derive(Debug, thiserror::Error)]
+#[error("the store has other output")]
+pub(crate) struct OtherOutput(pub ProcessId);
+
 impl Damage {
     /// What a read of output met, unless it failed otherwise.
     pub(crate) fn of(read: anyhow::Result<()>) -> anyhow::Result<Self> {
@@ -49,6 +54,8 @@ pub(crate) struct Progress {
     /// Why some of the index of output cannot be read.
     pub lost_chapter: Option<String>,
     pub damage: Damage,
+    /// What the reader holds of some sinks already, until that has been compared with their first segments.
+    pub held: BTreeMap<ProcessId, SinkPosition>,
 }
 
 impl Progress {
@@ -88,6 +95,20 @@ impl Progress {
         }
         self.next.insert(segment.sink, segment.to.bytes.min(selection.bytes.end));
         !self.is_damaged(segment.sink)
+    }
+
+    /// Fails if the reader holds other bytes than those that lead up to the selected part of this segment.
+    pub fn check_held(&mut self, segment: &Segment, skipped: &[u8]) -> Result<(), OtherOutput> {
+        let mut position = segment.from;
+        let is_same = |held| {
+            position.advance(skipped);
+            position == held
+        };
+        if self.held.remove(&segment.sink).is_none_or(is_same) {
+            Ok(())
+        } else {
+            Err(OtherOutput(segment.sink))
+        }
     }
 
     /// Fails unless all that is selected and saved has been handed over.

@@ -11,6 +11,7 @@ use kahn_protocol::ledger::{Change, Chapter, Job, JobChange};
 
 use crate::archive::Archive;
 use crate::client::unix_time;
+use crate::damage::{OtherOutput, Progress};
 use crate::history::Picked;
 use crate::{Client, Cursor, Damage, Loss, Selection, bad_input};
 
@@ -39,8 +40,13 @@ impl Client {
         let mut selection = self.sparing_own_files(&job, selection, directory).await?.kept(&job);
         self.check_skipped(&job, &selection).await?;
         let mut archive = Archive::open(directory, &job, &mut selection)?;
+        let mut progress = Progress::from_start(&selection);
+        progress.held = archive.held();
         let add = |sink, bytes: &[u8]| archive.add(sink, bytes);
-        let read = self.read_output(&job, &selection, &mut Cursor::default(), add).await;
+        let read = self.read_on(&job, &selection, &mut Cursor::default(), &mut progress, add).await;
+        let read = read.map_err(|error| {
+            error.downcast().map_or_else(|other| other, |OtherOutput(sink)| archive.differs(sink))
+        });
         let damage = Damage::of(read).context("nothing is freed")?;
         let (exported, offsets) = archive.finish(&damage).context("nothing is freed")?;
 

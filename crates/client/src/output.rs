@@ -187,7 +187,7 @@ impl Client {
         progress.lost_chapter.map_or(Ok(()), |cause| bail!(cause))
     }
 
-    async fn read_on(
+    pub(crate) async fn read_on(
         &self,
         job: &Job,
         selection: &Selection,
@@ -231,7 +231,9 @@ impl Client {
             for (segment, bytes) in fetching.await?? {
                 let failure = bytes.as_ref().err().map(String::as_str);
                 if let (true, Ok(bytes)) = (progress.admit(job, selection, &segment, failure), bytes) {
-                    each(segment.sink, &bytes[selection.part_of(&segment)])?;
+                    let part = selection.part_of(&segment);
+                    progress.check_held(&segment, &bytes[..part.start])?;
+                    each(segment.sink, &bytes[part])?;
                 }
             }
             bytes_ahead -= length;
