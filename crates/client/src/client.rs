@@ -127,14 +127,21 @@ impl Client {
         Ok(())
     }
 
-    /// One that cannot be read costs only its own job, and is tried again the next time.
+    /// One that cannot be read costs only its own job, and is tried again the next time. It is waited for only by a
+    /// client that is about that job.
     async fn read_archives(&mut self) {
         let is_wanted = |name: &String| self.focus.as_ref().is_none_or(|focus| focus == name);
         let lacking = self.ledger.jobs.iter().filter(|(name, job)| job.lacks_archive() && is_wanted(name));
         let lacking: Vec<_> =
             lacking.filter_map(|(name, job)| Some((name.clone(), job.archive.clone()?))).collect();
         for (name, extent) in lacking {
-            let archive = self.read_extent(&extent).await.and_then(|bytes| ledger::decode(&bytes));
+            let once = async {
+                let bytes = self.store.get_range(&extent.object, extent.range.clone()).await?;
+                extent.verify(&bytes)?;
+                Ok(bytes)
+            };
+            let bytes = if self.focus.is_some() { self.read_extent(&extent).await } else { once.await };
+            let archive = bytes.and_then(|bytes| ledger::decode(&bytes));
             if let (Ok(archive), Some(job)) = (archive, self.ledger.jobs.get_mut(&name)) {
                 job.fill_from(archive);
             }

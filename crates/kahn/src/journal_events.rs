@@ -42,7 +42,7 @@ pub async fn with_gap_events<T>(
                 () = gather => {}
                 () = done.notified() => is_done = true,
             }
-            report_gaps(&mut client, (job, sources), journal).await;
+            report_gaps(&mut client, (job, sources), journal, "no packets came for that time").await;
         }
     };
     let mut report = pin!(report);
@@ -56,10 +56,15 @@ pub async fn with_gap_events<T>(
 }
 
 /// An event counts the gaps that the journal has and that no event has yet, whoever wrote them.
-async fn report_gaps(client: &mut Client, (name, sources): (&str, &[String]), journal: &Journal) {
+pub async fn report_gaps(
+    client: &mut Client,
+    (name, sources): (&str, &[String]),
+    journal: &Journal,
+    usual_cause: &str,
+) {
     let Ok(job) = client.job(name) else { return };
     let Losses { dropped_packets, cause, .. } = journal.losses().take().unwrap_or_default();
-    let cause = cause.unwrap_or_else(|| "no packets came for that time".into());
+    let cause = cause.unwrap_or_else(|| usual_cause.into());
     let progress = journal.stored_progress(&job.submission.folder).await.unwrap_or_default();
     let is_first = |client: &Client| {
         client.job(name).is_ok_and(|job| !sources.iter().any(|source| job.gaps_told.contains_key(source)))

@@ -8,6 +8,8 @@ use crate::lag::checkpointed;
 
 /// A job that is no further behind than this keeps up.
 pub const BEHIND_SECONDS: f64 = 10.0;
+/// A job that has read all but one part in so many of a feed is judged by the feed's average.
+const UNREAD_SHARE: u64 = 50;
 
 /// The rates that turn a job's waiting bytes into seconds. Two samples are compared at the same ones.
 pub struct Lateness<'a> {
@@ -21,7 +23,13 @@ pub struct Lateness<'a> {
 impl<'a> Lateness<'a> {
     pub fn of(job: &'a Job, now: &Sample, earlier: &Sample) -> Self {
         let age = now.input_start.or(job.origin).map_or(0.0, |start| now.time - start).max(1.0);
-        let intake = |(_, name): &(_, String)| (durable(now, name) as f64 / age).max(1.0);
+        // A feed need not have begun with its job, so its present rate is taken while it has one.
+        let has_rate = now.input_start.is_none() && earlier.journal.is_some() && now.time > earlier.time;
+        let intake = |(_, name): &(_, String)| match durable(now, name).saturating_sub(durable(earlier, name))
+        {
+            risen @ 1.. if has_rate => risen as f64 / (now.time - earlier.time),
+            _ => (durable(now, name) as f64 / age).max(1.0),
+        };
         let is_timed = now.lag.lag_seconds.is_some() || now.sources().any(|source| !source.ended);
         let mut links = vec![];
         if let (true, Some(usage), Some(before)) = (is_timed, &now.usage, &earlier.usage) {
@@ -36,17 +44,30 @@ impl<'a> Lateness<'a> {
         Self { job, intakes: job.submission.live_sources.iter().map(intake).collect(), links }
     }
 
+    /// Whether so much of a feed is unread that only its rate can tell how late the job is.
+    pub fn needs_rate(&self, sample: &Sample) -> bool {
+        let is_open =
+            |name: &str| sample.journal.as_ref().and_then(|it| it.get(name)).is_some_and(|it| !it.ended);
+        let mut unread = self.unread(sample).zip(&self.job.submission.live_sources);
+        sample.input_start.is_none()
+            && unread
+                .any(|(unread, (_, name))| is_open(name) && unread > durable(sample, name) / UNREAD_SHARE)
+    }
+
+    fn unread(&self, sample: &Sample) -> impl Iterator<Item = u64> {
+        let offsets = checkpointed(self.job);
+        self.job.submission.live_sources.iter().map(move |(id, name)| {
+            let read = match sample.usage.as_ref().filter(|usage| usage.shards > 0) {
+                Some(usage) => usage.next_ends.get(id).copied().unwrap_or(u64::MAX),
+                None => offsets.get(id).copied().unwrap_or(0),
+            };
+            durable(sample, name).saturating_sub(read)
+        })
+    }
+
     /// The latest source's lag, and the longest wait in a queue after it.
     pub fn total(&self, sample: &Sample) -> f64 {
-        let offsets = checkpointed(self.job);
-        let sources =
-            self.job.submission.live_sources.iter().zip(&self.intakes).map(|((id, name), intake)| {
-                let read = match &sample.usage {
-                    Some(usage) => usage.next_ends.get(id).copied().unwrap_or(u64::MAX),
-                    None => offsets.get(id).copied().unwrap_or(0),
-                };
-                durable(sample, name).saturating_sub(read) as f64 / intake
-            });
+        let sources = self.unread(sample).zip(&self.intakes).map(|(unread, intake)| unread as f64 / intake);
         let queues = self.links.iter().filter_map(|((from, to), rate)| {
             Some(sample.usage.as_ref()?.stages.get(from)?.outputs.get(to)?.queued_bytes as f64 / rate)
         });

@@ -135,7 +135,8 @@ impl Sample {
     }
 
     fn may_be_late(&self, job: &Job) -> bool {
-        Lateness::of(job, self, self).total(self) > BEHIND_SECONDS
+        let lateness = Lateness::of(job, self, self);
+        lateness.total(self) > BEHIND_SECONDS || lateness.needs_rate(self)
     }
 
     pub(crate) fn sources(&self) -> impl Iterator<Item = &Progress> {

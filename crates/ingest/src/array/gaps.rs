@@ -29,8 +29,8 @@ impl Array {
         self.log_gaps_as(None, &Jobs::new(self.0.links.store.clone()), folder, false).await
     }
 
-    /// With `gives_up`, it passes over blocks that the job is done with and that no holder has, once all that may have
-    /// them have answered, been given up or left the map.
+    /// It may pass over blocks that the job is done with and that no holder has. That takes two of these: they have been
+    /// waited for so long that it `gives_up`, the operator has given up disks since, and all that may have them answer.
     pub(super) async fn log_gaps_as(
         &self,
         by: Option<SocketAddr>,
@@ -56,14 +56,18 @@ impl Array {
         }
         let used_up = job.needed.map_or(within.end, |needed| binding.origin() + needed).max(within.start);
         let lacking = binding.stations.values().copied().filter(|it| !best.contains_key(it));
-        let histories = self.histories(lacking.filter(|_| gives_up).collect()).await?;
+        let histories = self.histories(lacking.filter(|_| used_up > within.start).collect()).await?;
         let is_away = |it: &SocketAddr| map.machines().contains(it) && !holders.contains_key(it);
-        let is_awaited = |history: &Vec<Epoch>| {
-            let block = binding.rate().block(within.start);
-            let first = history.partition_point(|it| it.start <= block).saturating_sub(1);
-            keepers(history, first).iter().any(is_away) && !history[first..].iter().any(|it| it.gives_up)
+        // The next epoch has other holders, who may know their blocks.
+        let lost_to = |history: &Vec<Epoch>| {
+            let next = history.partition_point(|it| it.start <= binding.rate().block(within.start));
+            let is_given_up = history[next..].iter().any(|it| it.gives_up);
+            let is_awaited = keepers(history, next.saturating_sub(1)).iter().any(is_away);
+            let is_lost = if is_awaited { is_given_up && gives_up } else { is_given_up || gives_up };
+            let end = history.get(next).map_or(u64::MAX, |it| binding.rate().positions(it.start).start);
+            if is_lost { end } else { within.start }
         };
-        let unknown_to = if gives_up && !histories.values().any(is_awaited) { used_up } else { within.start };
+        let unknown_to = histories.values().map(lost_to).min().unwrap_or(within.start).min(used_up);
         let cut = |station: &Station| {
             cuts.as_ref()?.get(station).map(|cut| Cut { at: binding.origin() + cut.at, ..*cut })
         };

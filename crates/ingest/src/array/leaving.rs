@@ -1,6 +1,6 @@
 //! Whether the jobs' antennas can do without a worker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -8,10 +8,11 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Block, Epoch, HolderStatus, Reply, Request, Station};
+use kahn_journal::{Block, Epoch, Reply, Request, Station};
 use tokio::time::{Instant, sleep};
 
 use super::Array;
+use super::survey::by_station;
 use crate::Complaints;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -51,15 +52,15 @@ impl Array {
                 kept.entry(station).and_modify(|it| *it = from.min(*it)).or_insert(from);
             }
         }
-        let own = self.ask_holders((!kept.is_empty()).then_some(worker), 0..0).await;
-        let Some(HolderStatus { stations, .. }) = own.get(&worker) else { return Ok(0) };
-        if map.machines().contains(&worker) {
-            let others = self
-                .ask_holders(
-                    map.machines().into_iter().filter(|it| *it != worker && !going.contains(it)),
-                    0..0,
-                )
-                .await;
+        // A worker that is slow to answer may still keep samples, so the stations' logs say whether it can.
+        let mut histories = self.histories(kept.keys().copied().collect()).await?;
+        histories.retain(|_, history| kahn_journal::keepers(history, 0).contains(&worker));
+        let asked = map.machines().into_iter().chain([worker]).filter(|_| !kept.is_empty());
+        let mut others = self.ask_holders(BTreeSet::from_iter(asked), 0..0).await;
+        let stations = by_station(&others);
+        let has_disk = others.remove(&worker).is_some() || !histories.is_empty();
+        others.retain(|other, _| !going.contains(other));
+        if has_disk && map.machines().contains(&worker) {
             ensure!(
                 others.len() >= 3,
                 "jobs' antennas need three workers with a disk, and the map has only {} others that answer",
@@ -73,10 +74,12 @@ impl Array {
                 }
             }
         }
-        let histories =
-            self.histories(kept.keys().copied().filter(|it| stations.contains_key(it)).collect()).await?;
-        let counts = histories.iter().map(|(station, history)| {
-            self.scarce_of((worker, going), *station, history, kept[station]..stations[station].released)
+        let counts = histories.iter().map(async |(station, history)| match stations.get(station) {
+            Some(known) => {
+                self.scarce_of((worker, going), *station, history, kept[station]..known.released).await
+            }
+            // Nobody says how far it has come.
+            None => 1,
         });
         Ok(stream::iter(counts)
             .buffer_unordered(STATIONS_AT_ONCE)
@@ -104,7 +107,7 @@ impl Array {
                     Some(runs)
                 }
             };
-            if within.is_empty() {
+            if within.is_empty() || !kahn_journal::keepers(history, index).contains(&worker) {
                 continue;
             }
             let own = holdings(worker).await.unwrap_or(vec![within.clone()]);

@@ -146,7 +146,7 @@ impl Command {
             Self::Submit(submit) => block_on(submit.run(&registry)),
             Self::Wait(job) => return block_on(job.wait()),
             Self::Set(set) => block_on(set.run(&registry)),
-            Self::Stop(stop) => return block_on(stop.run()),
+            Self::Stop(stop) => return block_on(stop.run(&registry)),
             Self::Cancel(job) => block_on(async { job.open().await?.cancel(&job.name).await }),
             Self::Rm(job) => block_on(async { job.open().await?.remove(&job.name).await }),
             #[cfg(feature = "radio")]

@@ -6,11 +6,14 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use kahn_client::ledger::{Job, JobState};
 use kahn_client::{Client, NO_WORKER, Shortfall, Shortfalls};
+use kahn_ingest::Journal;
 use kahn_network::{ByteSize, stage_of};
+use kahn_process::Registry;
 
 use super::JobArgument;
 use super::instrument_of;
 use crate::exit::{self, Exit};
+use crate::journal_events::report_gaps;
 use crate::terminal::{confirm, counted, note, print, state_name};
 
 #[derive(Args)]
@@ -26,7 +29,7 @@ pub struct Stop {
 }
 
 impl Stop {
-    pub async fn run(self) -> Result<Exit> {
+    pub async fn run(self, registry: &Registry) -> Result<Exit> {
         let (name, mut client) = (&self.job.name, self.job.open().await?);
         let state = client.job(name)?.state;
         if state.is_final() {
@@ -44,7 +47,15 @@ impl Stop {
         let shortfalls = client.end_live_streams(name).await?;
         self.end_silent_streams(&client, &shortfalls).await?;
         loop {
-            let can_run = !client.job(name)?.state.has_stopped() && client.has_leader().await?;
+            let job = client.job(name)?;
+            // No worker of this release has an earlier version of a kind.
+            let is_outdated = job.state != JobState::Running
+                && job
+                    .submission
+                    .kinds
+                    .iter()
+                    .any(|(kind, &old)| registry.get(kind).is_some_and(|it| it.version > old));
+            let can_run = !job.state.has_stopped() && !is_outdated && client.has_leader().await?;
             let status = client.status(name)?;
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {
                 break;
@@ -82,7 +93,17 @@ impl Stop {
         );
         let lengths =
             shortfalls.iter().map(|(source, short)| (source.clone(), if fills { short.position } else { 0 }));
-        client.end_streams_at(name, &lengths.collect()).await
+        client.end_streams_at(name, &lengths.collect()).await?;
+        let (journal, sources) =
+            (Journal::new(client.store().clone()), Vec::from_iter(shortfalls.keys().cloned()));
+        report_gaps(
+            &mut client.clone(),
+            (name, &sources),
+            &journal,
+            "nothing fed it when the job was stopped",
+        )
+        .await;
+        Ok(())
     }
 }
 
