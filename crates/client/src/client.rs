@@ -136,7 +136,7 @@ impl Client {
             lacking.filter_map(|(name, job)| Some((name.clone(), job.archive.clone()?))).collect();
         for (name, extent) in lacking {
             let once = async {
-                let bytes = self.store.get_range(&extent.object, extent.range.clone()).await?;
+                let bytes = self.store.look_for_range(&extent.object, extent.range.clone()).await?;
                 extent.verify(&bytes)?;
                 Ok(bytes)
             };
