@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use kahn_network::did_you_mean;
 use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTail, Record};
-use kahn_store::{Patience, Store, Tail};
+use kahn_store::{Patience, Share, Store, Tail};
 
 use crate::{bad_input, opening_error};
 
@@ -182,10 +182,11 @@ impl Client {
         self.refresh().await?;
         loop {
             let Some(change) = decide(self)? else { return Ok(false) };
-            let makes_room =
-                matches!(change, Change::Remove(_) | Change::Job(_, JobChange::Cancel | JobChange::Free(_)));
-            let log = self.store.log().with_long_turns();
-            let log = if makes_room { log.with_reserve() } else { log };
+            let log = self.store.log().with_long_turns().with_reserve(match change {
+                Change::Remove(_) | Change::Job(_, JobChange::Cancel) => Share::All,
+                Change::Job(_, JobChange::Free(_)) => Share::Most,
+                _ => Share::None,
+            });
             let record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
             let (index, bytes) = (self.ledger.index + 1, ledger::encode(&record));
             if self.patience.retry(|| log.append(index, bytes.clone())).await? {

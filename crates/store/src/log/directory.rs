@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 
 use super::frame::Slot;
-use super::reserve::Reserve;
+use super::reserve::{Reserve, Share};
 use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
@@ -89,13 +89,13 @@ impl DirectoryLog {
         index: u64,
         record: &[u8],
         request: Option<String>,
-        may_use_reserve: bool,
+        share: Share,
     ) -> Result<Attempt> {
         let turn = self.root.join("turn");
         if !self.reaches(index - 1)? {
             return Ok(Attempt::Short);
         }
-        if self.claim(index, record, may_use_reserve)? {
+        if self.claim(index, record, share)? {
             _ = self.set_mark(index);
             let request = fs::read(&turn).ok().filter(|_| fs::remove_file(&turn).is_ok());
             return Ok(Attempt::Won { request: request.map(Bytes::from) });
@@ -104,9 +104,9 @@ impl DirectoryLog {
         Ok(Attempt::Lost)
     }
 
-    fn claim(&self, index: u64, record: &[u8], may_use_reserve: bool) -> Result<bool> {
+    fn claim(&self, index: u64, record: &[u8], share: Share) -> Result<bool> {
         let slot = Slot::Record(index);
-        let created = !self.exists(index)? && self.publish(slot, record, may_use_reserve)?;
+        let created = !self.exists(index)? && self.publish(slot, record, share)?;
         let ours = created || self.load(slot)?.is_some_and(|found| found == record);
         if !ours {
             return Ok(false);
@@ -179,7 +179,7 @@ impl DirectoryLog {
             return Err(beyond_the_end(self.root.display(), index));
         }
         if self.trimmed()? < index {
-            self.publish(Slot::Snapshot(index), snapshot, false)?;
+            self.publish(Slot::Snapshot(index), snapshot, Share::None)?;
         }
         let trimmed = self.trimmed()?;
         sync_directory(&self.snapshots)?;
@@ -230,12 +230,10 @@ impl DirectoryLog {
         path.try_exists().at(&path)
     }
 
-    fn publish(&self, slot: Slot, payload: &[u8], may_use_reserve: bool) -> Result<bool> {
+    fn publish(&self, slot: Slot, payload: &[u8], share: Share) -> Result<bool> {
         let parts = [&slot.header(payload), payload];
         let staged = match Staged::write(&self.staging, &parts) {
-            Err(full) if full.is_full() && may_use_reserve => {
-                self.reserve().write(&self.staging, &parts).ok_or(full)
-            }
+            Err(full) if full.is_full() => self.reserve().write(share, &self.staging, &parts).ok_or(full),
             staged => staged,
         };
         staged?.create(&self.path(slot))

@@ -20,6 +20,7 @@ pub(crate) use named::NamedLogs;
 
 use tokio::time::{Instant, sleep};
 
+pub use self::reserve::Share;
 use self::turns::{LONGEST_TURN, Turns, USUAL_TURN};
 use crate::error::Kind;
 use crate::files::off_thread;
@@ -40,7 +41,7 @@ pub struct Log {
     seen: Arc<AtomicU64>,
     /// Another may be removed and made again, which is no sign of a restore.
     is_clusters: bool,
-    may_use_reserve: bool,
+    share: Share,
 }
 
 #[derive(Clone)]
@@ -74,7 +75,7 @@ impl Log {
             backend,
             guard,
             is_clusters,
-            may_use_reserve: false,
+            share: Share::None,
             turns: Turns::default(),
             longest_turn: USUAL_TURN,
             seen: Arc::default(),
@@ -82,8 +83,8 @@ impl Log {
     }
 
     /// A handle for the records that lead to more room. A log in a directory takes a few of them on a full disk.
-    pub fn with_reserve(&self) -> Self {
-        Self { may_use_reserve: true, ..self.clone() }
+    pub fn with_reserve(&self, share: Share) -> Self {
+        Self { share, ..self.clone() }
     }
 
     /// A handle for a user's command, for which the other writers pause longer if it is far away.
@@ -114,10 +115,10 @@ impl Log {
         numbered(index)?;
         self.guard.may_append().await?;
         let (request, seen) = (self.turns.wait(self.longest_turn).await, self.seen.load(SeqCst));
-        let may_use_reserve = self.may_use_reserve;
+        let share = self.share;
         let attempt = match &self.backend {
             Backend::Directory(log) => {
-                blocking(log, move |log| log.append(index, &record, request, may_use_reserve)).await
+                blocking(log, move |log| log.append(index, &record, request, share)).await
             }
             Backend::Etcd(log) => log.append(index, record, request).await,
         };

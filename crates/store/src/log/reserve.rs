@@ -7,21 +7,44 @@ use std::path::{Path, PathBuf};
 use crate::Result;
 use crate::files::{self, Staged};
 
-const FILES: usize = 4;
-const FILE_BYTES: usize = 128 << 10;
+const LARGE_FILES: usize = 4;
+const LARGE_BYTES: usize = 128 << 10;
+const SMALL_FILES: usize = 12;
+const SMALL_BYTES: usize = 4 << 10;
+/// Of the small ones: enough to cancel a job and to remove it.
+const LAST_FILES: usize = 2;
+
+/// How much of a log's reserve a record may use.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Share {
+    /// It leads to no room.
+    None,
+    /// It may lead to none, as when freed output shares its objects.
+    Most,
+    /// It is a step in deleting a job.
+    All,
+}
 
 pub struct Reserve(pub PathBuf);
 
 impl Reserve {
-    fn files(&self) -> impl Iterator<Item = PathBuf> {
-        (0..FILES).map(|number| self.0.join(number.to_string()))
+    /// With their sizes, the smallest first.
+    fn files(&self, share: Share) -> impl Iterator<Item = (PathBuf, usize)> {
+        let spared = match share {
+            Share::None => usize::MAX,
+            Share::Most => LAST_FILES,
+            Share::All => 0,
+        };
+        let size = |number| if number < LARGE_FILES { LARGE_BYTES } else { SMALL_BYTES };
+        let numbers = (0..LARGE_FILES + SMALL_FILES).rev().skip(spared);
+        numbers.map(move |number| (self.0.join(number.to_string()), size(number)))
     }
 
     /// Makes the files that are missing.
     pub fn refill(&self, staging: &Path) -> Result<()> {
-        for file in self.files().filter(|file| !file.exists()) {
+        for (file, size) in self.files(Share::All).filter(|(file, _)| !file.exists()) {
             // A file system that compresses would keep no room for zeros.
-            let mut noise = vec![0; FILE_BYTES];
+            let mut noise = vec![0; size];
             fastrand::fill(&mut noise);
             let staged = Staged::write(staging, &[&noise])?;
             files::make_private_directory(&self.0)?;
@@ -30,8 +53,12 @@ impl Reserve {
         Ok(())
     }
 
-    pub fn write(&self, staging: &Path, parts: &[&[u8]]) -> Option<Staged> {
-        let fits = parts.iter().map(|part| part.len()).sum::<usize>() <= FILES * FILE_BYTES;
-        self.files().filter(|_| fits).find_map(|file| Staged::write_over(&file, staging, parts).ok())
+    pub fn write(&self, share: Share, staging: &Path, parts: &[&[u8]]) -> Option<Staged> {
+        let length = parts.iter().map(|part| part.len()).sum::<usize>();
+        // A longer record than any file may still find the rest of its room.
+        let fits = |(_, size): &(PathBuf, usize)| {
+            length.min(LARGE_BYTES) <= *size && length <= LARGE_FILES * LARGE_BYTES
+        };
+        self.files(share).filter(fits).find_map(|(file, _)| Staged::write_over(&file, staging, parts).ok())
     }
 }
