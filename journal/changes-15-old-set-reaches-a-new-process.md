@@ -6,3 +6,10 @@ Found by an independent tester (a model).
 - **Cause:** A change with one position for all matched by name for ever.
 - **Fix:** A mend that adds such a process rewrites the change to name those that it was made for.
 - **Test:** `tests/bugs/changes/old_set_overrides_a_process_added_later.py`.
+
+## A change that was only recorded
+
+- **How it showed:** A second independent tester (a model) saw a `set` that had no position yet reach a process that a later mend added.
+- **Cause:** The first fix narrowed a change through its positions, and this one had none.
+- **Fix:** Every change now lists the processes that were added since, under `except`.
+- **Test:** `tests/bugs/changes/recorded_set_overrides_a_process_added_later.py`.

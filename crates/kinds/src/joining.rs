@@ -19,6 +19,24 @@ impl Waiting {
     /// The most memory for each input, in a deque that has just doubled.
     const BYTES_PER_INPUT: usize = 2 * size_of::<usize>();
 
+    /// A [`Gather`] adds this to `started` after its first round, so that it can tell an input that a mend has added.
+    const WENT_ROUND: usize = 1 << (usize::BITS - 1);
+
+    /// The inputs that are new since the first round.
+    #[inline(always)]
+    fn added(&self, inputs: usize) -> std::ops::Range<usize> {
+        self.started.checked_sub(Self::WENT_ROUND).unwrap_or(inputs)..inputs
+    }
+
+    /// Gives them their turns after the highest of the others.
+    #[cold]
+    fn admit(&mut self, inputs: usize) {
+        let highest = self.again.iter().enumerate().max_by_key(|&(_, port)| port);
+        let later = self.again.split_off(highest.map_or(0, |(place, _)| place + 1));
+        self.again.extend(self.added(inputs).chain(later));
+        self.started = Self::WENT_ROUND + inputs;
+    }
+
     #[inline(always)]
     fn first(&self, inputs: usize) -> Option<usize> {
         if self.started < inputs { Some(self.started) } else { self.again.front().copied() }
@@ -54,7 +72,8 @@ impl Kind for Gather {
     const NAME: &str = "gather";
     /// The inputs that have not ended, and the turn of the first if it has begun.
     type State = (Waiting, Option<Turn>);
-    type Input = (usize, Option<Token>);
+    /// An input, what it gave, and the number of inputs.
+    type Input = (usize, Option<Token>, usize);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let inputs = ports_for(&self.counts, declare.connected.inputs, "input")?;
@@ -66,18 +85,24 @@ impl Kind for Gather {
 
     #[inline(always)]
     fn read(&self, (waiting, _): &Self::State, reads: &mut Reads) -> Read<Self::Input> {
-        let Some(port) = waiting.first(reads.input_count()) else { return reads.end() };
-        Ok((port, reads.read_or_none(Self::IN.nth(port))?))
+        let inputs = reads.input_count();
+        let Some(port) = waiting.first(inputs).or_else(|| waiting.added(inputs).next()) else {
+            return reads.end();
+        };
+        Ok((port, reads.read_or_none(Self::IN.nth(port))?, inputs))
     }
 
     #[inline(always)]
     fn fire(
         &mut self,
         state: &mut Self::State,
-        (port, token): Self::Input,
+        (port, token, inputs): Self::Input,
         writes: &mut Writes,
     ) -> Result<()> {
         let (waiting, turn) = state;
+        if !waiting.added(inputs).is_empty() {
+            waiting.admit(inputs);
+        }
         if let Some(token) = token {
             writes.write(Self::OUT, token);
             if !turn.get_or_insert(Turn::of(port)).count(&self.counts) {
@@ -86,6 +111,9 @@ impl Kind for Gather {
             waiting.again.push_back(port);
         }
         waiting.remove(port);
+        if waiting.started == inputs {
+            waiting.started += Waiting::WENT_ROUND;
+        }
         *turn = None;
         Ok(())
     }

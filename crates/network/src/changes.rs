@@ -1,6 +1,6 @@
 //! Changes to the settings of a job's processes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kahn_process::{Declaration, Params, Registry, Schedule, Settings};
@@ -18,6 +18,9 @@ pub struct SettingChange {
     /// Where it takes effect, once that has been chosen. It then never moves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub at: Option<Positions>,
+    /// The processes of that name or stage that a mend has added since it was asked for.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub except: BTreeSet<String>,
 }
 
 /// How many tokens a process has read when a change takes effect. [`Settings::input`] says which.
@@ -31,9 +34,15 @@ pub enum Positions {
 }
 
 impl SettingChange {
+    /// A change for all the processes of this name or stage.
+    pub fn new(processes: String, values: Params, at: Option<Positions>) -> Self {
+        Self { processes, values, at, except: BTreeSet::new() }
+    }
+
     /// Whether it is for the process with this name.
     pub fn is_for(&self, name: &str) -> bool {
-        name == self.processes || self.processes.contains('*') && stage_of(name) == self.processes
+        (name == self.processes || self.processes.contains('*') && stage_of(name) == self.processes)
+            && !self.except.contains(name)
     }
 
     /// Whether it has taken effect in the process with this name, or may yet.

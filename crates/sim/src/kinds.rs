@@ -23,8 +23,8 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
 thread_local! {
     /// A kind cannot be handed a context, and a seed runs on one thread.
     pub static METER: RefCell<Meter> = RefCell::default();
-    /// What [`Outside`] sinks have written, by job and process.
-    pub static OUTSIDE: RefCell<BTreeMap<[usize; 2], Vec<u8>>> = RefCell::default();
+    /// What [`Outside`] sinks have done, by job and process.
+    pub static OUTSIDE: RefCell<BTreeMap<[usize; 2], Rows>> = RefCell::default();
 }
 
 /// Counts firings, and the virtual time that they take.
@@ -140,6 +140,13 @@ impl<K: Kind> Kind for Timed<K> {
     }
 }
 
+/// One sink's bytes outside the store, and the most of them that any run has synced.
+#[derive(Default)]
+pub struct Rows {
+    pub written: Vec<u8>,
+    pub synced: usize,
+}
+
 /// A user's sink, which also writes its bytes at their position outside the store. No run may write others there.
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Outside {
@@ -170,7 +177,7 @@ impl Kind for Outside {
     fn fire(&mut self, position: &mut usize, token: Token, writes: &mut Writes) -> Result<()> {
         if self.is_real {
             OUTSIDE.with_borrow_mut(|outside| {
-                let written = outside.entry(self.sink.id).or_default();
+                let Rows { written, .. } = outside.entry(self.sink.id).or_default();
                 let known = written[*position..].len().min(token.len());
                 assert!(written[*position..][..known] == token[..known], "a sink writes other bytes outside");
                 written.extend_from_slice(&token[known..]);
@@ -178,6 +185,16 @@ impl Kind for Outside {
         }
         *position += token.len();
         self.sink.fire(&mut (), token, writes)
+    }
+
+    fn sync(&mut self, &position: &usize) -> Result<()> {
+        if self.is_real {
+            OUTSIDE.with_borrow_mut(|outside| {
+                let Rows { synced, .. } = outside.entry(self.sink.id).or_default();
+                *synced = position.max(*synced);
+            });
+        }
+        Ok(())
     }
 }
 

@@ -134,6 +134,14 @@ async fn a_branch_that_stays_keeps_its_own_tokens() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_new_lane_overtakes_no_tokens() -> Result<()> {
+    let (old, new) = ("c>f f.0>a a>z.0 z>s", "c>f f.0>a a>z.0 f.1>b b>z.1 z>s");
+    assert_eq!(mend(old, &[("c.0->f.0", 90)], new).await?, "c.0->f.0 90..100");
+    assert_refused(old, &[("a.0->z.0", 90)], new, "tokens wait in the channel a.0->z.0").await;
+    Ok(())
+}
+
+#[tokio::test]
 async fn initial_tokens_are_put_in_once() -> Result<()> {
     for (old, new) in
         [("c>s=7", "c>a a>s=7"), ("c>s=7", "c>a=7 a>s"), ("c>a a>s=7", "c>s=7"), ("c>a a>s=7", "c>b b>s=7")]

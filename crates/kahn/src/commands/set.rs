@@ -66,11 +66,9 @@ impl Set {
             Ok((key.into(), serde_json::from_str(text).unwrap_or(text.into())))
         };
         let values: Params = self.values.iter().map(value).collect::<Result<_>>()?;
-        let changes = Vec::from_iter(self.processes.clone().map(|processes| SettingChange {
-            processes,
-            values,
-            at: None,
-        }));
+        let changes = Vec::from_iter(
+            self.processes.clone().map(|processes| SettingChange::new(processes, values, None)),
+        );
         #[cfg(feature = "radio")]
         let changes = [changes, self.observation.changes(network)?].concat();
         ensure!(!changes.is_empty(), "nothing is to be changed; see `kahn set --help`");

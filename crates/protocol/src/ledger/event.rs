@@ -152,8 +152,7 @@ impl fmt::Display for EventKind {
                 }
             }
             Self::Change { processes, values, at } => {
-                SettingChange { processes: processes.clone(), values: values.clone(), at: Some(at.clone()) }
-                    .fmt(f)
+                SettingChange::new(processes.clone(), values.clone(), Some(at.clone())).fmt(f)
             }
             Self::Mend(super::Seam { changed, added, removed, .. }) => {
                 write!(

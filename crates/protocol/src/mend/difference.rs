@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use kahn_network::changes::{Positions, SettingChange};
+use kahn_network::changes::SettingChange;
 use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
 use kahn_process::engine::{Ending, guarded};
 use kahn_process::{Registry, Role};
@@ -191,18 +191,13 @@ impl<'a> Difference<'a> {
         self.before[id as usize].map(|id| self.old.graph.process(id))
     }
 
-    /// The job's changes of settings. One that has been made is not for a process that is added now.
+    /// The job's changes of settings, none of which is for a process that is added now.
     fn settings(&self, job: &Job) -> Vec<SettingChange> {
         let mut settings = job.settings.clone();
-        for change in settings.iter_mut().filter(|change| change.at.is_some()) {
-            let is_added = |(id, process): (_, &GraphProcess)| {
-                self.old_process(id).is_none() && change.applies_to(&process.name)
-            };
-            if change.targets(self.new.graph).any(is_added) {
-                let own =
-                    |(_, old): (_, &GraphProcess)| Some((old.name.clone(), change.position(&old.name)?));
-                change.at = Some(Positions::Each(change.targets(self.old.graph).filter_map(own).collect()));
-            }
+        for change in &mut settings {
+            let added = change.targets(self.new.graph).filter(|&(id, _)| self.old_process(id).is_none());
+            let added = Vec::from_iter(added.map(|(_, process)| process.name.clone()));
+            change.except.extend(added);
         }
         settings
     }

@@ -151,7 +151,31 @@ impl Difference<'_> {
             }
             diverted.extend((0..).zip(differs).filter(|(_, differs)| *differs).map(|it| it.0));
         }
+        diverted.extend((0..self.origins.len() as ChannelId).flat_map(|id| self.overtaken_by(id)));
         diverted.into_iter()
+    }
+
+    /// If this is a new output of a process that stays: the old channels between that and any process at which its tokens
+    /// come to a new input. They would pass all that waits there.
+    fn overtaken_by(&self, channel: ChannelId) -> Vec<ChannelId> {
+        let (old, new) = (self.old.graph, self.new.graph);
+        let is_new = self.origins[channel as usize].written.is_none();
+        let Some(writer) = self.before[new.channel(channel).writer as usize].filter(|_| is_new) else {
+            return vec![];
+        };
+        let mut ends = destinations(new, &self.before, channel);
+        ends.retain(|&end| self.origins[end as usize].read.is_none());
+        let readers = ends.iter().filter_map(|&end| self.old_process(new.channel(end).reader));
+        let inputs = Vec::from_iter(readers.flat_map(|reader| &reader.inputs).copied());
+        if inputs.is_empty() {
+            return vec![];
+        }
+        let (after, before) = (old.downstream_of([writer]), upstream(old, &inputs));
+        (0..)
+            .zip(&old.channels)
+            .filter(|&(id, it)| before[id as usize] && after.contains(&it.writer))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Says why, if a process that stays would miss a token, or get one twice or out of order.

@@ -8,11 +8,7 @@ use super::manifest::{Instrument, Labels};
 use crate::sky::Direction;
 
 fn change(processes: impl Into<String>, key: impl Into<String>, value: Value) -> SettingChange {
-    SettingChange {
-        processes: processes.into(),
-        values: [(key.into(), value)].into_iter().collect(),
-        at: None,
-    }
+    SettingChange::new(processes.into(), [(key.into(), value)].into_iter().collect(), None)
 }
 
 impl Instrument {

@@ -24,7 +24,11 @@ fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
         let trace = std::env::var("TRACE").is_ok_and(|wanted| wanted == seed.to_string());
         trace!(trace, 0, "{scenario}");
         let run = kahn_process::engine::guarded(|| Ok(World::new(&scenario, random, trace).run().tally));
-        run.unwrap_or_else(|error| panic!("seed {seed} {error:#}"))
+        let tally = run.unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+        let is_left_over = OUTSIDE.take().values().any(|rows| rows.written.len() > rows.synced);
+        let has_ended = tally.count("stops that leave a loop running") == 0;
+        assert!(!(is_left_over && has_ended), "seed {seed}: a sink has written beyond its end");
+        tally
     };
     let seeds = std::env::var("KAHN_SEEDS").map_or(1000, |count| count.parse().unwrap());
     let tally = (0..seeds).into_par_iter().map(simulate).reduce(Tally::default, Tally::merge);

@@ -95,7 +95,7 @@ impl World<'_> {
             let key =
                 [("map", "add"), ("add", "amount")].into_iter().find(|(kind, _)| *kind == process.kind)?.1;
             let values = [(key.into(), random.u64(..1000).into())].into_iter().collect();
-            random.bool().then(|| SettingChange { processes: process.name.clone(), values, at: None })
+            random.bool().then(|| SettingChange::new(process.name.clone(), values, None))
         };
         let changes = graph.processes.iter().filter_map(change).take(3).collect();
         self.change_job(job, JobChange::AskToSet(changes));

@@ -143,7 +143,7 @@ impl<'a> World<'a> {
             // To the reference, it is as if a setting had changed where the process was saved.
             let (at, values) =
                 (Some(Positions::All(position)), [("mul".into(), factor.into())].into_iter().collect());
-            change = Some(SettingChange { processes: old.process(process).name.clone(), values, at });
+            change = Some(SettingChange::new(old.process(process).name.clone(), values, at));
         } else if job.checkpoint.is_some() {
             let name = match new.processes.len().cmp(&old.processes.len()) {
                 Ordering::Greater => "mends that add a stage",

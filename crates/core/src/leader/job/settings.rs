@@ -184,7 +184,9 @@ fn choose(
             open.get(&id).map(|&own| (process.name.clone(), common.unwrap_or(own)))
         };
         let each = BTreeMap::from_iter(change.targets(graph).filter_map(own));
-        let is_for_all = each.len() == change.targets(graph).count() && (common.is_some() || each.len() == 1);
+        let is_for_all = change.except.is_empty()
+            && each.len() == change.targets(graph).count()
+            && (common.is_some() || each.len() == 1);
         match each.values().next() {
             Some(&position) if is_for_all => Positions::All(position),
             _ => Positions::Each(each),
