@@ -55,7 +55,14 @@ impl Growth {
         }
         let before = cx.shard.queue(*channel);
         let least = before.fill + if is_writers_end { 0 } else { full.excess };
-        let need = Need { least, backlog: *backlog, claim: self.claim, medium, spared: &self.spared };
+        let need = Need {
+            least,
+            backlog: *backlog,
+            claim: self.claim,
+            medium,
+            spared: &self.spared,
+            cycle: self.processes[0],
+        };
         let Some(share) = cx.shard.grow(*channel, need) else { return self.pass_on(cx) };
         assert!(share >= least, "channel {channel} grew to {share}, but its writer needs {least}");
         self.answer(cx, Outcome::Moved);

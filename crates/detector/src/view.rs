@@ -130,6 +130,8 @@ pub struct Need<'a> {
     pub medium: Medium,
     /// Other full queues of the same waits. Shrinking them to make room would not help.
     pub spared: &'a [ChannelId],
+    /// The least member of the cycle that it is on, or the sink that it starves.
+    pub cycle: ProcessId,
 }
 
 /// The waits of one shard.

@@ -34,6 +34,8 @@ pub struct Usage {
     pub spilled_bytes: u64,
     /// How long the first of those disks to fill will last, if one is filling.
     pub spill_seconds_left: Option<u64>,
+    /// Why a backlog has long kept the job from taking a checkpoint. The leader adds this.
+    pub no_checkpoint: Option<String>,
     /// For each live source that still reads, the offset in its stream at which its next token ends.
     pub next_ends: BTreeMap<ProcessId, u64>,
 }

@@ -152,13 +152,20 @@ impl Spiller {
                     answer(DiskReply::Refused(id, batch));
                 }
             },
-            DiskRequest::Read(id) => {
-                let (scrap, head) = take(id);
+            DiskRequest::Read(id) | DiskRequest::Copy(id) => {
+                let ((scrap, head), is_kept) = (take(id), matches!(request, DiskRequest::Copy(_)));
                 let read = scrap.read(bounce, |reader| decode(reader, head, scrap.length()));
-                answer(match read.inspect_err(|error| self.note_failure(error)) {
+                let reply = match read.inspect_err(|error| self.note_failure(error)) {
+                    Ok(batch) if is_kept => DiskReply::Copied(id, batch),
                     Ok(batch) => DiskReply::Read(id, batch),
                     Err(error) => DiskReply::Lost(error.to_string()),
-                });
+                };
+                if is_kept {
+                    lock(&files.chunks).insert(id, (scrap, head));
+                    answer(reply);
+                    return;
+                }
+                answer(reply);
                 files.scratch.free(scrap);
             }
             DiskRequest::Free(id) => files.scratch.free(take(id).0),

@@ -275,11 +275,11 @@ impl Queues for View<'_> {
     fn grow(
         &mut self,
         channel: ChannelId,
-        Need { least, backlog, claim, medium, spared }: Need,
+        Need { least, backlog, claim, medium, spared, cycle }: Need,
     ) -> Option<u64> {
         let (index, leaves_room) = (self.end(channel), medium == Medium::SpareMemory);
         if medium == Medium::Disk {
-            let raise = Raise { least, step: backlog / 2, claim, leaves_room, spared };
+            let raise = Raise { least, step: backlog / 2, claim, leaves_room, spared, cycle };
             self.spills.raise(self.now, self.channels, self.capacity, index, raise).then_some(())?;
         } else {
             let on_disk = self.spills.stored(index);
@@ -289,6 +289,7 @@ impl Queues for View<'_> {
                 claim,
                 leaves_room,
                 spared,
+                cycle,
             };
             let share = self.capacity.raise(self.now, self.channels, index, raise, self.outbox);
             if share.is_none() && claim == Claim::Needed {

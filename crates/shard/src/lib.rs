@@ -55,6 +55,7 @@ use kahn_network::placement::Slot;
 use kahn_process::engine::{Ending, Queue};
 use kahn_process::{Registry, Temporary};
 use kahn_protocol::budget::Account;
+use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::directive::{Directive, Notice, Standing, Survey};
 use kahn_protocol::light::Home;
 use kahn_protocol::plan::ShardPlan;
@@ -76,8 +77,8 @@ use self::processes::{Limit, Processes, Wait};
 use self::restore::Restore;
 pub use self::run::Turn;
 use self::snapshots::{Homes, Older, Snapshots};
-use self::spill::Spills;
 pub use self::spill::{ChunkId, DiskReply, DiskRequest};
+use self::spill::{Restored, Spills};
 use self::staging::Staging;
 
 /// A sink that is still replaying this long into a run says so.
@@ -149,7 +150,7 @@ impl Shard {
         let budget = account.budget().clone();
         let mut shard = Shard {
             slot: plan.slot,
-            phase: Phase::Restoring(Box::default()),
+            phase: Phase::Restoring(Restore::new(Restored::new(&plan, &budget)).into()),
             now: 0,
             is_auditing: plan.audit,
             is_consumed_due: false,
@@ -169,7 +170,7 @@ impl Shard {
                 plan.slot,
                 channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
             )),
-            spills: Spills::default(),
+            spills: Spills::new(plan.is_live),
             channels,
             processes,
             alarms: Alarms::default(),
@@ -202,6 +203,17 @@ impl Shard {
     pub fn obey(&mut self, now: Time, order: Order) {
         self.now = now;
         match (order, &mut self.phase) {
+            (
+                Order::Restore(process, Piece::Tokens { channel, first, batch }, staged),
+                Phase::Restoring(restore),
+            ) if restore.spilled.takes(&self.channels, ProcessIndex::from_raw(process), channel) => {
+                match restore.spilled.write(&self.channels, (channel, first, batch), staged) {
+                    Some(request) => self.outbox.disk.push(request),
+                    None => {
+                        self.halt(Notice::DiskLost("it has no room for the tokens of the checkpoint".into()))
+                    }
+                }
+            }
             (Order::Restore(process, piece, staged), Phase::Restoring(restore)) => {
                 restore.take_piece(ProcessIndex::from_raw(process), piece, staged)
             }

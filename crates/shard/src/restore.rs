@@ -11,6 +11,7 @@ use crate::capacity::Capacity;
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::Process;
+use crate::spill::{Restored, Spills};
 
 /// What has arrived of a checkpoint. Pieces come in any order, so they are put together at the end.
 #[derive(Default)]
@@ -25,9 +26,14 @@ pub(crate) struct Restore {
     pub resumed: BTreeSet<ProcessIndex>,
     /// There are no more pieces.
     pub is_complete: bool,
+    pub spilled: Restored,
 }
 
 impl Restore {
+    pub fn new(spilled: Restored) -> Self {
+        Self { spilled, ..Self::default() }
+    }
+
     pub fn take_piece(&mut self, process: ProcessIndex, piece: Piece, staged: Staged) {
         assert!(!self.is_complete, "no piece follows the last");
         match piece {
@@ -71,7 +77,13 @@ impl Restore {
 
     /// Puts the saved tokens in their queues, and gives each queue its memory. Returns the processes that
     /// had ended.
-    pub fn finish(mut self, channels: &mut Channels, capacity: &mut Capacity) -> Vec<(ProcessIndex, Ending)> {
+    pub fn finish(
+        mut self,
+        channels: &mut Channels,
+        capacity: &mut Capacity,
+        spills: &mut Spills,
+    ) -> Vec<(ProcessIndex, Ending)> {
+        self.spilled.open_holes(channels);
         for index in channels.indexes() {
             let end = &channels[index];
             let tokens = if end.is_channel() { self.tokens.remove(&end.channel) } else { None };
@@ -93,7 +105,10 @@ impl Restore {
                 channels.replay_until(index, position);
             }
         }
-        capacity.start(channels, |index| self.grown_shares.get(&index).copied().unwrap_or(0));
+        capacity.start(channels, &self.spilled.sizes(), |index| {
+            self.grown_shares.get(&index).copied().unwrap_or(0)
+        });
+        self.spilled.start(spills, channels, capacity);
         self.over
     }
 }

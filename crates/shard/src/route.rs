@@ -126,7 +126,7 @@ impl Shard {
     }
 
     #[inline]
-    fn save_tokens(&mut self, queue: QueueIndex) {
+    pub(crate) fn save_tokens(&mut self, queue: QueueIndex) {
         for home in HOMES {
             if self.snapshots.of(home).is_active() {
                 self.with_snapshots(home, |snapshots, cx| snapshots.save_tokens(cx, queue));
@@ -163,10 +163,22 @@ impl Shard {
         home: Home,
         call: impl FnOnce(&mut Snapshots, &mut Context) -> T,
     ) -> T {
-        let Self { now, processes, channels, capacity, staging, alarms, outbox, snapshots, older, .. } = self;
+        let Self {
+            now,
+            processes,
+            channels,
+            capacity,
+            staging,
+            alarms,
+            outbox,
+            snapshots,
+            older,
+            spills,
+            ..
+        } = self;
         let result = call(
             snapshots.of(home),
-            &mut Context { now: *now, processes, channels, capacity, staging, older, alarms, outbox },
+            &mut Context { now: *now, processes, channels, capacity, staging, older, spills, alarms, outbox },
         );
         while let Some(effect) = self.snapshots.of(home).pop_effect() {
             match effect {

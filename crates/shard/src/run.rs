@@ -131,7 +131,7 @@ impl Shard {
                 return self.fail(process, &error.context("its saved state cannot be restored"));
             }
         }
-        if restore.is_complete {
+        if restore.is_complete && restore.spilled.is_written() {
             let restore = std::mem::take(&mut **restore);
             self.start_processes(restore, entering);
         }
@@ -140,7 +140,7 @@ impl Shard {
     /// A process that has ended is not started: a sink would take its complete output for an old job's.
     fn start_processes(&mut self, mut restore: Restore, entering: impl Fn(ProcessId)) {
         let resumed = std::mem::take(&mut restore.resumed);
-        let over = restore.finish(&mut self.channels, &mut self.capacity);
+        let over = restore.finish(&mut self.channels, &mut self.capacity, &mut self.spills);
         for &(process, _) in &over {
             entering(self.processes[process].id);
             self.processes.discard(process);

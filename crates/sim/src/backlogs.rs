@@ -8,7 +8,7 @@ use kahn_protocol::ledger::JobOptions;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, Time};
 use serde_json::{Value, json};
 
-use crate::faults::Trap;
+use crate::faults::{Fault, Occasion, Trap};
 use crate::networks::Feed;
 use crate::scenario::{Hardware, Scenario, Workload};
 use crate::{pick, spread};
@@ -85,6 +85,45 @@ pub fn draw(random: &mut Rng, is_wide: bool) -> Scenario {
     let gulp = pick(random, &[1, 1, 7]);
     let workload = draft.finish(&streams, gulp, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
     let disk = pick(random, &[0, memory, 8 * memory, 1 << 30, 1 << 30]);
+    with_faults(random, workload, machines, (memory, disk))
+}
+
+/// A backlog that no older snapshot could write again stands on disk for 20 s, and is then read.
+pub fn draw_standing(random: &mut Rng) -> Scenario {
+    let (machines, memory) = (pick(random, &[1, 1, 2, 3]), random.u64(600 << 10..900 << 10));
+    let (size, branches) = (pick(random, &[600, 1000, 2048, 4096]), pick(random, &[1, 1, 3]));
+    let tokens = spread(random, memory, 3 * memory) / size / branches;
+    let mut draft = Draft::new((0..8).map(|_| Some(random.u32(..machines).to_string())).collect());
+    let source = if random.bool() {
+        let (source, steps) = (draft.add("live", json!({ "size": 8 }), &[]), random.u64(1..50));
+        let arrivals =
+            (1..=steps).map(|step| (step * 200 * MILLISECOND, 8 * tokens * step / steps)).collect();
+        let bytes = (0..tokens).flat_map(u64::to_le_bytes).collect();
+        draft.feeds.insert(source.clone(), Feed { bytes, arrivals });
+        source
+    } else {
+        draft.add("count", json!({ "tokens": tokens }), &[])
+    };
+    let hash = draft.add("zip", json!({ "size": size }), &[source]);
+    let fork = draft.add("fork", json!({}), std::slice::from_ref(&hash));
+    draft.network.connect_named(format!("{fork}.0"), format!("{hash}.1")).initial([0]);
+    let last = draft.add("slice", json!({ "skip": tokens - 1 }), &[format!("{fork}.1")]);
+    let clock = draft.add("count", json!({ "tokens": 40, "rate": 2 }), &[]);
+    let inputs = Vec::from_iter(
+        [last, clock].into_iter().chain((2..2 + branches).map(|port| format!("{fork}.{port}"))),
+    );
+    let counts = [vec![1, 41], vec![1; branches as usize]].concat();
+    let all = draft.add("gather", json!({ "counts": counts }), &inputs);
+    let workload = draft.finish(&[all], 1, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
+    let disk = pick(random, &[4 * memory, 8 * memory, 1 << 30]);
+    let mut scenario = with_faults(random, workload, machines, (memory, disk));
+    let late = Trap { occasion: Occasion::Tick, skips: random.u64(8..70), ..Trap::draw(random) };
+    let crash = Trap { fault: Fault::Crash, ..late };
+    scenario.traps.insert(0, pick(random, &[late, crash]));
+    scenario
+}
+
+fn with_faults(random: &mut Rng, workload: Workload, machines: u32, (memory, disk): (u64, u64)) -> Scenario {
     let machine =
         |_| Hardware { threads: pick(random, &[1, 2]), memory, staging: 20_000, disk, is_as_timed: false };
     let machines = (0..machines).map(machine).collect();

@@ -87,6 +87,8 @@ impl Scenario {
         let lot = random.clone().u64(..);
         if lot.is_multiple_of(25) || lot % 50 == 1 {
             return crate::backlogs::draw(random, lot % 50 == 1);
+        } else if lot % 100 == 2 {
+            return crate::backlogs::draw_standing(random);
         }
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
         let machines = match random.u32(..1000) {

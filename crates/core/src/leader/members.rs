@@ -31,6 +31,10 @@ pub(super) struct Member {
     pub profile: Profile,
     /// As last reported, without the counters.
     pub status: Status,
+    /// The room that its disk would have for backlogs if it held none, and the most that this has been. Before its
+    /// first status that is not known.
+    pub disk: u64,
+    pub most_disk: Option<u64>,
     pub runs: BTreeMap<RunId, Share>,
     /// The parts of light checkpoints that it holds.
     pub parts: BTreeMap<PartId, PartSummary>,
@@ -163,6 +167,8 @@ impl Members {
             may_leave_until: 0,
             heard_at: now,
             status_at: None,
+            disk: 0,
+            most_disk: None,
             heartbeat_gap: Latency::default(),
         };
         assert!(self.by_link.insert(link, member).is_none(), "a link has one worker");
@@ -195,6 +201,8 @@ impl Members {
         if let Some(last) = member.status_at.replace(now) {
             member.heartbeat_gap.note(now.saturating_sub(last));
         }
+        member.disk = status.disk_room + usages.iter().map(|(_, usage)| usage.spilled_bytes).sum::<u64>();
+        member.most_disk = member.most_disk.max(Some(member.disk));
         member.status = status;
         for (run, usage) in usages {
             if let Some(share) = member.runs.get_mut(run) {

@@ -1,5 +1,6 @@
 //! How the leader makes each worker's part of a run.
 
+mod backlogs;
 mod memory;
 mod planner;
 mod sizing;

@@ -22,6 +22,8 @@ use super::sizing::{LARGEST_CAPACITY, agree_on_windows};
 const FREE_STATE_BYTES: u64 = 1024;
 /// A smaller worker has too little margin to be kept under its cap by measuring alone.
 const OVERDRAWING_BUDGET: u64 = 256 << 20;
+/// How often processes are placed again, when a worker turns out to be too full.
+const MOST_PLACINGS: usize = 4;
 
 type Weights = BTreeMap<(ChannelId, ProcessId), u64>;
 
@@ -70,18 +72,25 @@ impl Planner<'_> {
         graph.channels.iter().map(number).collect()
     }
 
-    /// Takes the wished slots if they fit. What a channel costs depends on where its ends are, so placement
-    /// first assumes the worst. If that doesn't fit it assumes the best, and the result is checked.
+    /// Takes the wished slots if they fit. Backlogs go to disks only if memory cannot hold them.
     pub fn plan(&self, wish: Option<&[Slot]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let restored = self.restored_weights();
-        let assuming = |remote| {
-            self.lay_out(&self.slots(reservations(self.graph, remote), &restored)?, &restored, false)
-        };
+        self.plan_restoring(wish, &restored).or_else(|unfit| self.plan_on_disks(wish).ok_or(unfit))
+    }
+
+    /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that doesn't fit
+    /// it assumes the best, and the result is checked.
+    pub(super) fn plan_restoring(
+        &self,
+        wish: Option<&[Slot]>,
+        restored: &Weights,
+    ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        let assuming = |remote| self.place(reservations(self.graph, remote), restored);
         let overdrawn = || {
-            let slots = self.may_overdraw.then(|| self.slots(lasting_memory(self.graph), &restored))?;
-            self.lay_out(&slots.ok()?, &restored, true).ok()
+            let memory = self.may_overdraw.then(|| self.with_tokens(lasting_memory(self.graph), restored))?;
+            self.lay_out(&self.slots(&memory, self.hosts).ok()?, restored, true).ok()
         };
-        match wish.map(|slots| self.lay_out(slots, &restored, false)) {
+        match wish.map(|slots| self.lay_out(slots, restored, false)) {
             Some(Ok(planned)) => Ok(planned),
             _ => assuming(true).or_else(|_| assuming(false)).or_else(|unfit| overdrawn().ok_or(unfit)),
         }
@@ -103,7 +112,35 @@ impl Planner<'_> {
         Some((layout, plans))
     }
 
-    fn slots(&self, mut memory: Vec<u64>, restored: &Weights) -> Result<Vec<Slot>, Unfit> {
+    /// A worker needs more than its processes do, by an amount that depends on which they are. So if one turns out to
+    /// be too full, they are placed again, with each worker's memory less what it was seen to need besides.
+    fn place(&self, memory: Vec<u64>, restored: &Weights) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        let (memory, mut hosts) = (self.with_tokens(memory, restored), self.hosts.to_vec());
+        let mut slots = self.slots(&memory, &hosts)?;
+        let first = self.lay_out(&slots, restored, false);
+        for _ in (0..MOST_PLACINGS).take_while(|_| first.is_err()) {
+            let (mut shards, places) = self.shards(&slots, restored);
+            let plans = self.worker_plans(&places, &shards);
+            let need =
+                |plan: &WorkerPlan| self.needed(plan, &Vec::from_iter(on_worker(&mut shards, plan.index))).0;
+            let mut besides = Vec::from_iter(plans.iter().map(need));
+            for (slot, &bytes) in slots.iter().zip(&memory) {
+                besides[slot.worker as usize] = besides[slot.worker as usize].saturating_sub(bytes);
+            }
+            for ((host, whole), besides) in hosts.iter_mut().zip(self.hosts).zip(besides) {
+                host.memory = host.memory.min(whole.memory.saturating_sub(besides));
+            }
+            let Ok(again) = self.slots(&memory, &hosts) else { break };
+            if let Ok(planned) = self.lay_out(&again, restored, false) {
+                return Ok(planned);
+            }
+            slots = again;
+        }
+        first
+    }
+
+    /// Adds to each process's memory that of its restored tokens and promised capacities.
+    fn with_tokens(&self, mut memory: Vec<u64>, restored: &Weights) -> Vec<u64> {
         for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
@@ -111,7 +148,11 @@ impl Planner<'_> {
             let (memory, promised) = (&mut memory[channel.reader as usize], self.promised(channel));
             *memory = memory.saturating_add(footprint(channel, true, true).grant(promised));
         }
-        placement::place(self.graph, &memory, self.hosts).map_err(|error| {
+        memory
+    }
+
+    fn slots(&self, memory: &[u64], hosts: &[Host]) -> Result<Vec<Slot>, Unfit> {
+        placement::place(self.graph, memory, hosts).map_err(|error| {
             let advice = match &error {
                 DoesNotFit::NoWorkers => String::new(),
                 DoesNotFit::TooLarge { needed, .. } => self.advice(2 * needed.0),
@@ -138,6 +179,14 @@ impl Planner<'_> {
         format!("; try --memory {}MiB", memory >> 20)
     }
 
+    /// All the memory that a worker needs for these shards, and the part that is for promised capacities.
+    fn needed(&self, plan: &WorkerPlan, shards: &[&mut ShardPlan]) -> (u64, u64) {
+        let promised = shards.iter().flat_map(|shard| &shard.ends).map(|end| self.promised_grant(end));
+        let promised = promised.fold(0, u64::saturating_add);
+        let reserved = plan.overhead + shards.iter().map(|shard| shard.reserved).sum::<u64>();
+        (reserved.saturating_add(promised), promised)
+    }
+
     fn lay_out(
         &self,
         slots: &[Slot],
@@ -148,10 +197,7 @@ impl Planner<'_> {
         let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
         for (plan, host) in plans.iter_mut().zip(self.hosts) {
             let own: Vec<_> = on_worker(&mut shards, plan.index).collect();
-            let promised = own.iter().flat_map(|shard| &shard.ends).map(|end| self.promised_grant(end));
-            let promised = promised.fold(0, u64::saturating_add);
-            let needed = plan.overhead + own.iter().map(|shard| shard.reserved).sum::<u64>();
-            let needed = needed.saturating_add(promised);
+            let (needed, promised) = self.needed(plan, &own);
             plan.transient = transient_memory(self.graph, &own);
             plan.overdraft = needed.saturating_sub(host.memory);
             let certain = || plan.overhead + 2 * plan.transient + certain_memory(self.graph, &own);
@@ -184,7 +230,7 @@ impl Planner<'_> {
     }
 
     /// The weight of the tokens that each process starts with, on each of its channels.
-    fn restored_weights(&self) -> Weights {
+    pub(super) fn restored_weights(&self) -> Weights {
         let mut weights = BTreeMap::new();
         for piece in self.pieces {
             if let Some(tokens) = &piece.tokens {
@@ -214,6 +260,7 @@ impl Planner<'_> {
             detect,
             audit,
             grows_largest: self.grows_largest,
+            is_live: !self.job.submission.live_sources.is_empty(),
         };
         let mut shards: BTreeMap<Slot, ShardPlan> =
             BTreeSet::from_iter(slots).into_iter().map(|&slot| (slot, empty(slot))).collect();
@@ -287,6 +334,7 @@ impl Planner<'_> {
                     share: 0,
                     stated: channel.capacity.unwrap_or(0),
                     initial: if self.pieces.is_empty() { channel.initial.clone() } else { vec![] },
+                    restored_chunk: 0,
                     feedback: channel.feedback,
                     on_cycle: channel.on_cycle,
                     class,
@@ -334,6 +382,7 @@ impl Planner<'_> {
             share,
             stated: 0,
             initial: vec![],
+            restored_chunk: 0,
             feedback: false,
             on_cycle: false,
             class: u32::MAX,

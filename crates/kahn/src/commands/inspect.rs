@@ -46,6 +46,8 @@ struct FullStatus<'a> {
     data_unchecked: bool,
     slack_bytes: Option<u64>,
     spill: Option<Spill>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    no_checkpoint: Option<String>,
 }
 
 /// What a job's queues have on disks.
@@ -92,6 +94,7 @@ impl Status {
         let spilling = now.usage.as_ref().filter(|usage| usage.spilled_bytes > 0);
         let spill = spilling
             .map(|usage| Spill { bytes: usage.spilled_bytes, seconds_left: usage.spill_seconds_left });
+        let no_checkpoint = now.usage.as_ref().and_then(|usage| usage.no_checkpoint.clone());
         if self.json {
             return print_json(&FullStatus {
                 status,
@@ -101,6 +104,7 @@ impl Status {
                 data_unchecked,
                 slack_bytes,
                 spill,
+                no_checkpoint,
             });
         }
         let facts = [
@@ -125,6 +129,7 @@ impl Status {
             ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
             ("spill", spill.map(|spill| spill.to_string())),
+            ("unsaved", no_checkpoint),
             (
                 "slack",
                 slack_bytes

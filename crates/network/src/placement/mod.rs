@@ -28,6 +28,8 @@ pub struct Host {
     pub threads: u32,
     /// Bytes available for reservations.
     pub memory: u64,
+    /// Bytes of its disk that restored backlogs may take.
+    pub disk: u64,
     /// The speed of each thread, relative to other hosts': above 0.
     pub speed: f64,
     /// The CPU seconds that its machine spends on a byte to or from another worker.
@@ -39,7 +41,14 @@ pub struct Host {
 impl Host {
     /// A host whose bytes cost what they do between workers of one machine.
     pub fn new(threads: u32, memory: u64, speed: f64) -> Self {
-        Self { threads, memory, speed, crossing: LOOPBACK_SECONDS_PER_BYTE, listening: Listening::default() }
+        Self {
+            threads,
+            memory,
+            disk: 0,
+            speed,
+            crossing: LOOPBACK_SECONDS_PER_BYTE,
+            listening: Listening::default(),
+        }
     }
 }
 

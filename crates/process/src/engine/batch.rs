@@ -115,6 +115,24 @@ impl Batch {
         }
     }
 
+    /// Those of its tokens that lie at these positions in it.
+    pub fn into_part(self, positions: std::ops::Range<u64>) -> Self {
+        if positions.start == 0 && positions.end >= self.len() {
+            return self;
+        }
+        let (mut part, mut at) = (Self::default(), 0);
+        for run in self.runs() {
+            let count = run.shape().1 as u64;
+            let [from, to] =
+                [positions.start, positions.end].map(|to| to.saturating_sub(at).min(count) as usize);
+            if from < to {
+                part.push(run.slice(from..to));
+            }
+            at += count;
+        }
+        part
+    }
+
     /// How many tokens it holds.
     pub fn len(&self) -> u64 {
         self.shapes.iter().map(|&(_, count)| u64::from(count)).sum()

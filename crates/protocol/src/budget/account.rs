@@ -1,10 +1,13 @@
 //! One holder's part of a budget.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
+
+use kahn_network::ProcessId;
 
 use super::{Budget, Claim};
+use crate::time::Time;
 
 /// One holder's part of a budget, which goes back when it is dropped.
 #[derive(Debug)]
@@ -17,6 +20,8 @@ pub struct Account {
     has_overdrawn: bool,
     /// Shared with the accounts that are split from it, as are those of one run.
     calls_to_shed: Arc<AtomicU64>,
+    /// Likewise: the cycle whose turn it is to grow, and until when.
+    turn: Arc<Mutex<(ProcessId, Time)>>,
 }
 
 impl Account {
@@ -30,6 +35,7 @@ impl Account {
             contenders: 0,
             has_overdrawn: false,
             calls_to_shed: Arc::default(),
+            turn: Arc::default(),
         }
     }
 
@@ -92,7 +98,19 @@ impl Account {
         let mut part = Self::new(&self.budget);
         (part.reserved, part.has_overdrawn) = (bytes, self.has_overdrawn);
         part.calls_to_shed = self.calls_to_shed.clone();
+        part.turn = self.turn.clone();
         part
+    }
+
+    /// The cycle of its run that has the turn to grow, if any, by its least member.
+    pub fn turn(&self, now: Time) -> Option<ProcessId> {
+        let (cycle, until) = *self.turn.lock().expect("nothing panics with this lock");
+        (now < until).then_some(cycle)
+    }
+
+    /// Gives a cycle the turn.
+    pub fn give_turn(&self, cycle: ProcessId, until: Time) {
+        *self.turn.lock().expect("nothing panics with this lock") = (cycle, until);
     }
 
     /// Asks its run's large queues to move some of their tokens to the disk, since another lacks the memory to spill.

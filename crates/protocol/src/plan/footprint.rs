@@ -40,6 +40,11 @@ impl Footprint {
         self.memory(self.read_weight() + self.write_weight())
     }
 
+    /// The least weight for which it must have memory, to spill in chunks of this weight.
+    pub fn least_to_spill(self, chunk: u64) -> u64 {
+        2 * self.read_weight() + 5 * chunk
+    }
+
     /// The further memory that a share needs.
     pub fn grant(self, share: u64) -> u64 {
         self.memory(share.max(self.read_weight()).saturating_add(self.write_weight())) - self.least()

@@ -79,8 +79,10 @@ pub struct ShardPlan {
     pub detect: bool,
     /// Whether it tries every firing twice, to find a process that is not deterministic.
     pub audit: bool,
-    /// Whether the largest of a cycle's full branches grows, and not the smallest.
+    /// Whether the largest of a cycle's full branches grows, and not the smallest, and cycles take turns to grow.
     pub grows_largest: bool,
+    /// Whether the job has live input, which only a checkpoint frees.
+    pub is_live: bool,
 }
 
 /// One process.
@@ -151,6 +153,8 @@ pub struct EndPlan {
     pub stated: u64,
     /// Tokens that are in it at the start of the job.
     pub initial: Vec<u64>,
+    /// If its reader's saved tokens are restored onto the disk, the weight of their heaviest piece. Otherwise 0.
+    pub restored_chunk: u64,
     /// As in the graph.
     pub feedback: bool,
     /// As in the graph. Only such a channel can be part of a deadlock.

@@ -10,7 +10,7 @@ mod spilling;
 use std::collections::BTreeMap;
 
 use index_vec::IndexVec;
-use kahn_network::ChannelId;
+use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
@@ -23,12 +23,18 @@ use crate::index::QueueIndex;
 use crate::message::Report;
 use crate::outbox::Outbox;
 use crate::processes::Processes;
+use crate::spill::Sizes;
 
 /// A grown queue is reviewed this often, and half as often after each time that shrinking it was a mistake.
 const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
+/// While cycles take turns, a share above this part of the budget needs the turn, which lasts so long after a growth.
+const TURN_PART: u64 = 32;
+const TURN: Time = 300 * MILLISECOND;
+/// A deadlock is still broken in time.
+const LONGEST_WAIT_FOR_TURN: Time = 3 * SECOND;
 
 /// The memory behind one queue's share, and the share's history.
 #[derive(Default)]
@@ -68,6 +74,8 @@ pub(crate) struct Raise<'a> {
     pub leaves_room: bool,
     /// When room is short, queues other than these give some back.
     pub spared: &'a [ChannelId],
+    /// Whose turn it takes.
+    pub cycle: ProcessId,
 }
 
 pub(crate) struct Capacity {
@@ -75,8 +83,9 @@ pub(crate) struct Capacity {
     account: Account,
     /// What placement reserved for restored tokens, until they have it.
     for_restored: u64,
-    /// Whether queues start with what they had grown to. Those that grew in another order would only fill up again.
-    keeps_growth: bool,
+    /// The job has run out of memory, and tries another order. Cycles then take turns to grow, and queues don't start
+    /// with what they had grown to, as they would only fill up again.
+    is_retrying: bool,
     reclaimed_at: Time,
     /// The time of the last review, and for how long the shard had been idle by then.
     reviewed: Option<(Time, Time)>,
@@ -91,7 +100,7 @@ impl Capacity {
             grants: grants.collect(),
             account,
             for_restored: plan.restored,
-            keeps_growth: !plan.grows_largest,
+            is_retrying: plan.grows_largest,
             reclaimed_at: 0,
             reviewed: None,
         }
@@ -129,16 +138,29 @@ impl Capacity {
         if share > self.grants[index].base { share } else { 0 }
     }
 
-    /// Gives restored tokens the memory that was reserved for them, and then each queue its first share.
-    pub fn start(&mut self, channels: &mut Channels, grown_share: impl Fn(QueueIndex) -> u64) {
+    /// Gives restored tokens the memory that was reserved for them, and then each queue its first share. Those
+    /// whose backlogs are on the disk get these sizes.
+    pub fn start(
+        &mut self,
+        channels: &mut Channels,
+        spilled: &BTreeMap<QueueIndex, Sizes>,
+        grown_share: impl Fn(QueueIndex) -> u64,
+    ) {
         let mut unspent = std::mem::take(&mut self.for_restored);
-        for (grant, (end, queue)) in self.grants.iter_mut().zip(channels.iter()) {
-            grant.granted = queue.weight().saturating_sub(end.footprint.write_weight());
+        for ((index, grant), (end, queue)) in self.grants.iter_mut_enumerated().zip(channels.iter()) {
+            grant.granted = match spilled.get(&index) {
+                Some(sizes) => queue.weight() + sizes.share + sizes.returning(),
+                None => queue.weight().saturating_sub(end.footprint.write_weight()),
+            };
             unspent = unspent.saturating_sub(end.footprint.grant(grant.granted));
         }
         self.account.release(unspent);
-        for index in channels.indexes() {
-            self.grant_first_share(channels, index, if self.keeps_growth { grown_share(index) } else { 0 });
+        for (&index, sizes) in spilled {
+            self.account.note_granted(0, channels[index].footprint.grant(self.grants[index].granted));
+            assert!(self.pin(channels, index, sizes.share, sizes.returning()), "less costs nothing");
+        }
+        for index in channels.indexes().filter(|index| !spilled.contains_key(index)) {
+            self.grant_first_share(channels, index, if self.is_retrying { 0 } else { grown_share(index) });
         }
     }
 
@@ -171,7 +193,7 @@ impl Capacity {
         now: Time,
         channels: &mut Channels,
         index: QueueIndex,
-        Raise { least, step, claim, leaves_room, spared }: Raise,
+        Raise { least, step, claim, leaves_room, spared, cycle }: Raise,
         outbox: &mut Outbox,
     ) -> Option<u64> {
         let room = self.budget().room_for(claim);
@@ -184,10 +206,15 @@ impl Capacity {
             self.reclaim(now, channels, squeeze, spared);
             outbox.reports.push(Report::ShortOfMemory { squeeze });
         }
+        let lacks_turn =
+            self.needs_turn(least) && self.account.turn(now).is_some_and(|holder| holder != cycle);
         let (grant, end, budget) = (&mut self.grants[index], &channels[index], self.account.budget());
         let position = channels.queue(index).pushed();
         grant.refused.take_if(|&mut (at, _)| at != position);
         let (_, refused_at) = *grant.refused.get_or_insert((position, now));
+        if lacks_turn && now < refused_at + LONGEST_WAIT_FOR_TURN {
+            return None;
+        }
         let Grant { granted, pinned, remembered, stated, contest, .. } = *grant;
         let (least, left) =
             (least + pinned, budget.room().saturating_sub(budget.limit() / spilling::SPILLING_PART));
@@ -201,7 +228,15 @@ impl Capacity {
                 contenders: budget.contenders() + u64::from(!contest.is_counted),
             },
         )? - pinned;
-        self.raise_to(now, channels, index, share, claim).then_some(share)
+        self.raise_to(now, channels, index, share, claim).then_some(())?;
+        if self.needs_turn(share) {
+            self.account.give_turn(cycle, now + TURN);
+        }
+        Some(share)
+    }
+
+    fn needs_turn(&self, share: u64) -> bool {
+        self.is_retrying && share > self.budget().limit() / TURN_PART
     }
 
     /// Raises a share to exactly this, if there is room.
@@ -213,7 +248,9 @@ impl Capacity {
         share: u64,
         claim: Claim,
     ) -> bool {
-        if !self.set_share(channels, index, share, Some(claim)) {
+        if claim == Claim::Predicted && self.needs_turn(share)
+            || !self.set_share(channels, index, share, Some(claim))
+        {
             return false;
         }
         let grant = &mut self.grants[index];

@@ -7,7 +7,6 @@ use kahn_protocol::budget::{Account, Budget};
 use super::Capacity;
 use crate::channels::Channels;
 use crate::index::QueueIndex;
-use crate::spill::Sizes;
 
 /// Growth leaves this part of the budget for queues that must spill, until the disk is full.
 pub(super) const SPILLING_PART: u64 = 16;
@@ -28,7 +27,7 @@ impl Capacity {
     pub fn reach_for_spilling(&self, channels: &Channels, index: QueueIndex) -> u64 {
         let (end, granted) = (&channels[index], self.grants[index].granted);
         let fair = self.budget().room() / (u64::from(end.alike.clamp(1, 16)) + 1);
-        let least = Sizes::least(end.footprint.sizes.heaviest(), end.footprint);
+        let least = end.footprint.least_to_spill(end.footprint.sizes.heaviest());
         let reach = |more: u64, wish| end.footprint.affordable(wish, end.footprint.grant(granted) + more);
         reach(fair, granted + MOST_GAINED).max(reach(self.budget().room(), least))
     }

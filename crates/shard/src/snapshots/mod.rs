@@ -40,6 +40,7 @@ use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{ChannelMessage, CheckpointMessage, Report};
 use crate::outbox::Outbox;
 use crate::processes::Processes;
+use crate::spill::Spills;
 use crate::staging::Staging;
 
 /// A shard waits a second for its queues to be read, and a second more for each this many bytes in them...
@@ -60,6 +61,7 @@ pub(crate) struct Context<'a> {
     pub capacity: &'a Capacity,
     pub staging: &'a mut Staging,
     pub older: &'a mut Older,
+    pub spills: &'a mut Spills,
     pub alarms: &'a mut Alarms,
     pub outbox: &'a mut Outbox,
 }
@@ -238,10 +240,10 @@ impl Snapshots {
             return;
         } else if self.home == Home::Light {
             return self.review_light(cx);
-        } else if checkpoint.is_overdue {
+        } else if checkpoint.is_overdue && cx.spills.is_empty() {
             return;
         }
-        let queued: u64 = cx.channels.queues().iter().map(Queue::weight).sum();
+        let queued = cx.channels.queues().iter().map(Queue::weight).sum::<u64>() + cx.spills.all_stored();
         let mut processes = self.processes.iter().zip(cx.processes.iter());
         if processes.any(|(state, process)| state.is_pending && process.ports.inputs.is_empty()) {
             checkpoint.draining_since = cx.now;

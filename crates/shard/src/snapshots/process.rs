@@ -116,6 +116,7 @@ impl Snapshots {
     }
 
     fn has_reached_markers(&mut self, cx: &Context, index: ProcessIndex) -> bool {
+        let saves_spilled = self.saves_spilled(cx);
         let (process, next_input) = (&cx.processes[index], &mut self.processes[index].next_input);
         while *next_input < process.ports.inputs.len() {
             let input = process.input(*next_input);
@@ -129,7 +130,8 @@ impl Snapshots {
                     || unread.saturating_mul(end.footprint.sizes.heaviest()) <= TRIFLING_WEIGHT
                     || unread.saturating_mul(each.max(1)) <= allowed
             });
-            let is_reached = is_reached && (self.is_frozen || !self.queues[input].is_spilled(queue));
+            let is_reached =
+                is_reached && (self.is_frozen || !self.queues[input].is_spilled(queue) || saves_spilled);
             if !is_reached && !end.feedback && end.is_channel() {
                 return false;
             }
@@ -234,9 +236,10 @@ impl Snapshots {
         has_room
     }
 
-    /// Returns whether the process would have had to save tokens that are on the disk.
+    /// Returns whether the process would have had to save tokens that are on the disk, and may not.
     fn abandon_if_spilled(&mut self, cx: &mut Context, index: ProcessIndex) -> bool {
         let is_spilled = self.processes[index].older.is_none()
+            && !self.saves_spilled(cx)
             && cx.processes[index]
                 .inputs()
                 .any(|input| self.queues[input].is_spilled(cx.channels.queue(input)));

@@ -3,7 +3,7 @@
 //! The reader saves those that it has received, and the writer the rest. No token leaves its queue before
 //! it is saved, so a checkpoint needs no memory but staging room.
 
-use kahn_process::engine::Queue;
+use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::light::Home;
 
@@ -52,8 +52,7 @@ impl QueueState {
         *self = Self { saved: self.saved, ..Self::default() };
     }
 
-    /// Whether some of the tokens that its reader would have to save are on the disk. No checkpoint saves those, so that
-    /// any can be restored into memory.
+    /// Whether some of the tokens that its reader would have to save are on the disk.
     pub fn is_spilled(&self, queue: &Queue) -> bool {
         queue.hole().start < self.until.unwrap_or(u64::MAX)
     }
@@ -66,10 +65,18 @@ impl QueueState {
 }
 
 impl Snapshots {
-    /// Whether a queue holds tokens that must be saved before they leave it.
+    /// Whether it saves tokens that are on the disk. A light one is kept in memory, and never does.
+    pub(super) fn saves_spilled(&self, cx: &Context) -> bool {
+        self.home == Home::Durable
+            && !cx.spills.is_empty()
+            && cx.spills.are_saved(cx.now, cx.capacity.budget(), self.is_frozen)
+    }
+
+    /// Whether a queue holds tokens that must be saved before they leave it. None beyond its hole can leave yet.
     #[inline]
     pub fn holds_tokens(&self, index: QueueIndex, queue: &Queue) -> bool {
-        self.is_active() && self.queues[index].first_unsaved(queue).is_some()
+        self.is_active()
+            && self.queues[index].first_unsaved(queue).is_some_and(|first| first < queue.hole().start)
     }
 
     pub(super) fn holds_reader(&mut self, cx: &mut Context, index: QueueIndex) -> bool {
@@ -97,7 +104,7 @@ impl Snapshots {
         if self.home == Home::Durable
             && Some(state.saved.0) == self.checkpoint.committed
             && state.saved.1 > next
-            && queue.weight() >= KEPT_WEIGHT
+            && queue.weight() + cx.spills.stored(index) >= KEPT_WEIGHT
         {
             let (number, process) = (self.checkpoint.number, cx.processes[end.owner()].id);
             cx.outbox.reports.push(Report::Keep { number, process, channel: end.channel, first: next });
@@ -121,17 +128,15 @@ impl Snapshots {
                 state.awaits_staging = true;
                 break;
             }
-            let most = PIECE_WEIGHT.min(cx.staging.budget().staging_limit() / 32);
-            let batch = queue.copy(first, state.until.unwrap_or(u64::MAX), 1, most);
-            let indexes = first..first + batch.len();
-            if let Pending::Saving { next, .. } = &mut state.pending {
-                *next = indexes.end;
-            }
-            let weight =
-                batch.runs().map(|run| run.shape()).map(|(len, count)| queue.weigh(len) * count as u64).sum();
-            let span = TokenSpan { channel: end.channel, indexes, weight };
-            let piece = Piece::Tokens { channel: end.channel, first, batch };
-            self.report_piece(cx, end.owner(), Some(span), piece, (end.footprint.staged(weight), None));
+            let (start, batch) = if queue.hole().contains(&first) {
+                let charge = |weight| cx.staging.charge(end.footprint.staged(weight));
+                let Some(chunk) = cx.spills.copy(index, first, charge, &mut cx.outbox.disk) else { break };
+                chunk
+            } else {
+                let most = PIECE_WEIGHT.min(cx.staging.budget().staging_limit() / 32);
+                (first, queue.copy(first, state.until.unwrap_or(u64::MAX), 1, most))
+            };
+            self.save_chunk(cx, index, start, batch);
         }
         let state = &mut self.queues[index];
         let Some(until) = state.until else { return };
@@ -154,7 +159,32 @@ impl Snapshots {
         }
     }
 
-    /// Tokens that are dropped or spilled between their reader's snapshot and their saving are lost to the checkpoint.
+    /// Saves what it needs of some of a queue's tokens, which begin at index `start`.
+    pub fn save_chunk(&mut self, cx: &mut Context, index: QueueIndex, start: u64, batch: Batch) {
+        let (state, end, queue) = (&mut self.queues[index], &cx.channels[index], cx.channels.queue(index));
+        let Some(first) =
+            state.first_unsaved(queue).filter(|first| (start..start + batch.len()).contains(first))
+        else {
+            return;
+        };
+        let batch = batch.into_part(first - start..state.until.unwrap_or(u64::MAX) - start);
+        let (indexes, weight) = (first..first + batch.len(), queue.weigh_all(&batch));
+        if let Pending::Saving { next, .. } = &mut state.pending {
+            *next = indexes.end;
+        }
+        let span = TokenSpan { channel: end.channel, indexes, weight };
+        let piece = Piece::Tokens { channel: end.channel, first, batch };
+        self.report_piece(cx, end.owner(), Some(span), piece, (end.footprint.staged(weight), None));
+    }
+
+    /// Some of a queue's tokens are about to go to the disk.
+    pub fn note_spilling(&mut self, cx: &mut Context, index: QueueIndex) {
+        if !self.saves_spilled(cx) {
+            self.close(cx, index);
+        }
+    }
+
+    /// Tokens that are dropped between their reader's snapshot and their saving are lost to the checkpoint.
     pub fn close(&mut self, cx: &mut Context, index: QueueIndex) {
         match self.queues[index].pending {
             Pending::None => {}

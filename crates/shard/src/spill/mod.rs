@@ -6,21 +6,25 @@
 //!
 //! A queue needs some memory in order to spill. If one lacks that, its run's large queues on that worker *shed* half of theirs.
 //!
-//! The disk is a cache: nothing there is synced or checkpointed, and a failure to read it ends the run.
+//! The disk is a cache: nothing there is synced, and a failure to read it ends the run. A checkpoint copies what it
+//! needs from there to the store.
 //!
-//! `queue` is one queue's part, `sizes` the memory that it works with, and `route` what the shard does about it.
+//! `queue` is one queue's part, `sizes` the memory that it works with, `route` what the shard does about it, and
+//! `restored` a backlog's way back from a checkpoint.
 
 mod queue;
+mod restored;
 mod route;
 mod sizes;
 
 use std::collections::BTreeMap;
 
 use kahn_process::engine::{Batch, Queue};
-use kahn_protocol::budget::{Claim, Loan};
+use kahn_protocol::budget::{Budget, Claim, Loan, Staged};
 use kahn_protocol::time::{SECOND, Time};
 
 use self::queue::Spill;
+pub(crate) use self::restored::Restored;
 pub(crate) use self::sizes::Sizes;
 use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
@@ -40,6 +44,8 @@ pub enum DiskRequest {
     Write(ChunkId, Batch),
     /// Give these back, and forget them.
     Read(ChunkId),
+    /// Give these back, and keep them.
+    Copy(ChunkId),
     /// Forget these. There is no answer.
     Free(ChunkId),
 }
@@ -53,6 +59,8 @@ pub enum DiskReply {
     Refused(ChunkId, Batch),
     /// Here they are.
     Read(ChunkId, Batch),
+    /// Here they are, and they are still kept.
+    Copied(ChunkId, Batch),
     /// Tokens that were written cannot be read, for this reason.
     Lost(String),
 }
@@ -60,8 +68,19 @@ pub enum DiskReply {
 /// A queue with less than this part of the budget has too little to shed.
 const SHEDDING_PART: u64 = 64;
 
+/// Backlogs stand once none has sent tokens to the disk for this long.
+const STANDING_AFTER: Time = 5 * SECOND;
+/// Each saved chunk is an entry in the lists of checkpoints, so a shard saves one for each so many bytes of the budget...
+const BUDGET_PER_SAVED_CHUNK: u64 = 32 << 10;
+/// ...or this many, which a backlog in memory can have too.
+const LEAST_SAVED_CHUNKS: u64 = 1280;
+
 #[derive(Default)]
 pub(crate) struct Spills {
+    /// The job has live input.
+    is_live: bool,
+    /// When tokens last reached the disk.
+    written_at: Time,
     queues: BTreeMap<QueueIndex, Spill>,
     /// How many of the calls to shed, and to repay, it has answered.
     calls: (u64, u64),
@@ -71,6 +90,33 @@ pub(crate) struct Spills {
 }
 
 impl Spills {
+    pub fn new(is_live: bool) -> Self {
+        Self { is_live, ..Self::default() }
+    }
+
+    /// Whether a durable checkpoint saves what is on the disk, or else waits for that to be read. Unless it frees live
+    /// input or `is_needed` for a mend, it only shortens a replay. That is not worth copying a backlog that is still
+    /// growing, nor filling a disk that the store may be on.
+    pub fn are_saved(&self, now: Time, budget: &Budget, is_needed: bool) -> bool {
+        let chunks: usize = self.queues.values().map(Spill::chunks).sum();
+        let is_cheap =
+            now >= self.written_at + STANDING_AFTER && 2 * budget.disk.used() <= budget.disk.limit();
+        (self.is_live || is_needed || is_cheap)
+            && chunks as u64 <= LEAST_SAVED_CHUNKS.max(budget.limit() / BUDGET_PER_SAVED_CHUNK)
+    }
+
+    /// The chunk that has this token of a queue's hole, and its first index, if it is at hand. Otherwise the disk
+    /// will answer for that chunk, and if it must be asked to, `charge` pays for a copy of such a weight.
+    pub fn copy(
+        &mut self,
+        index: QueueIndex,
+        token: u64,
+        charge: impl FnOnce(u64) -> Staged,
+        requests: &mut Vec<DiskRequest>,
+    ) -> Option<(u64, Batch)> {
+        self.queues.get_mut(&index).expect("a queue with a hole spills").copy(token, charge, requests)
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
@@ -115,7 +161,7 @@ impl Spills {
         let Some(sizes) = Sizes::within(capacity.reach_for_spilling(channels, index), end.footprint) else {
             // No shedding helps a queue whose tokens are too large for the worker.
             let (least, budget) =
-                (Sizes::least(end.footprint.sizes.heaviest(), end.footprint), capacity.budget());
+                (end.footprint.least_to_spill(end.footprint.sizes.heaviest()), capacity.budget());
             if claim == Claim::Needed && least < budget.limit() {
                 capacity.account().call_to_shed();
             }

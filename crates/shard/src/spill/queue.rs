@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use kahn_process::engine::{Batch, Queue};
-use kahn_protocol::budget::{Claim, Loan};
+use kahn_protocol::budget::{Claim, Loan, Staged};
 use kahn_protocol::plan::Footprint;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -18,6 +18,10 @@ enum State {
     /// The disk refused it, so it still takes memory.
     Refused(Batch),
     Stored,
+    /// A checkpoint has asked for it, and has paid for the copy.
+    Copying {
+        _charge: Staged,
+    },
     Reading,
     Read(Batch),
 }
@@ -70,6 +74,21 @@ impl Spill {
             has_decayed,
             regrowths,
         }
+    }
+
+    /// For a queue whose hole begins at its head, and has chunks of these weights on the disk.
+    pub fn restored(
+        loan: Loan,
+        sizes: Sizes,
+        chunks: impl Iterator<Item = (ChunkId, u64)>,
+        queue: &Queue,
+    ) -> Self {
+        let chunks = chunks.map(|(id, weight)| Chunk { id, weight, state: State::Stored }).collect();
+        Self { chunks, hole_at: queue.consumed_weight(), is_due: true, ..Self::new(loan, sizes) }
+    }
+
+    pub fn chunks(&self) -> usize {
+        self.chunks.len()
     }
 
     pub fn stored(&self) -> u64 {
@@ -205,23 +224,49 @@ impl Spill {
                     (self.refused, self.hole_at) = (self.refused - chunk.weight, self.hole_at + chunk.weight);
                     self.loan.set_used(self.loan.used() + chunk.weight);
                 }
-                writing => {
-                    chunk.state = writing;
+                under_way => {
+                    chunk.state = under_way;
                     break;
                 }
             }
             (self.asked, self.returning) = (self.asked + 1, self.returning + chunk.weight);
         }
         let asked = self.asked;
-        while let Some(Chunk { weight, state: State::Read(batch), .. }) =
+        while let Some(Chunk { id, weight, state: State::Read(batch) }) =
             self.chunks.pop_front_if(|chunk| matches!(chunk.state, State::Read(_)))
         {
+            // The first of a restored backlog may begin with tokens that had been read.
+            let batch = batch.into_part(queue.hole().start - id.first..u64::MAX);
             queue.put_back(&batch);
             (self.asked, self.returning) = (self.asked - 1, self.returning - weight);
-            self.hole_at += weight;
+            self.hole_at += queue.weigh_all(&batch);
             self.loan.set_used(self.loan.used() - weight);
         }
         self.asked < asked
+    }
+
+    /// See [`super::Spills::copy`].
+    pub fn copy(
+        &mut self,
+        token: u64,
+        charge: impl FnOnce(u64) -> Staged,
+        requests: &mut Vec<DiskRequest>,
+    ) -> Option<(u64, Batch)> {
+        let position = self.chunks.partition_point(|chunk| chunk.id.first <= token) - 1;
+        let chunk = &mut self.chunks[position];
+        match &chunk.state {
+            State::Refused(batch) | State::Read(batch) => return Some((chunk.id.first, batch.clone())),
+            State::Stored => {
+                chunk.state = State::Copying { _charge: charge(chunk.weight) };
+                requests.push(DiskRequest::Copy(chunk.id));
+            }
+            State::Writing | State::Copying { .. } | State::Reading => {}
+        }
+        None
+    }
+
+    pub fn note_copied(&mut self, id: ChunkId) {
+        self.chunk(id).state = State::Stored;
     }
 
     fn chunk(&mut self, id: ChunkId) -> &mut Chunk {

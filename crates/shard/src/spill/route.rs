@@ -2,6 +2,7 @@
 
 use kahn_protocol::directive::Notice;
 use kahn_protocol::finding::Finding;
+use kahn_protocol::light::Home;
 
 use super::{DiskReply, DiskRequest, Spill};
 use crate::alarms::Alarm;
@@ -51,7 +52,7 @@ impl Shard {
         let (share, reader) = (self.channels[index].share, self.channels[index].owner());
         if self.spills.queues[&index].would_send(self.channels.queue(index), share) {
             for home in HOMES {
-                self.with_snapshots(home, |snapshots, cx| snapshots.close(cx, index));
+                self.with_snapshots(home, |snapshots, cx| snapshots.note_spilling(cx, index));
             }
             if self.processes[reader].is_sink {
                 self.channels.unsum_input(self.processes[reader].output(0));
@@ -74,20 +75,41 @@ impl Shard {
     }
 
     pub(crate) fn take_disk_reply(&mut self, reply: DiskReply) {
-        let (DiskReply::Written(id) | DiskReply::Refused(id, _) | DiskReply::Read(id, _)) = reply else {
-            let DiskReply::Lost(why) = reply else { unreachable!() };
-            return self.halt(Notice::DiskLost(why));
+        let id = match reply {
+            DiskReply::Lost(why) => return self.halt(Notice::DiskLost(why)),
+            DiskReply::Written(id)
+            | DiskReply::Refused(id, _)
+            | DiskReply::Read(id, _)
+            | DiskReply::Copied(id, _) => id,
         };
+        if let Phase::Restoring(restore) = &mut self.phase {
+            if !restore.spilled.take_reply(&reply) {
+                self.halt(Notice::DiskLost("it refuses the tokens of the checkpoint".into()));
+            }
+            return;
+        }
         let index = QueueIndex::from_raw(id.queue);
         match (reply, self.spills.queues.get_mut(&index)) {
-            (DiskReply::Written(_), Some(spill)) => spill.note_written(self.channels.queue_mut(index), id),
+            (DiskReply::Written(_), Some(spill)) => {
+                spill.note_written(self.channels.queue_mut(index), id);
+                self.spills.written_at = self.now;
+            }
+            (DiskReply::Copied(_, batch), Some(spill)) => {
+                spill.note_copied(id);
+                self.with_snapshots(Home::Durable, |snapshots, cx| {
+                    snapshots.save_chunk(cx, index, id.first, batch)
+                });
+            }
             (DiskReply::Refused(_, batch), Some(spill)) => spill.note_refused(id, batch),
             (DiskReply::Read(_, batch), Some(spill)) => spill.note_read(id, batch),
-            (DiskReply::Written(_), None) => return self.outbox.disk.push(DiskRequest::Free(id)),
+            (DiskReply::Written(_) | DiskReply::Copied(..), None) => {
+                return self.outbox.disk.push(DiskRequest::Free(id));
+            }
             _ => return,
         }
         if matches!(self.phase, Phase::Running { .. }) {
             self.attend_spill(index);
+            self.save_tokens(index);
             self.capacity.follow_down(&mut self.channels, index);
             self.note_room(index);
             // A probe may have stopped at this wait because the disk was busy.

@@ -22,19 +22,23 @@ pub(crate) struct Sizes {
 impl Sizes {
     /// `None` if the queue cannot work with so little.
     pub fn within(total: u64, footprint: Footprint) -> Option<Self> {
-        let chunk = (total / (6 * DEPTH + 4)).min(CHUNK_WEIGHT).max(footprint.sizes.heaviest());
-        Self::with_chunk(total, chunk, footprint)
+        Self::holding(footprint.sizes.heaviest(), total, footprint)
+    }
+
+    /// The same, if chunks of this weight must fit.
+    pub fn holding(chunk: u64, total: u64, footprint: Footprint) -> Option<Self> {
+        Self::with_chunk(total, (total / (6 * DEPTH + 4)).min(CHUNK_WEIGHT).max(chunk), footprint)
+    }
+
+    /// The least with which a queue can spill in chunks of this weight.
+    pub fn smallest(chunk: u64, footprint: Footprint) -> Self {
+        Self::with_chunk(footprint.least_to_spill(chunk), chunk, footprint).expect("the least is enough")
     }
 
     /// The sizes in half as much, or as near to that as can be. Chunks on the disk must still fit when they return.
     pub fn halved(self, footprint: Footprint) -> Self {
-        let total = ((self.share + self.returning()) / 2).max(Self::least(self.chunk, footprint));
-        Self::with_chunk(total, self.chunk, footprint).expect("the least is enough")
-    }
-
-    /// The least with which a queue can spill in chunks of this weight.
-    pub fn least(chunk: u64, footprint: Footprint) -> u64 {
-        2 * footprint.read_weight() + 5 * chunk
+        Self::with_chunk((self.share + self.returning()) / 2, self.chunk, footprint)
+            .unwrap_or_else(|| Self::smallest(self.chunk, footprint))
     }
 
     fn with_chunk(total: u64, chunk: u64, footprint: Footprint) -> Option<Self> {

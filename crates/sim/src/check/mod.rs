@@ -144,9 +144,9 @@ impl<'a> Checker<'a> {
         self.picture(run).go(now, shard);
     }
 
-    /// One of the run's shards is gone. The rest may still act on what they saw of it.
+    /// One of the run's shards is gone, or has lost its connection. The rest may still act on what they saw of it.
     pub fn halt(&mut self, run: RunId) {
-        self.picture(run).is_whole = false;
+        self.runs.get_mut(&run).into_iter().for_each(|picture| picture.is_whole = false);
     }
 
     pub fn observe(&mut self, now: Time, run: RunId, shard: &Shard) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kahn_network::ProcessId;
+use kahn_process::Role;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::time::{NEVER, SECOND, Time};
 use kahn_shard::WaitView;
@@ -120,7 +121,11 @@ fn check_starvation(
     let is_sending_held = matches!(last.wait, WaitView::Write(id) if picture.channels[id as usize].ends[0].is_being_saved)
         && picture.awaited(chain[chain.len() - 1]).is_none()
         && now < picture.saved_at.max(calm_since) + SECOND;
+    let is_sink_held = last.wait == WaitView::Free
+        && picture.graph.process(chain[chain.len() - 1]).role == Role::Sink
+        && now < calm_since + SECOND;
     let is_held = last.wait == WaitView::Saving
+        || is_sink_held
         || is_sending_held
         || last.held_at.is_some_and(|at| now < at + SECOND / 10);
     let is_starved = !is_held && stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);

@@ -1,9 +1,11 @@
 //! Backlogs that fit a worker only if the right queues grow, and keep what they are given.
 
 use kahn_protocol::time::MICROSECOND;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde_json::json;
 
-use super::{run, run_with_disks};
+use super::{run, run_with_disks, simulate};
+use crate::Tally;
 use crate::backlogs::Draft;
 use crate::scenario::Workload;
 
@@ -74,6 +76,44 @@ fn a_ring_whose_branches_do_not_all_fit_grows_only_one() {
     );
 }
 
+/// Each of some pipelines needs so many percent of one worker for a backlog, and then ends.
+fn fit_in_turn(pipelines: usize, percent: u64, rate: Option<u64>) {
+    let (mut draft, lag) = (Draft::new(vec![]), MEMORY * percent / 100 / 2048);
+    let lagged = |draft: &mut Draft| {
+        let (late, fork) = draft.delay(json!({ "tokens": lag + 10, "size": 2048, "rate": rate }), lag);
+        [late, format!("{fork}.1")]
+    };
+    for _ in 1..pipelines {
+        let streams = lagged(&mut draft);
+        let zip = draft.add("zip", json!({}), &streams);
+        draft.add("sink", json!({}), &[zip]);
+    }
+    let streams = lagged(&mut draft);
+    let tally = run(1, 1, MEMORY, vec![draft.finish(&streams, 1, MICROSECOND, 1)], &[]);
+    assert_eq!(tally.count("submitted again with more memory"), 0, "{pipelines} took no turns: {tally}");
+}
+
+#[test]
+fn pipelines_whose_backlogs_fit_only_in_turn_take_turns() {
+    [(2, 60), (3, 45), (8, 30)]
+        .into_iter()
+        .for_each(|(pipelines, percent)| fit_in_turn(pipelines, percent, None));
+}
+
+#[test]
+#[should_panic(expected = "took no turns")]
+fn paced_pipelines_whose_backlogs_fit_only_in_turn_take_turns() {
+    fit_in_turn(4, 45, Some(50));
+}
+
+#[test]
+#[should_panic(expected = "out of memory with an empty disk")]
+fn a_backlog_of_very_large_tokens_spills() {
+    let tally = run_with_disks(1, 1, (MEMORY, 1 << 30), vec![in_turn(&[40], MEMORY / 10 / 8 * 8)], &[]);
+    assert_eq!(tally.count("out of memory: placing"), 0, "{tally}");
+    assert_eq!(tally.count("out of memory: running"), 0, "out of memory with an empty disk");
+}
+
 /// The first backlog has spilled, or has only just found room in memory, by the time that the others come.
 #[test]
 fn a_large_backlog_leaves_others_the_memory_with_which_to_spill() {
@@ -90,6 +130,18 @@ fn a_loan_of_the_disk_that_is_unused_goes_to_the_next_backlog() {
         let tally =
             run_with_disks(1, 1, (MEMORY / 4, 2 * MEMORY), vec![in_turn(&[first, 2000 - first], 4096)], &[]);
         assert_eq!(tally.count("submitted again with more memory"), 0, "{first}: {tally}");
+    }
+}
+
+#[test]
+fn a_backlog_that_stands_on_disk_is_saved_and_restored_among_faults() {
+    let standing = |seed: u64| {
+        let mut random = fastrand::Rng::with_seed(seed);
+        simulate(seed, &crate::backlogs::draw_standing(&mut random))
+    };
+    let tally = (0..200).into_par_iter().map(standing).reduce(Tally::default, Tally::merge);
+    for reached in ["spilled chunks saved", "backlogs restored onto a disk"] {
+        assert!(tally.count(reached) > 50, "few seeds reached `{reached}`:\n{tally}");
     }
 }
 

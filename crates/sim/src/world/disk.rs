@@ -45,7 +45,11 @@ impl World<'_> {
                 self.tally.add("chunks spilled", 1);
                 DiskReply::Written(id)
             }
-            DiskRequest::Read(id) => match disk.chunks.remove(&key(id)) {
+            DiskRequest::Copy(id) if let Some(batch) = disk.chunks.get(&key(id)).cloned() => {
+                self.tally.add("spilled chunks saved", 1);
+                DiskReply::Copied(id, batch)
+            }
+            DiskRequest::Read(id) | DiskRequest::Copy(id) => match disk.chunks.remove(&key(id)) {
                 Some(batch) => DiskReply::Read(id, batch),
                 None => {
                     assert!(disk.failing_until > 0, "a chunk is read that was not written");

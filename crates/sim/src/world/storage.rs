@@ -68,7 +68,12 @@ impl World<'_> {
         {
             self.checkers[job_in(name)].note_ignored(&request, self.now, reachable_at);
         }
-        let reach = if is_for_log { Reach::Log } else { Reach::Store };
+        // A new leader can name no process until it has read the job's graph.
+        let is_for_graph = matches!(&request, Request::Get { name, .. } if name.ends_with("/graph"));
+        let reach = if is_for_log || is_for_graph { Reach::Log } else { Reach::Store };
+        if reachable_at > self.now {
+            self.mishaps.calm.disturb(reach, reachable_at);
+        }
         let is_flaky = self.now < self.mishaps.flaky_until && self.random.u32(..3) == 0;
         let delay =
             if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };

@@ -202,6 +202,7 @@ impl World<'_> {
             (Some(worker), None) if side == 0 => {
                 connection.is_known_broken = true;
                 for (run, peer) in std::mem::take(&mut connection.users) {
+                    self.checker(run).halt(run);
                     self.give(worker, Input::PeerLost(run, peer));
                 }
             }

@@ -192,6 +192,8 @@ impl World<'_> {
             Action::StartRun(run, workers) => drop(self.worker(index).runs.insert(run, workers.into())),
             Action::StartShard(run, seed) => {
                 self.occasion(Occasion::Start, Some(index));
+                let onto_disk = seed.plan.ends.iter().filter(|end| end.restored_chunk > 0).count();
+                self.tally.add("backlogs restored onto a disk", onto_disk as u64);
                 let (thread, workers) = (seed.plan.slot.thread, self.worker(index).runs[&run].clone());
                 self.post(index, thread, Mail::Start(run, Box::new(seed), workers));
             }

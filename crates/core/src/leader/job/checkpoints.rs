@@ -28,6 +28,9 @@ const SLIGHT_BACKLOG: u64 = 4 << 20;
 /// After a checkpoint that could not be restored, the next waits this long at first, unless the backlog falls.
 const REST_AFTER_REFUSAL: Time = 30 * SECOND;
 
+/// After this long without a checkpoint, the status says if a backlog is the cause.
+const LONG_WITHOUT: Time = 10 * SECOND;
+
 /// The last checkpoint held more tokens than the workers could restore.
 struct Refusal {
     at: Time,
@@ -63,6 +66,10 @@ pub(super) struct Checkpoints {
     committed: u64,
     /// When the last one was ordered.
     pub began: Time,
+    /// When the run last committed one, or else started.
+    committed_at: Time,
+    /// When it was last asked what is due.
+    seen_at: Time,
     /// Since when a move has waited for a checkpoint.
     pub urged_at: Option<Time>,
     has_output: bool,
@@ -93,6 +100,8 @@ impl Checkpoints {
             urged: 0,
             committed: 0,
             began: 0,
+            committed_at: NEVER,
+            seen_at: 0,
             urged_at: None,
             has_output: false,
             refusal: None,
@@ -101,6 +110,19 @@ impl Checkpoints {
 
     pub fn start(&mut self, now: Time) {
         (self.began, self.state) = (now, State::Resting(now + self.rest));
+        self.committed_at = now;
+    }
+
+    /// Says so, if a backlog has long kept the run from committing one.
+    pub fn obstacle(&self, has_spilled: bool) -> Option<String> {
+        let seconds =
+            self.seen_at.checked_sub(self.committed_at).filter(|&age| age >= LONG_WITHOUT)? / SECOND;
+        let cause = match (&self.refusal, &self.state) {
+            (Some(_), _) => "its workers lack the memory or the disks to restore its backlog",
+            (None, State::Gathering(_)) if has_spilled => "a backlog on disk has yet to be read or saved",
+            _ => return None,
+        };
+        Some(format!("no checkpoint for {seconds} s, since {cause}"))
     }
 
     /// Carries on from what an earlier leader had ordered and committed.
@@ -135,6 +157,7 @@ impl Checkpoints {
         jobs: usize,
         backlogs: impl Iterator<Item = u64> + Clone,
     ) -> Option<Directive> {
+        self.seen_at = now;
         if let (State::Resting(_), Some(refusal)) = (&self.state, &mut self.refusal) {
             let backlog: u64 = backlogs.clone().sum();
             let has_fallen = backlog < *refusal.backlog.get_or_insert(backlog) / 8 * 7;
@@ -192,6 +215,7 @@ impl Checkpoints {
             panic!("only a complete checkpoint is committed")
         };
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
+        self.committed_at = now;
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
         self.rest =
             self.least_rest.max(idle_rest).max(for_bytes).max((2 * store_time).min(LONGEST_REST_FOR_STORE));

@@ -36,6 +36,8 @@ pub(super) enum Wait {
     TooFewWorkers(usize, String),
     /// Other jobs hold the memory that it needs, as this says.
     Memory(String),
+    /// Its checkpoint has a backlog that must go on to disk.
+    Disk,
     /// It was submitted for this many workers, and has not had them yet.
     Wanted(u32),
     /// Some of its workers may be on their way to this leader.
@@ -81,6 +83,9 @@ impl fmt::Display for Wait {
                 write!(f, "it does not fit on the {workers} workers that are left: {why}")
             }
             Self::Memory(why) => write!(f, "it does not fit beside the other jobs: {why}"),
+            Self::Disk => {
+                write!(f, "its checkpoint's backlog needs a disk, and its workers' are full or failing")
+            }
             Self::Wanted(workers) => write!(
                 f,
                 "it was submitted to start on {workers} workers, and fewer are up; start more, or submit it for fewer"

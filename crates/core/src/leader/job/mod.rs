@@ -114,8 +114,8 @@ pub(super) struct Job {
     deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     last_usage: Usage,
     deaths: Deaths,
-    /// How often a backlog has been spread since it last lost a worker.
-    spreads: u32,
+    /// The backlogs that have been spread since it last lost a worker.
+    spreads: spreading::Spreads,
     rescue: Option<pausing::Rescue>,
     /// When it gives up waiting for a mend.
     pause_until: Option<Time>,
@@ -141,7 +141,7 @@ impl Job {
             deadlocks: BTreeSet::new(),
             last_usage: Usage::default(),
             deaths: Deaths::new(scope.io.now),
-            spreads: 0,
+            spreads: Default::default(),
             rescue: None,
             pause_until: None,
         };
@@ -207,7 +207,9 @@ impl Job {
 
     /// Its run's counters, if it has one.
     pub fn usage(&self) -> Option<Usage> {
-        self.placed().map(|run| run.usage.values().sum())
+        let run = self.placed()?;
+        let usage: Usage = run.usage.values().sum();
+        Some(Usage { no_checkpoint: run.checkpoints.obstacle(usage.spilled_bytes > 0), ..usage })
     }
 
     pub fn usage_on(&self, link: Link) -> Option<&Usage> {
@@ -304,7 +306,7 @@ impl Job {
             _ => false,
         };
         if is_hit {
-            self.spreads = 0;
+            self.spreads = Default::default();
             self.restart(scope, Interruption::Lost(vec![(worker, loss)]));
         }
     }
@@ -531,13 +533,13 @@ impl Job {
             }
             run.checkpoints.urge(scope.io.now);
         }
-        let parked = run.findings.exhaustion.take_lasting(scope.io.now);
-        if !parked.is_empty() && !is_audit && self.spreads < spreading::MOST_SPREADS {
+        let parked = self.spreads.allowed(scope.io.now, run.findings.exhaustion.take_lasting(scope.io.now));
+        if !parked.is_empty() && !is_audit {
             let pieces = self.manifests.pieces().unwrap_or_default();
             if let Some(planned) =
                 spreading::for_backlogs(scope, &run.roster.layout, placement, pieces, &parked)
             {
-                self.spreads += 1;
+                self.spreads.note(scope.io.now, &parked);
                 return self.make_move(scope, Some(planned));
             }
         }

@@ -1,7 +1,8 @@
 //! Which of a cycle's full branches grows.
 //!
 //! The smallest keeps memory bounded whenever it can be, but grows like branches in step where one would do. So a job
-//! that runs out of memory on a cycle with several is tried once more, with the largest growing.
+//! that runs out of memory on a cycle with several is tried once more, with the largest growing. So is one that
+//! runs out on several cycles, which then take turns: one that has all it needs can end, and leave its memory to the next.
 
 use kahn_protocol::finding::Cycle;
 use kahn_protocol::ledger::Job;

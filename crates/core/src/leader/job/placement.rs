@@ -168,6 +168,7 @@ impl Placement {
                 member.contact().id,
                 Host {
                     listening: member.profile.listening.clone(),
+                    disk: member.status.disk_room,
                     ..Host::new(member.profile.threads, memory, speed)
                 },
                 scope.io.now,
@@ -403,7 +404,7 @@ impl Placement {
                 .map_err(|other| if matches!(refusal, Refusal::Unfit(_)) { other } else { refusal }),
             planned => planned,
         };
-        let Err(Refusal::Unfit(_)) = planned else { return planned };
+        let Err(Refusal::Unfit(_) | Refusal::Wait(Wait::TooFewWorkers(..))) = planned else { return planned };
         // Larger workers may only be busy with other jobs.
         let mut largest = candidates;
         largest.sort_by_key(|(_, member)| Reverse(member.profile.memory));
@@ -483,6 +484,12 @@ impl Placement {
                 tracing::debug!("{} is placed on workers of speeds {:.2?}", scope.name, speeds());
                 Ok(Plans::new(&chosen, planned))
             }
+            Err(_) if Self::lacks_only_disks(&chosen, &planner) => {
+                match chosen.iter().all(|(_, member)| member.most_disk.is_some()) {
+                    true => wait(Wait::Disk),
+                    false => Err(Refusal::NotYet),
+                }
+            }
             Err(Unfit(why)) if is_short_handed => wait(Wait::TooFewWorkers(chosen.len(), why)),
             Err(Unfit(why)) => match is_shared.then(|| Self::plan_alone(scope, &chosen, planner, None)) {
                 Some(Ok(())) => wait(Wait::Memory(why)),
@@ -497,6 +504,16 @@ impl Placement {
         }
     }
 
+    /// Whether the job would fit if their disks were empty and well. An earlier run may have yet to let go of them.
+    fn lacks_only_disks(chosen: &Chosen, planner: &Planner) -> bool {
+        let emptied = |((_, member), host): (&(Link, &Member), &Host)| {
+            let known = member.most_disk.filter(|&most| most > 0 || member.profile.set_aside == 0);
+            Host { disk: known.unwrap_or(u64::MAX), ..host.clone() }
+        };
+        let hosts = Vec::from_iter(chosen.iter().zip(planner.hosts).map(emptied));
+        hosts.iter().any(|host| host.disk > 0) && Planner { hosts: &hosts, ..*planner }.plan(None).is_ok()
+    }
+
     /// Whether the job would fit on these workers if they had no other.
     fn plan_alone(
         scope: &Scope,
@@ -508,6 +525,7 @@ impl Placement {
             let leading = scope.members.leading.get(scope.name).filter(|_| link == Link::Own);
             Host {
                 memory: member.profile.memory.saturating_sub(leading.copied().unwrap_or(0)),
+                disk: member.disk,
                 ..host.clone()
             }
         };

@@ -5,13 +5,14 @@
 //! A backlog that cannot be spread, as in a group, goes whole to a worker that has more room than its own could give.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kahn_network::placement::Slot;
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::finding::Cycle;
+use kahn_protocol::time::{SECOND, Time};
 
 use super::moves::Move;
 use super::placement::Placement;
@@ -19,10 +20,36 @@ use super::roster::Layout;
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 
-/// Spreading one backlog can take the room of another, so a job is spread only so often between failures.
-pub(super) const MOST_SPREADS: u32 = 8;
+/// Spreading one backlog can take the room of another, so a cycle is spread only so often in a row.
+const MOST_SPREADS: u32 = 8;
+/// A row ends after this long without one.
+const CALM: Time = 600 * SECOND;
 /// A worker with this part of its budget free, in memory or on its disk, is worth a move.
 const ROOMY_PART: u64 = 4;
+
+/// By a cycle's least member: how often it has been spread in a row, and when last.
+#[derive(Default)]
+pub(super) struct Spreads(BTreeMap<ProcessId, (u32, Time)>);
+
+impl Spreads {
+    /// Those of these cycles that may be spread again.
+    pub fn allowed(&mut self, now: Time, mut cycles: Vec<Arc<Cycle>>) -> Vec<Arc<Cycle>> {
+        if !cycles.is_empty() {
+            self.0.retain(|_, (_, at)| now < *at + CALM);
+            cycles.retain(|cycle| {
+                self.0.get(&cycle.processes[0]).is_none_or(|(count, _)| *count < MOST_SPREADS)
+            });
+        }
+        cycles
+    }
+
+    pub fn note(&mut self, now: Time, cycles: &[Arc<Cycle>]) {
+        for cycle in cycles {
+            let (count, at) = self.0.entry(cycle.processes[0]).or_default();
+            (*count, *at) = (*count + 1, now);
+        }
+    }
+}
 
 /// A move that gives some of these parked cycles more workers, or a larger one.
 pub(super) fn for_backlogs(

@@ -52,8 +52,19 @@ impl Queue {
         self.take_next(most)
     }
 
+    /// Makes the tokens of an empty queue, up to this index, ones that are elsewhere.
+    pub fn open_hole(&mut self, end: u64) {
+        assert!(self.segments.is_empty() && self.head < end, "only a new queue starts with a hole");
+        self.segments.push_back(Segment::Hole);
+        (self.hole, self.hole_segment, self.pushed) = (self.head..end, self.freed_segments, end);
+    }
+
+    pub(super) fn after_hole(&self) -> Cursor {
+        Cursor::at_segment(self.hole_segment - self.freed_segments + 1)
+    }
+
     fn take_next(&mut self, most: u64) -> (Batch, u64) {
-        let start = self.hole_segment - self.freed_segments + 1;
+        let start = self.after_hole().segment;
         let (mut batch, mut weight, mut cursor) = (Batch::default(), 0, Cursor::at_segment(start));
         while let Some(run) = self.run_at(&mut cursor) {
             let (len, count) = run.shape();

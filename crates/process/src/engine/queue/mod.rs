@@ -271,7 +271,7 @@ impl Queue {
     }
 
     /// Copies out tokens from index `first` on: `at_least` of them, and more while they weigh no more than
-    /// `weight` in all and lie below index `end`.
+    /// `weight` in all and lie below index `end`. A copy stops at the hole.
     ///
     /// # Panics
     /// If the first has left the queue.
@@ -292,6 +292,9 @@ impl Queue {
             }
             _ => (self.head, self.front),
         };
+        if index < self.hole.end && self.hole.end <= first {
+            (index, cursor) = (self.hole.end, self.after_hole());
+        }
         while let Some(run) = self.run_at(&mut cursor) {
             let (len, count) = run.shape();
             let from = index.max(first);
@@ -333,6 +336,11 @@ impl Queue {
         self.reading = cursor;
         self.remove_taken();
         self.head = self.head.max(index);
+    }
+
+    /// What a batch's tokens weigh in it.
+    pub fn weigh_all(&self, batch: &Batch) -> u64 {
+        batch.runs().map(|run| run.shape()).map(|(len, count)| self.weigh(len) * count as u64).sum()
     }
 
     /// What a token of this length weighs in it.

@@ -106,8 +106,11 @@ impl Exhaustion {
         let confirmed_at = settled_at + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
         let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
         let is_out = scope.job.running_sinks().all(is_confirmed);
-        self.wants_retry =
-            is_out && self.may_retry && self.held.values().any(|held| has_rival_branches(&held.cycle));
+        let has_rivals = || {
+            let cycles = BTreeSet::from_iter(self.held.values().map(|held| held.waits.1));
+            cycles.len() > 1 || self.held.values().any(|held| has_rival_branches(&held.cycle))
+        };
+        self.wants_retry = is_out && self.may_retry && has_rivals();
         if self.wants_retry {
             return Some(crowded);
         }
