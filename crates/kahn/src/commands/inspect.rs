@@ -223,8 +223,14 @@ pub struct Jobs {
 impl Jobs {
     pub async fn run(self) -> Result<()> {
         let client = self.store.open().await?.look_for_leader().await?;
-        let jobs: Vec<_> =
-            client.ledger().jobs.keys().map(|name| client.status(name)).collect::<Result<_>>()?;
+        let (mut jobs, mut outcome) = (Vec::new(), Ok(()));
+        for name in client.ledger().jobs.keys() {
+            match client.status(name) {
+                Ok(status) => jobs.push(status),
+                Err(error) if outcome.is_ok() => outcome = Err(error),
+                Err(error) => note(format!("{error:#}")),
+            }
+        }
         for name in client.ledger().forgotten.values() {
             note(format!(
                 "a restore has lost a job `{name}`, whose objects stay; `kahn rm {name}` deletes them once no job has that name"
@@ -234,7 +240,7 @@ impl Jobs {
             note(format!("the removed job `{name}` may still have objects; `kahn rm {name}` deletes them"));
         }
         if self.json {
-            return jobs.iter().try_for_each(print_json);
+            return jobs.iter().try_for_each(print_json).and(outcome);
         }
         let rows = jobs.iter().map(|job| {
             let (saved, started) = (ByteSize(job.saved_bytes()), job.origin.map(local_time));
@@ -247,6 +253,6 @@ impl Jobs {
                 cause.into(),
             ]
         });
-        print(table(["JOB", "STATE", "SAVED", "STARTED", "CAUSE"], rows))
+        print(table(["JOB", "STATE", "SAVED", "STARTED", "CAUSE"], rows)).and(outcome)
     }
 }
