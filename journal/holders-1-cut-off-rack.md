@@ -10,6 +10,6 @@ Found by an independent tester (a model). One listener and two spares lost the a
 
 **Rejected.** A majority of listeners: the deaf side can be the majority. Waiting for every listener before any gap: one dead machine would stop the night at the first lost packet.
 
-**Left.** A listener that is cut off looks like a dead one. What only it hears is a gap if the others go on hearing the antenna, or if that was silent when the cut began. The simulation's check of gaps allows those two cases, and no other.
+**Left.** See [absent listeners](holders-absent-listener.md).
 
 **Cost.** Losing two listeners at once stalls their antennas 3 s longer. If an antenna also falls silent, the job waits for them or for the operator.

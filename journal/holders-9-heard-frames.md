@@ -12,4 +12,6 @@ Found by an independent tester (a model). Killing all workers lost up to 0.3 s. 
 
 **What it broke.** Copying history one block at a time then waited for more syncs, and fell below its pace (seed 101 of the simulation). It now copies four at once.
 
-**Left.** The block that is being heard is only in memory.
+**Left.** The block that is being heard is only in memory, and no fix is possible: a frame cannot be on a disk in the instant in which it comes, and
+an antenna cannot resend. Writing each frame would only shorten the time, at 60 times the syncs. Nothing of it was acknowledged, and it has its `gap` event.
+`the_block_that_is_being_heard_survives_all_listeners` is expected to fail.

@@ -11,4 +11,11 @@ its later samples were saved at the wrong time.
 
 **Not taken.** Refusing the antenna's frames outright, which could also refuse those of one with a slow route.
 
-**Left** (from reading). Two antennas have no majority, and the time follows the one behind. A step smaller than the allowed lateness looks like a slow route.
+**Two antennas** have no majority, and the time still followed the one behind. But a step forward is never admitted, so the one behind is the one that stepped.
+The upper median is now taken, and the test has two antennas too.
+
+**With `--lateness 2`**, a step of a second was still saved, as an independent tester (a model) found: only lateness kept such frames out. An antenna that goes back over its own frames, and sends
+no timely one for 50 ms, is now refused while it stays behind. `a_long_lateness_admits_a_slower_route_but_no_step_back` and
+`tests/bugs/holders/clock_a_second_behind_is_saved_with_a_long_lateness.py` show it.
+
+**Left.** Within the lateness, a step of under 0.9 s, or a clock that is behind from the start or after a silence, looks like a slow route.

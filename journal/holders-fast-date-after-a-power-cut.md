@@ -10,4 +10,4 @@ Found by an independent tester (a model). The workers' date was an hour ahead. A
 
 **Cost.** One more request for each lender that is asked, once a second, while a listener knows no time.
 
-**Left.** The epoch still begins at the fast date. Until the antennas reach it, their blocks are settled as a stretch in doubt, a piece at a time, and each piece adds an epoch to the log. Only 22 s of that were run.
+**The epoch still began at the fast date**, and each second of sky then added an epoch to the log. Such an epoch is now [dropped](holders-stop-after-a-power-cut.md).

@@ -8,4 +8,4 @@ Found by an independent tester (a model). A job was paused by antennas a day ahe
 
 **Test.** `tests/bugs/holders/give_up_makes_a_wrong_clocks_day_a_gap.py`.
 
-**Left.** The command's message does not say that the job still waits for the clock. The job's cause does.
+Its message said that the job goes on. It now names the station whose clock the job still waits for.

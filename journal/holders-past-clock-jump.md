@@ -11,5 +11,8 @@ The fix in [live-14](live-14-mistimed-antenna.md) brought this in.
 
 **Not taken.** Forgetting every refusal when its time comes: that is just when a wrong clock's drafts must be outvoted.
 
-**Left** (from reading). After a longer jump, frames that most listeners miss in those same seconds still become gaps. A listener that starts within a brief jump and
-hears no other antenna may believe it, and its drafts then stand if the others miss those seconds.
+**Longer jumps** still outvoted right frames. Listeners now say how long ago they refused frames, and made each draft. A refusal counts only against a draft of the same moment.
+`a_long_jump_does_not_outvote_the_right_frames_for_its_time` in `crates/journal/src/sim/drills.rs` shows it.
+
+**Left** (from reading). A listener knows that only of its last 256 drafts. One that starts within a brief jump and hears no other antenna may believe it, and its drafts
+then stand if the others miss those seconds.

@@ -10,4 +10,7 @@ Found by an independent tester (a model). The restarted owner saw both begin tog
 
 **Wrong guess.** A majority alone still saved 0.3 s of the second sender, in rounds in which the others' drafts were not final yet.
 
-**Left.** Once all listeners have restarted, the lower address is kept. The event names both.
+**Once all listeners had restarted**, the lower address was still kept. A listener now notes its sender on its disk every 10 s, and that one wins where two begin together.
+`the_first_sender_is_kept_after_all_its_listeners_have_restarted` in `crates/journal/src/sim/drills.rs` shows it.
+
+**Left.** Nothing tells two senders apart that first begin together. The lower address is kept, and the event names both.

@@ -8,4 +8,8 @@ Found by an independent tester (a model). One of its listeners heard no other an
 
 **Test.** `a_listener_that_hears_no_other_antenna_is_outvoted_on_a_wrong_clock` in `crates/journal/src/sim/drills.rs`.
 
-**Left.** If half of its listeners or more hear no other antenna, a clock within 2 s of the date is still believed.
+**Two such listeners** still outvoted the third. A listener's time now counts as confirmed if two antennas agree on it, or one and the date, and a confirmed side wins whatever its size.
+`one_listener_with_a_confirmed_time_outvotes_two_that_hear_no_other_antenna` shows it.
+
+**Left.** If none of its listeners hears another antenna, only the date speaks against the clock, and a wrong date must make no gap. Other workers' antennas are not asked.
+`a_wrong_clock_is_noticed_where_no_listener_hears_another` is expected to fail.

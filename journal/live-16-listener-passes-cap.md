@@ -12,3 +12,4 @@
 
 **Notes:** A listener that bounded its own total would have to drop frames. Still open: one that is restarted with less memory, or
 is named by an array file without `map`, is not checked.
+Refusing to start would lose the very frames that the cap is to protect. `tests/bugs/live/listener_that_restarts_with_less_memory_passes_its_cap.py` is expected to fail.

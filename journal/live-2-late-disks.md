@@ -13,3 +13,6 @@ Found by an independent tester (a model). After a power cut one holder came back
 **Cost.** After a power cut from which a machine does not return, the night waits for the operator; it used to go on after 9 s. The stations' logs are now format 2.
 
 **Left.** An old disk that is newer than the jobs' logs, beside two replaced ones, passes for good. That is three bad disks.
+No fix is possible short of a write to the log for each release: every disk and the log are then just as after a power cut at the moment of the copy, with two disks
+replaced, from which a night must go on by itself. While a job reads, its log is about a second behind, or up to 30 s while an antenna is dead. The lost blocks get `gap` events.
+`an_old_disk_beside_two_new_ones_is_noticed` is expected to fail.

@@ -77,6 +77,17 @@ pub(crate) fn next_doubt(history: &[Epoch], block: Block) -> Option<Block> {
     later.iter().find(|it| it.doubt.is_some() && it.first_sealed > block).map(|it| it.start.max(block))
 }
 
+/// Of the blocks before `end`, the end of the last that is not in doubt.
+pub fn decided_end(history: &[Epoch], mut end: Block) -> Block {
+    for epoch in history.iter().rev() {
+        if epoch.first_sealed < end || epoch.doubt.is_none() && epoch.start < end {
+            break;
+        }
+        end = epoch.start;
+    }
+    end
+}
+
 /// The machines that may have blocks of an epoch: those that have copied them since, and its own holders.
 pub fn keepers(history: &[Epoch], index: usize) -> Vec<SocketAddr> {
     let mut keepers = Vec::new();

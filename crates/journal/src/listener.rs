@@ -1,5 +1,7 @@
 //! Cutting what a machine hears into drafts of blocks.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::assembler::{Assembler, Choice, Dropped, Held, Moment, Rate};
@@ -15,8 +17,12 @@ pub enum Heard {
     Draft(Block, Content),
     /// It takes no more frames for blocks before this one.
     Over(Block),
+    /// Whose frames it keeps, as of a block.
+    Sender(Block, SocketAddr),
     /// It keeps one of two senders out.
     Chose(Choice),
+    /// Whether two antennas now agree on its time, or one and the machine's date.
+    Confirmed(bool),
     /// It has no time to go by, so it has no say in gaps.
     NoTime,
     /// Frames have come whose time it does not believe yet.
@@ -31,12 +37,19 @@ pub struct Listener {
     pub assembler: Assembler,
     rate: Rate,
     ticked_at: Duration,
+    /// What all stations were last told.
+    is_confirmed: Option<bool>,
 }
 
 impl Listener {
     /// It has no stations yet. The arguments are those of [`Assembler::new`].
     pub fn new(rate: Rate, lateness: Duration, memory: u64) -> Self {
-        Self { assembler: Assembler::of_blocks(rate, lateness, memory), rate, ticked_at: Duration::ZERO }
+        Self {
+            assembler: Assembler::of_blocks(rate, lateness, memory),
+            rate,
+            ticked_at: Duration::ZERO,
+            is_confirmed: None,
+        }
     }
 
     /// Changes the stations. Those that stay keep their frames, and what is left of the others is drafted.
@@ -50,6 +63,14 @@ impl Listener {
             tell(station, Heard::NoTime);
         }
         self.assembler.listen_to(stations.iter().copied());
+        self.is_confirmed = None;
+    }
+
+    /// Takes the senders that [its holder has noted](crate::Holder::senders). One of those wins where two begin together.
+    pub fn recall(&mut self, senders: &BTreeMap<Station, SocketAddr>) {
+        for station in Vec::from_iter(self.assembler.stations()) {
+            self.assembler.stream_mut(station).senders.recalled = senders.get(&station).copied();
+        }
     }
 
     /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second, with a moment
@@ -63,7 +84,10 @@ impl Listener {
             self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         };
-        let rate = self.rate;
+        let (rate, is_confirmed) = (self.rate, self.assembler.is_confirmed(moment));
+        if self.is_confirmed.replace(is_confirmed) != Some(is_confirmed) {
+            self.assembler.stations().for_each(|station| tell(station, Heard::Confirmed(is_confirmed)));
+        }
         self.assembler
             .doubted_since(since)
             .for_each(|(station, end)| tell(station, Heard::Refused(rate.block(end))));
@@ -76,6 +100,7 @@ impl Listener {
             if over > rate.block(held.closed()) {
                 held.release(rate.positions(over).start);
                 tell(station, Heard::Over(over));
+                held.senders.kept().into_iter().for_each(|sender| tell(station, Heard::Sender(over, sender)));
             }
         }
         dropped

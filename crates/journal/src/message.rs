@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,10 @@ pub enum Request {
     Holdings { station: Station, epoch: u64, within: Range<Block> },
     /// Read the station's log again.
     Amended { station: Station },
+    /// What has it been waiting for, as the owner?
+    Why { station: Station },
+    /// Which epochs was its disk a holder of?
+    Epochs { station: Station },
 }
 
 /// Who has answered a greeting.
@@ -121,6 +126,10 @@ pub struct Drafts {
     pub heard_before: Block,
     /// The last run of blocks whose frames disagreed with the time of the other antennas that it hears.
     pub refused: Range<Block>,
+    /// How it heard the last of those.
+    pub refusal: Origin,
+    /// How it heard those of the `digests` that it has drafted lately.
+    pub origins: BTreeMap<Block, Origin>,
     /// How it chose, if it has two senders.
     pub choice: Option<Choice>,
     /// When its worker started.
@@ -135,6 +144,14 @@ pub struct Drafts {
     pub lacking: f32,
     /// Whether its machine keeps being held up.
     pub is_starved: bool,
+}
+
+/// When, and by what time, a listener judged some frames.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Origin {
+    pub ago: Duration,
+    /// Whether two antennas agreed on that time, or one and the machine's date.
+    pub is_confirmed: bool,
 }
 
 impl Drafts {
@@ -168,6 +185,9 @@ pub enum Reply {
     /// The epoch is over, for this holder.
     Fenced,
     Gaps(Gaps, Drops),
+    Why(Option<String>),
+    /// With how many blocks it has of each.
+    Epochs(Member, BTreeMap<u64, u64>),
 }
 
 /// A station's gaps, from the position that was asked about.
@@ -215,6 +235,8 @@ pub struct StationStatus {
     pub oldest: Option<Block>,
     /// The blocks before this one are released.
     pub released: Block,
+    /// The epoch in which it is at work as the owner, unless frames that were heard a while ago have yet to be released.
+    pub current_in: Option<u64>,
     /// As [`Gaps::known_to`].
     pub known_to: u64,
     /// As [`Gaps::bytes`].

@@ -138,7 +138,14 @@ impl Reader {
                     }
                     return Ok(Some(content.map(|content| content.samples).unwrap_or_default()));
                 }
-                Ok(Reply::NotYet) => return Ok(None),
+                Ok(Reply::NotYet) => {
+                    return match ask(cluster, last.holders[0].address, Request::Why { station }).await {
+                        Ok(Reply::Why(Some(why))) => {
+                            bail!("station {station} at Unix second {second} waits: {why}")
+                        }
+                        _ => Ok(None),
+                    };
+                }
                 Ok(Reply::Fenced) if failure.is_none() && self.ends(cluster, epoch).await => return Ok(None),
                 Ok(Reply::Fenced) => {
                     fenced += 1;

@@ -45,7 +45,8 @@ impl Tail {
             };
             has_witness = listing.member.process == holder.process || planted(Bug::Witness);
             let is_own = has_witness || is_own(&listing, epoch);
-            is_shuffled |= holder.disk.map_or(!is_own, |disk| Some(disk) != listing.member.disk);
+            is_shuffled |=
+                holder.disk.map_or(listing.released == 0, |disk| Some(disk) != listing.member.disk);
             if is_own {
                 released = released.max(listing.released);
                 sealed.extend(listing.sealed);

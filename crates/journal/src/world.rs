@@ -47,6 +47,15 @@ pub trait World: Cluster {
     /// The blocks before this one are released, as the jobs' logs show.
     fn mark(&self, station: Station) -> impl Future<Output = Result<Block>> + Send;
 
+    /// Adds to this machine's signs of life in the log.
+    fn sign(&self) -> impl Future<Output = Result<()>> + Send;
+
+    /// How many signs of life the machines at an address have left.
+    fn signs(&self, of: SocketAddr) -> impl Future<Output = Result<u64>> + Send;
+
+    /// Whether an address does, which needs only the machine's kernel to run. The call may never return.
+    fn takes_connections(&self, at: SocketAddr) -> impl Future<Output = bool> + Send;
+
     /// Appends to the disk, and syncs. Only one call is made at a time.
     fn write(&self, entries: Vec<(Label, Bytes)>) -> impl Future<Output = Result<Vec<Place>>> + Send;
 

@@ -152,7 +152,9 @@ async fn serve(
 
     bulk.spawn(machine::report(config.threads, has_runs.clone(), inputs.clone()));
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
-    tokio::spawn(drain_when_terminated(terminations, inputs.clone()));
+    let (terminated, is_terminated) = watch::channel(false);
+    let grace = tokio::spawn(drain_when_terminated(terminations, terminated, inputs.clone()));
+    let array = journal.array().clone();
     let timings = timings::take(&registry, (!contact.address.ip().is_loopback()).then_some(config.threads));
     let mut node = Node::new(
         NodeConfig {
@@ -174,6 +176,15 @@ async fn serve(
         let rest = (began.elapsed() * REST_PER_WORK).min(LONGEST_REST);
         for action in std::iter::from_fn(|| node.action()) {
             if matches!(action, Action::Exit) {
+                // `kahn drain` has waited for this beforehand.
+                if *is_terminated.borrow() && config.disk.is_some() {
+                    tokio::select! {
+                        relief = array.await_relief(contact.address, &[]) => {
+                            relief.unwrap_or_else(|why| tracing::warn!("it leaves, though {why:#}"));
+                        }
+                        _ = grace => tracing::warn!("it leaves before others have copied its samples"),
+                    }
+                }
                 return Ok(());
             }
             driver.carry_out(action);
@@ -204,8 +215,9 @@ async fn serve(
 }
 
 /// A second signal, or a checkpoint that takes too long, ends the worker as a crash would.
-async fn drain_when_terminated(mut signals: Signal, inputs: Inputs) {
+async fn drain_when_terminated(mut signals: Signal, terminated: watch::Sender<bool>, inputs: Inputs) {
     signals.recv().await;
+    terminated.send_replace(true);
     inputs.give(Input::Drain);
     _ = tokio::time::timeout(TERMINATION_GRACE, signals.recv()).await;
     inputs.send(Event::Exit);

@@ -48,7 +48,7 @@ impl Array {
             lengths.retain(|source, _| progress.get(source).is_some_and(|progress| !progress.ended));
             if let Some(source) = lengths.keys().find(|source| progress[*source].is_unknown) {
                 complaints
-                    .make(format_args!("`{source}` cannot end until three workers with a disk hold it"));
+                    .make(format_args!("`{source}` cannot end until three workers with a disk hold it, and have released what its listeners heard"));
                 sleep(LEASE).await;
                 continue;
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_journal::{Block, Station, find_lost, give_up_absent, give_up_lost};
+use kahn_journal::{Block, Doubt, Epoch, Station, find_lost, give_up_absent, give_up_lost};
 use kahn_protocol::ledger::{Event, EventKind};
 
 use super::Array;
@@ -17,6 +17,21 @@ use crate::Refused;
 const CAUSE: &str = "its disks were given up";
 
 impl Array {
+    /// A station of the job that waits for the workers' date, which no giving up changes.
+    pub async fn station_ahead(&self, folder: &str) -> Result<Option<Station>> {
+        let Some(binding) = self.known_binding(folder) else { return Ok(None) };
+        let (blocks, stations) = (binding.blocks(u64::MAX), binding.stations.values().copied().collect());
+        let is_ahead = |it: &Epoch| {
+            it.doubt == Some(Doubt::Future) && it.start < blocks.end && blocks.start < it.first_sealed
+        };
+        Ok(self
+            .histories(stations)
+            .await?
+            .into_iter()
+            .find(|(_, all)| all.iter().any(is_ahead))
+            .map(|it| it.0))
+    }
+
     /// Has the holders go on without the machines that are out of reach, and returns how many of the job's released
     /// bytes thereby become gaps. `events` gives all events of the job in a folder.
     pub async fn give_up(

@@ -9,6 +9,7 @@ use anyhow::Result;
 use kahn_journal::{Block, Cluster, Epoch, Holder, Reply, Request, Station, blocks};
 use kahn_store::Store;
 use kahn_transport::Stream;
+use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
@@ -16,7 +17,7 @@ use super::history::{Amendment, History};
 use super::service::Machine;
 use crate::journal::Opened;
 use crate::packets::moment;
-use crate::replica::Replica;
+use crate::replica::{Replica, State};
 use crate::wire;
 
 /// The first four bytes of a connection to a worker's holder. As the length of a worker's own greeting it is too great.
@@ -30,17 +31,41 @@ pub struct Links {
     pub here: OnceLock<(SocketAddr, Arc<Holder<Machine>>)>,
     idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Stream)>>>,
     histories: Opened<Replica<History>>,
+    signs: Opened<Replica<Signs>>,
+}
+
+/// How often a listener that no owner asked has said that it is alive.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Signs(pub u64);
+
+impl State for Signs {
+    type Change = u64;
+
+    fn apply(&mut self, count: u64) {
+        self.0 = count;
+    }
 }
 
 impl Links {
     pub fn new(store: Store) -> Self {
-        Self { store, here: OnceLock::new(), idle: Mutex::default(), histories: Opened::default() }
+        Self {
+            store,
+            here: OnceLock::new(),
+            idle: Mutex::default(),
+            histories: Opened::default(),
+            signs: Opened::default(),
+        }
     }
 
     /// Each station has a log of its own, so that changes never contend and a machine reads only what concerns it.
     async fn log_of(&self, station: Station) -> Result<Arc<Replica<History>>> {
         let name = format!("array/stations/{station}");
         self.histories.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
+    }
+
+    pub async fn signs_of(&self, listener: SocketAddr) -> Result<Arc<Replica<Signs>>> {
+        let name = format!("array/signs/{}-{}", listener.ip(), listener.port()).replace(':', "_");
+        self.signs.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
     }
 
     fn take_idle(&self, to: SocketAddr) -> Option<Stream> {

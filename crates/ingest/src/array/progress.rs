@@ -5,25 +5,42 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_journal::{Block, Cluster, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus};
+use kahn_journal::{
+    Block, Cluster, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, decided_end,
+};
 
 use super::Array;
 use super::map::{Cut, Rest};
 use super::survey::{CALLS_AT_ONCE, by_station};
 use crate::Progress;
 
+/// What a position must cover, or else be unknown.
+#[derive(Clone, Copy, PartialEq)]
+enum Cover {
+    /// All but the last few blocks.
+    Nearly,
+    Released,
+    /// Also what the listeners heard while nothing could be released.
+    Heard,
+}
+
 impl Array {
     /// By source. It may be behind by the last few blocks while a holder that has just restarted is being replaced.
     pub(crate) async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
-        self.measure(folder, false).await
+        self.measure(folder, Cover::Nearly).await
     }
 
     /// By source. What is not unknown is at least what anybody was told or given before the call.
-    pub(crate) async fn exact_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
-        self.measure(folder, true).await
+    pub async fn released_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        self.measure(folder, Cover::Released).await
     }
 
-    async fn measure(&self, folder: &str, is_exact: bool) -> Result<BTreeMap<String, Progress>> {
+    /// Like [`Array::released_progress`], but unknown while a stream that ended there would lack what was heard.
+    pub(crate) async fn exact_progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
+        self.measure(folder, Cover::Heard).await
+    }
+
+    async fn measure(&self, folder: &str, cover: Cover) -> Result<BTreeMap<String, Progress>> {
         let map = self.map().await?;
         let (job, cuts) = {
             let array = &self.log().await?.view().state;
@@ -39,12 +56,13 @@ impl Array {
             let (released, route) = (told(*station).released, map.routes.get(station));
             let have_answered =
                 route.is_some_and(|it| it.listeners.iter().all(|it| holders.contains_key(it)));
-            let is_plain = !is_exact && have_answered && released > 0 && offset(released) >= proved;
+            let is_plain =
+                cover == Cover::Nearly && have_answered && released > 0 && offset(released) >= proved;
             let is_over = job.needed.is_none() && binding.length.is_some();
             !is_plain && !is_over && offset(released).max(proved) < length
         };
         let doubtful = binding.stations.values().copied().filter(is_doubtful).collect();
-        let vouched = self.vouch(doubtful, &holders).await?;
+        let vouched = self.vouch(doubtful, &holders, cover).await?;
 
         let progress = |&station: &Station| {
             let StationStatus { released, gap_bytes, .. } = told(station);
@@ -76,6 +94,7 @@ impl Array {
         &self,
         stations: Vec<Station>,
         holders: &BTreeMap<SocketAddr, HolderStatus>,
+        cover: Cover,
     ) -> Result<BTreeMap<Station, (Block, bool)>> {
         let histories = self.histories(stations).await?;
         let owners = histories.values().filter_map(|history| Some(history.last()?.holders[0].address));
@@ -86,12 +105,15 @@ impl Array {
         };
         let greetings = stream::iter(owners).map(greet).buffer_unordered(CALLS_AT_ONCE);
         let lives = BTreeSet::from_iter(greetings.collect::<Vec<_>>().await.into_iter().flatten());
-        let judge = |history: &[Epoch]| {
+        let judge = |station: Station, history: &[Epoch]| {
             let Some(last) = history.last() else { return (0, true) };
             let ahead = history.iter().find(|epoch| epoch.doubt == Some(Doubt::Future));
-            (ahead.map_or(last.first_sealed, |epoch| epoch.start), lives.contains(&last.holders[0].process))
+            let told = holders.get(&last.holders[0].address).and_then(|it| it.stations.get(&station));
+            let is_current = ahead.is_some() || told.is_some_and(|it| it.current_in == Some(last.id));
+            let is_known = lives.contains(&last.holders[0].process) && (is_current || cover != Cover::Heard);
+            (ahead.map_or(decided_end(history, last.first_sealed), |epoch| epoch.start), is_known)
         };
-        Ok(histories.iter().map(|(&station, history)| (station, judge(history))).collect())
+        Ok(histories.iter().map(|(&station, history)| (station, judge(station, history))).collect())
     }
 
     pub(super) async fn histories(&self, stations: Vec<Station>) -> Result<BTreeMap<Station, Vec<Epoch>>> {

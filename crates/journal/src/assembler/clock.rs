@@ -24,6 +24,8 @@ const COAST_FOR: Duration = Duration::from_secs(3600);
 const DATE_WITHIN: Duration = Duration::from_secs(2);
 /// A frame that is this far behind is not just late.
 pub const FAR_BACK: Duration = Duration::from_secs(3);
+/// Late frames with no timely one among them for this long are those of a clock that has stepped.
+const STEP_AFTER: Duration = Duration::from_millis(50);
 const MOST_RIVALS: usize = 4;
 
 /// The samples for each station that make a timeline believable, if the machine's date agrees with it.
@@ -94,11 +96,12 @@ impl Timeline {
     }
 
     /// The lower quartile of its stations, since running late only delays a gap and running early makes one.
-    /// One that is far behind most others has no say, however few they are.
+    /// One that is far behind half of them has no say, however few they are: a step forward is never admitted, so it
+    /// is the one that has stepped.
     fn reading(&self) -> u64 {
         let mut ends: Vec<_> = self.heard_since(self.heard_at.saturating_sub(RECENT)).collect();
         let last = ends.len() - 1;
-        let median = *ends.select_nth_unstable(last / 2).1;
+        let median = *ends.select_nth_unstable(last.div_ceil(2)).1;
         let behind = ends.iter().filter(|&&end| end + self.spread < median).count();
         *ends.select_nth_unstable(behind.max(last / 4)).1
     }
@@ -140,7 +143,9 @@ impl Clock {
     pub fn hear(&mut self, arrival: Arrival) -> Verdict {
         let rate = self.rate;
         let skew = self.skew(&arrival);
-        if let Some(believed) = self.believed.as_mut().filter(|believed| believed.admits(rate, &arrival)) {
+        let has_stepped = self.has_stepped_back(&arrival);
+        if let Some(believed) = self.believed.as_mut().filter(|it| it.admits(rate, &arrival) && !has_stepped)
+        {
             believed.hear(rate, &arrival);
             return Verdict::Usable(arrival, skew);
         }
@@ -162,7 +167,7 @@ impl Clock {
             .believed
             .as_ref()
             .map_or(0, |it| it.running(rate, arrival.at).saturating_sub(arrival.frame.position));
-        if behind > 0 && !(self.is_one_of_many && ahead > rate.bytes(FAR_BACK)) {
+        if behind > 0 && !has_stepped && !(self.is_one_of_many && ahead > rate.bytes(FAR_BACK)) {
             return Verdict::Usable(arrival, skew);
         }
         rival.waiting_bytes += arrival.frame.cost();
@@ -173,6 +178,24 @@ impl Clock {
             fullest.waiting_bytes -= fullest.waiting.pop_front().map_or(0, |oldest| oldest.frame.cost());
         }
         Verdict::Doubted
+    }
+
+    /// Whether a station has gone back over its own frames, and stays behind. A slower route would have left a pause
+    /// instead, and late frames come among timely ones.
+    fn has_stepped_back(&self, arrival @ Arrival { frame, at, .. }: &Arrival) -> bool {
+        let heard_at = |timeline: &Timeline| Some(timeline.stations.get(&frame.station)?.last.1);
+        let Some((believed, left_at)) = self.believed.as_ref().and_then(|it| Some((it, heard_at(it)?)))
+        else {
+            return false;
+        };
+        let goes_on = |rival: &Timeline| {
+            heard_at(rival).is_some_and(|then| then > left_at && then + RECENT > *at)
+                && rival.admits(self.rate, arrival)
+        };
+        left_at + STEP_AFTER <= *at
+            && self.rivals.iter().any(goes_on)
+            && frame.end() + believed.spread
+                < believed.stations[&frame.station].ceiling + self.rate.bytes(*at - left_at)
     }
 
     fn skew(&self, Arrival { frame, at, .. }: &Arrival) -> u64 {
@@ -242,6 +265,14 @@ impl Clock {
     pub fn time(&self, now: Duration) -> Option<u64> {
         let believed = self.believed.as_ref()?;
         Some(believed.running(self.rate, now.saturating_sub(COAST_AFTER).min(believed.heard_at + COAST_FOR)))
+    }
+
+    pub fn is_confirmed(&self, Moment { now, date }: Moment) -> bool {
+        self.believed.as_ref().is_some_and(|believed| {
+            let is_dated =
+                believed.running(self.rate, now).abs_diff(self.rate.bytes(date)) <= believed.spread / 2;
+            believed.heard_since(now.saturating_sub(RECENT)).count() + usize::from(is_dated) >= 2
+        })
     }
 
     pub fn stands(&self, now: Duration) -> bool {

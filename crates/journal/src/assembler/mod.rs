@@ -184,6 +184,11 @@ impl Assembler {
         Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
     }
 
+    /// Whether two antennas agree on the time, or one and the machine's date.
+    pub(crate) fn is_confirmed(&self, moment: Moment) -> bool {
+        self.clock.is_confirmed(moment)
+    }
+
     /// Whether all have been silent for so long that the clock has stopped.
     pub(crate) fn stands(&self, now: Duration) -> bool {
         self.clock.stands(now)

@@ -143,7 +143,9 @@ fn one_station_with_a_wrong_clock_costs_the_others_nothing() {
 
 #[test]
 fn a_clock_that_steps_back_among_few_gives_gaps() {
-    for (stations, step) in [(3, -SECOND), (4, -SECOND), (4, -2 * SECOND), (5, -2 * SECOND)] {
+    for (stations, step) in
+        [(2, -SECOND), (2, -2 * SECOND), (3, -SECOND), (4, -SECOND), (4, -2 * SECOND), (5, -2 * SECOND)]
+    {
         let mut night = Night::new(stations, 0, true);
         night.run(10 * SECOND, |station, now| Some(if station == 0 && now >= 300 { step } else { 0 }));
         let (gaps, wrong) = night.flaws(0);
@@ -227,4 +229,20 @@ fn only_settled_holes_become_gaps() {
     held.release(40);
     held.fill(1 << 40, "next".into());
     assert_eq!(held.unsettled(1 << 50, 100), Some(40..1 << 40));
+}
+
+#[test]
+fn a_long_lateness_admits_a_slower_route_but_no_step_back() {
+    let mut night = Night::new(4, 0, true);
+    night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+    for now in 0..10 * SECOND {
+        night.send(0, if now < 300 { 0 } else { -SECOND }, 1);
+        if !(300..400).contains(&now) {
+            night.send(1, if now < 300 { 0 } else { -SECOND }, 1);
+        }
+        (2..4).for_each(|station| night.send(station, 0, 1));
+        night.step();
+    }
+    let (gaps, wrong) = night.flaws(0);
+    assert_eq!((gaps.first(), wrong, night.flaws(1).0), (Some(&300), vec![], vec![]));
 }

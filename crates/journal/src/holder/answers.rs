@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio::time::Instant;
 
+use super::change::DOUBT_AFTER;
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
 use crate::block::{FAR, blocks};
@@ -49,7 +51,8 @@ impl<W: World> Holder<W> {
                     |state: &mut State| self.is_out(state.shelf(station), term).then_some(Reply::Fenced);
                 let over = self.wait(station, PATIENCE, is_over).await;
                 let is_at_work = self.lock().shelf(station).owned == Some(term.epoch);
-                over.unwrap_or(if is_at_work { Reply::Done } else { Reply::NotYet })
+                let why = self.lock().shelf(station).why.clone().map(|(_, why)| Reply::Why(Some(why)));
+                over.unwrap_or(if is_at_work { why.unwrap_or(Reply::Done) } else { Reply::NotYet })
             }
             Request::Drafts { term: Some(term), .. } if term.process != self.me.process => Reply::Fenced,
             Request::Drafts { station, term, from, until } => self.drafts(station, term, from..until).await,
@@ -57,6 +60,14 @@ impl<W: World> Holder<W> {
                 Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
+            Request::Why { station } => {
+                let why = self.lock().shelves.get(&station).and_then(|it| it.why.clone());
+                Reply::Why(why.filter(|(since, _)| since.elapsed() > DOUBT_AFTER).map(|(_, why)| why))
+            }
+            Request::Epochs { station } => Reply::Epochs(
+                self.me,
+                self.lock().shelves.get(&station).map(Shelf::epochs).unwrap_or_default(),
+            ),
             Request::Fetch { station, block, checksum, ranges } => {
                 let bytes = self.load(station, block, checksum).await.and_then(|content| match ranges {
                     Some(ranges) => content.gather(&ranges),
@@ -122,12 +133,15 @@ impl<W: World> Holder<W> {
             return Reply::Fenced;
         }
         let (over, is_starved, shelf) = (over(state), state.is_starved(), state.shelf(station));
+        shelf.asked_at = term.map(|_| Instant::now()).or(shelf.asked_at);
         let (digests, lacking) = (shelf.digests(from), shelf.lacking);
         Reply::Drafts(Drafts {
             over,
             heard: shelf.heard(),
             choice: shelf.choice.filter(|(_, at)| at.elapsed() < DEAF_AFTER).map(|(choice, _)| choice),
             refused: shelf.refused.clone(),
+            refusal: shelf.refusal(),
+            origins: shelf.origins(&digests),
             started: shelf
                 .over
                 .filter(|&over| over > 0)
@@ -260,9 +274,17 @@ impl<W: World> Holder<W> {
         let first = if within.is_empty() { Block::MAX } else { state.plan.rate.block(within.start) };
         let date = self.world.date();
         let status = |shelf: &Shelf| {
-            // What a wrong clock began does not count.
+            // What a wrong clock began does not count, nor an epoch that has only passed over a stretch in doubt.
             let counts = |&(&id, &released): &(&u64, &Block)| {
-                released < date + FAR || shelf.history.iter().any(|epoch| epoch.id == id)
+                let has_sealed = shelf.seals.contains_key(&(released.saturating_sub(1), id));
+                match shelf.history.iter().rfind(|epoch| epoch.id == id) {
+                    Some(epoch) => {
+                        has_sealed
+                            || released > epoch.first_sealed
+                            || epoch.doubt.is_none() && epoch.start < released
+                    }
+                    None => has_sealed && released < date + FAR,
+                }
             };
             let released = shelf.released.iter().filter(counts).map(|(_, &it)| it).max().unwrap_or(0);
             let is_ahead = |it: &&Epoch| it.doubt == Some(Doubt::Future) && first < it.first_sealed;
@@ -271,7 +293,13 @@ impl<W: World> Holder<W> {
             let holds = shelf.history.last().is_some_and(|last| last.holders.contains(&self.me));
             let oldest = (holds && within == HolderStatus::WITH_OLDEST).then(|| shelf.whole_from()).flatten();
             let gaps = shelf.gaps(state.plan.rate, within.clone());
-            StationStatus { oldest, released, known_to: gaps.known_to, gap_bytes: gaps.bytes }
+            StationStatus {
+                oldest,
+                released,
+                current_in: shelf.current_in,
+                known_to: gaps.known_to,
+                gap_bytes: gaps.bytes,
+            }
         };
         let is_held = |shelf: &&Shelf| shelf.named_in.is_some_and(|epoch| !shelf.fenced.contains(&epoch));
         let held = state.shelves.values().filter(|shelf| shelf.over.is_some() || is_held(shelf)).count();

@@ -29,6 +29,9 @@ pub const DOUBT_AFTER: Duration = Duration::from_secs(5);
 const SKEW: u64 = 10;
 /// An epoch that would only repeat the last waits this long.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
+/// After so many changes within [`FAR`] blocks, each further one waits longer.
+const PROMPT_CHANGES: usize = 5;
+const REST_PER_CHANGE: Duration = Duration::from_millis(250);
 /// Beyond this many epochs, the oldest are forgotten once no job keeps their blocks.
 const MOST_EPOCHS: usize = 2048;
 
@@ -52,6 +55,8 @@ impl<W: World> Holder<W> {
     ) -> Result<()> {
         let after = last.map(|last| last.id);
         let Some((history, end)) = self.end(station, after).await? else { return Ok(()) };
+        let heard = self.lock().shelf(station).heard();
+        sleep(rest_before_change(&history, heard)).await;
         // The wait for the end may have been long, so the holders are chosen only now.
         let holders = self.choose(station, history.last(), suspect).await?;
         let start = match (&end, history.last()) {
@@ -75,15 +80,17 @@ impl<W: World> Holder<W> {
         };
         let mut next = [&history[..], &[blank]].concat();
         let mut hearing = self.hear_next(station, &next).await?;
-        let false_future = hearing.false_future(&history, date);
-        if let Some(index) = false_future {
+        let overshoot = hearing.overshoot(&history, start).filter(|_| matches!(end, Some(End::Proved(_))));
+        let dropped = hearing.false_future(&history, date).or(overshoot);
+        if let Some(index) = dropped {
             let start = history[index].start;
             next.drain(index..history.len());
             (next[index].start, next[index].first_sealed) = (start, start);
+            next[index].gives_up = dropped == overshoot && history[index..].iter().any(|it| it.gives_up);
             hearing = self.hear_next(station, &next).await?;
         }
         let over_at = match end {
-            Some(End::Unknown { over_at, .. }) if false_future.is_none() => Some(over_at),
+            Some(End::Unknown { over_at, .. }) if dropped.is_none() => Some(over_at),
             _ => None,
         };
         let epoch = begin(&mut next, &hearing, over_at, date);
@@ -101,7 +108,7 @@ impl<W: World> Holder<W> {
         {
             sleep(REPEAT_AFTER).await;
         }
-        let cut = false_future.map(|index| &history[index]);
+        let cut = dropped.map(|index| &history[index]);
         let append = |history: &mut Vec<Epoch>| {
             let kept = cut.map_or(Some(history.len()), |cut| history.iter().position(|it| it == cut));
             let is_next = history.last().map(|last| last.id) == after || planted(Bug::Compare);
@@ -262,7 +269,7 @@ impl<W: World> Holder<W> {
         for holder in fenced.iter().filter(|_| records.len() < unconfirmed.clone().count()) {
             let reply = ask(&self.world, holder.address, Request::Fence { station, epoch: epoch.id }).await?;
             let is_same = matches!(reply, Reply::Listing(listing) if listing.member == *holder);
-            ensure!(is_same, "{} has restarted", holder.address);
+            ensure!(is_same || planted(Bug::SameLife), "{} has restarted", holder.address);
         }
         let give = async |holder: Member| {
             let (epoch, records, purpose) = (epoch.id, records.clone(), Purpose::Tail);
@@ -302,7 +309,7 @@ impl<W: World> Holder<W> {
 fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, date: Block) -> Epoch {
     let (last, start, present) = (history.len() - 1, hearing.from, hearing.present().unwrap_or(date));
     (history[last].began, history[last].absent) = (present, hearing.absent.clone());
-    let is_awaited = hearing.whole(start).is_none() && hearing.awaited(history, start).is_some();
+    let is_awaited = hearing.lacks_some(start) && hearing.awaited(history, start).is_some();
     let (first_sealed, doubt) = match over_at {
         Some(at) => {
             // A listener that hears nothing is seconds behind.
@@ -313,10 +320,18 @@ fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, dat
         None if is_awaited => {
             hearing.resumes_after(start).map_or((start, None), |it| (it, Some(Doubt::Frames)))
         }
+        None if hearing.expected(history).is_some() => (start, None),
         None => (hearing.silent_until(), None),
     };
     let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };
     if over_at.is_none() && epoch.leaps(date) { Epoch { doubt: Some(Doubt::Future), ..epoch } } else { epoch }
+}
+
+/// Changes that come thick and fast cure nothing, and each takes a record of the log.
+fn rest_before_change(history: &[Epoch], heard: Block) -> Duration {
+    let present = history.last().map_or(0, |last| last.began).max(heard);
+    let recent = history.iter().rev().take_while(|epoch| epoch.began + FAR > present).count();
+    (REST_PER_CHANGE * recent.saturating_sub(PROMPT_CHANGES) as u32).min(2 * REPEAT_AFTER)
 }
 
 fn forget_spent(history: &mut Vec<Epoch>, keep: Block) {

@@ -98,7 +98,10 @@ impl<W: World> Holder<W> {
 
     /// An owner that has stopped must never start again in the same epoch, since it has forgotten its decisions.
     fn resign(&self, station: Station) {
-        self.change_shelf(station, |shelf| shelf.fenced.extend(shelf.owned.take()));
+        self.change_shelf(station, |shelf| {
+            (shelf.current_in, shelf.why) = (None, None);
+            shelf.fenced.extend(shelf.owned.take());
+        });
     }
 
     /// While it is slow, deaf or starved, it would only hold the others up again. If they fail, their change asks it anyway.
@@ -178,6 +181,8 @@ impl<W: World> Holder<W> {
                     return Ending::Change(Some(owner.address));
                 }
             }
+            // As the next owner, it would otherwise wait for these all over again.
+            epoch.absent.iter().for_each(|&listener| _ = self.is_lost(listener));
             let reply = self.ask(owner.address, Request::Watch { station, term }).await;
             if self.lock().was_held_up_since(seen_at) && reply.is_ok() {
                 seen_at = Instant::now();
@@ -185,6 +190,8 @@ impl<W: World> Holder<W> {
             let is_silent = seen_at.elapsed() >= SILENCE;
             match reply {
                 Ok(Reply::Done) => seen_at = Instant::now(),
+                // It waits for a listener, and is not slow.
+                Ok(Reply::Why(_)) => (seen_at, trial) = (Instant::now(), progress()),
                 Ok(Reply::NotYet) if !is_silent => {}
                 Ok(Reply::Fenced) => return Ending::Elsewhere,
                 _ => return Ending::Change(is_silent.then_some(owner.address)),

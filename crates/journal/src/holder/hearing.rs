@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use futures_util::future::join_all;
 
 use super::Holder;
+use super::vote::is_mistimed;
 use crate::assembler::Choice;
-use crate::block::FAR;
+use crate::block::{FAR, common};
 use crate::message::Drafts;
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Doubt, Epoch, Reply, Request, Station, World};
@@ -28,7 +29,9 @@ pub struct Hearing {
     pub voices: Vec<Voice>,
     /// The listeners that did not answer.
     pub absent: Vec<SocketAddr>,
-    /// Whether those are most of the listeners.
+    /// Those of them that are not lost.
+    alive: Vec<SocketAddr>,
+    /// Whether the absent are most of the listeners.
     pub is_outnumbered: bool,
     /// How far other antennas have come, which counts only if no listener knows the time.
     pub borrowed_time: Option<Block>,
@@ -44,6 +47,7 @@ impl Hearing {
             from,
             voices,
             absent: Vec::new(),
+            alive: Vec::new(),
             is_outnumbered: false,
             borrowed_time: None,
             started: 0,
@@ -56,16 +60,7 @@ impl Hearing {
     /// Drops the drafts that others know to be wrong. A listener that hears no other antenna believes a wrong clock,
     /// and one that has restarted cannot tell which of two senders began first.
     fn drop_outvoted(&mut self) {
-        let refuses = |Drafts { refused, digests, .. }: &Drafts, block: Block| {
-            // One that has been refusing for a while may not have said so of its last frames yet.
-            let end = refused.end + if refused.end - refused.start > BRIEF / 2 { BRIEF } else { 0 };
-            (refused.start..end).contains(&block) && !digests.contains_key(&block)
-        };
-        let is_mistimed = |&block: &Block| {
-            let believers = self.drafts().filter(|drafts| drafts.digests.contains_key(&block)).count();
-            self.drafts().filter(|drafts| refuses(drafts, block)).count() > believers
-        };
-        let mistimed = BTreeSet::from_iter(self.drafted().filter(is_mistimed));
+        let mistimed = BTreeSet::from_iter(self.drafted().filter(|&block| is_mistimed(self.drafts(), block)));
         let has_seen = self.drafts().any(|drafts| drafts.choice == Some(Choice::Seen));
         for Voice { drafts, .. } in &mut self.voices {
             let has_guessed = has_seen && drafts.choice == Some(Choice::Guessed);
@@ -80,7 +75,7 @@ impl Hearing {
         self.voices.iter().map(|voice| &voice.drafts)
     }
 
-    fn drafted(&self) -> impl Iterator<Item = Block> {
+    pub fn drafted(&self) -> impl Iterator<Item = Block> {
         self.drafts().flat_map(|drafts| drafts.digests.keys().copied())
     }
 
@@ -110,6 +105,15 @@ impl Hearing {
         wholes().rev().max_by_key(|(_, digest)| wholes().filter(|(_, other)| other == digest).count())
     }
 
+    /// Whether all their drafts of a block together leave something of it out.
+    pub fn lacks_some(&self, block: Block) -> bool {
+        let others = self.drafts().flat_map(|it| &it.others).filter(|it| it.0 == block).map(|it| &it.1);
+        let all = self.drafts().filter_map(|it| it.digests.get(&block)).chain(others);
+        all.map(|it| it.gaps.clone())
+            .reduce(|all, one| common(&all, &one))
+            .is_none_or(|gaps| !gaps.is_empty())
+    }
+
     /// The end of the blocks of which nobody who answered has or will have anything.
     pub fn silent_until(&self) -> Block {
         let listed = self.drafted().chain((self.outvoted > 0).then_some(self.outvoted));
@@ -122,11 +126,20 @@ impl Hearing {
         self.drafted().filter(|&later| later > block).min().filter(is_past)
     }
 
-    /// A listener that is out of reach, and without which a block must not get a gap. The block is of the last epoch
-    /// in `history`.
+    /// A listener that is out of reach but not lost. No block of the last of these epochs gets a gap without it.
+    pub fn expected(&self, history: &[Epoch]) -> Option<SocketAddr> {
+        let is_given_up = |listener: &SocketAddr| {
+            let since = absence(history, listener);
+            since.iter().chain(history.last()).any(|epoch| epoch.gives_up)
+        };
+        self.alive.iter().copied().find(|listener| !is_given_up(listener) && !planted(Bug::Vigil))
+    }
+
+    /// A listener without which a block must not get a gap, even if it is lost. The block is of the last epoch in
+    /// `history`.
     ///
-    /// Nobody can tell a dead listener from one that is cut off, so a hole in what the others go on hearing waits for
-    /// neither. A silence does wait, if it began as that listener was lost, if no other was running, or if most
+    /// One that is cut off from the log too looks like a dead one, so a hole in what the others go on hearing waits
+    /// for neither. A silence does wait, if it began as that listener was lost, if no other was running, or if most
     /// listeners are out of reach.
     pub fn awaited(&self, history: &[Epoch], block: Block) -> Option<SocketAddr> {
         let ends = self.drafted().filter(|&it| it <= block).map(|it| it + 1);
@@ -137,8 +150,7 @@ impl Hearing {
             return None;
         }
         self.absent.iter().copied().find(|listener| {
-            let last_with = history.iter().rposition(|epoch| !epoch.absent.contains(listener));
-            let since = &history[last_with.map_or(0, |index| index + 1)..];
+            let since = absence(history, listener);
             let Some(lost) = since.first() else { return !history[history.len() - 1].gives_up };
             let began_then =
                 (lost.start.saturating_sub(BRIEF).max(1)..=lost.began + BRIEF).contains(&silent_from);
@@ -149,12 +161,38 @@ impl Hearing {
         })
     }
 
+    /// The first of the last epochs that have passed over a stretch to a time that no listener has come to. That was
+    /// the machines' date, which may be wrong, and the antennas may be off. If those epochs end at `end`, they have
+    /// decided nothing, and can be dropped.
+    pub fn overshoot(&self, history: &[Epoch], mut end: Block) -> Option<usize> {
+        if self.over() + FAR / 2 >= end || self.drafted().any(|block| block >= end) {
+            return None;
+        }
+        let mut first = None;
+        for (index, epoch) in history.iter().enumerate().rev() {
+            match epoch.doubt {
+                _ if epoch.first_sealed < end => break,
+                Some(Doubt::Frames) => first = Some(index),
+                None if epoch.start == end => {}
+                _ => break,
+            }
+            end = epoch.start;
+        }
+        first
+    }
+
     /// The epoch that a wrong clock began, if every listener that knows a time is now back at the `date`.
     pub fn false_future(&self, history: &[Epoch], date: Block) -> Option<usize> {
         let times = || self.drafts().filter_map(|drafts| drafts.over).filter(|&over| over > 0);
         let latest = times().max().filter(|_| times().all(|over| over.abs_diff(date) < FAR / 2))?;
         history.iter().position(|it| it.doubt == Some(Doubt::Future) && latest + FAR / 2 < it.first_sealed)
     }
+}
+
+/// The last epochs, if they were all begun without a listener.
+fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
+    let last_with = history.iter().rposition(|epoch| !epoch.absent.contains(listener));
+    &history[last_with.map_or(0, |index| index + 1)..]
 }
 
 impl<W: World> Holder<W> {
@@ -186,6 +224,7 @@ impl<W: World> Holder<W> {
         let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
         hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
         hearing.borrowed_time = self.lock().borrowed_time;
+        hearing.alive = hearing.absent.iter().copied().filter(|&it| !self.is_lost(it)).collect();
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();
     }
 }

@@ -12,6 +12,8 @@ mod settling;
 mod shelf;
 mod space;
 mod starvation;
+mod vigil;
+mod vote;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -29,6 +31,7 @@ pub use self::shelf::Label;
 use self::shelf::Shelf;
 use self::space::Space;
 use crate::assembler::Rate;
+use crate::block::FAR;
 use crate::{Block, Content, Epoch, Heard, Member, Notice, Place, Station, World};
 
 /// An owner seals at most this many blocks beyond those that it has released.
@@ -56,6 +59,7 @@ struct State {
     ticked_at: Instant,
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
+    vigils: BTreeMap<SocketAddr, vigil::Vigil>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
 }
@@ -106,6 +110,7 @@ impl<W: World> Holder<W> {
             held_up_at: Default::default(),
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
+            vigils: BTreeMap::new(),
             borrowed_time: None,
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
@@ -141,6 +146,11 @@ impl<W: World> Holder<W> {
         self.has_new_station.notify_one();
     }
 
+    /// Whose frames of each station its listener last kept, in this life or an earlier one.
+    pub fn senders(&self) -> BTreeMap<Station, SocketAddr> {
+        self.lock().shelves.iter().filter_map(|(&station, shelf)| Some((station, shelf.sender?.1))).collect()
+    }
+
     /// Takes what its listener has heard. It never blocks.
     pub fn hear(&self, station: Station, heard: Heard) {
         let mut state = self.lock();
@@ -154,6 +164,18 @@ impl<W: World> Holder<W> {
             }
             Heard::Over(over) => shelf.note_over(Some(over), date),
             Heard::Refused(block) => shelf.note_refused(block),
+            Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
+            Heard::Sender(block, sender) => {
+                // It is noted again and again, since old entries are freed.
+                let is_noted =
+                    shelf.sender.is_some_and(|(at, noted)| noted == sender && at.abs_diff(block) < FAR);
+                if !is_noted && state.space.has_room(self.world.capacity()) {
+                    state.shelf(station).sender = Some((block, sender));
+                    state
+                        .space
+                        .push(Label { station, block, entry: Entry::Sender(sender) }, Default::default());
+                }
+            }
             Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
             Heard::NoTime => shelf.note_over(None, date),
             Heard::Doubted => {
@@ -205,7 +227,7 @@ impl<W: World> Holder<W> {
             self.keep_writing(),
             serve,
             self.watch_for_hold_ups(),
-            self.probe_the_silent(),
+            futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
             self.borrow_time(),
         )
         .await

@@ -12,6 +12,7 @@ use super::change::DOUBT_AFTER;
 use super::hearing::{Hearing, Voice};
 use super::{Holder, WINDOW};
 use crate::block::common;
+use crate::epoch::decided_end;
 use crate::message::{Drafts, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
 use crate::world::SILENCE;
@@ -49,14 +50,14 @@ struct Decision {
 
 /// What came of a round.
 pub enum Round {
-    /// With how long each holder took to sync.
-    Sealed { until: Block, took: Vec<Duration> },
+    /// With the time, and how long each holder took to sync.
+    Sealed { until: Block, present: Option<Block>, took: Vec<Duration> },
     /// Nobody heard the blocks before this one, which are too many to seal.
     Silent { until: Block },
     /// The next block waits for a listener that is out of reach, and later ones may have been heard.
     Awaits { listener: SocketAddr, resumes: bool },
-    /// The next block may still be heard.
-    Open,
+    /// The next block may still be heard. It `is_sure` that no frames of long ago wait behind that.
+    Open { is_sure: bool },
 }
 
 pub struct Owner<'a, W> {
@@ -71,13 +72,25 @@ impl<W: World> Owner<'_, W> {
     /// Releases round after round.
     pub async fn run(&self) -> Result<Infallible, Ending> {
         let (mut released, mut slow_for) = (self.epoch.first_sealed, [Duration::ZERO; 3]);
-        let mut awaited_since = None;
+        let (mut awaited_since, mut owed) = (None, None);
         loop {
             let history = self.holder.lock().shelf(self.station).history.clone();
             let round = self.round(&history, released).await?;
             let since = awaited_since.take().unwrap_or_else(Instant::now);
+            let is_current = match round {
+                Round::Sealed { until, present, .. } => {
+                    owed = owed.or(present);
+                    owed.is_some_and(|owed| until >= owed)
+                }
+                Round::Open { is_sure } => is_sure && decided_end(&history, released) == released,
+                Round::Silent { .. } | Round::Awaits { .. } => {
+                    owed = None;
+                    false
+                }
+            };
+            self.publish(is_current, None);
             match round {
-                Round::Sealed { until, took } => {
+                Round::Sealed { until, took, .. } => {
                     self.judge_speeds(&took, &mut slow_for)?;
                     released = until;
                 }
@@ -89,13 +102,21 @@ impl<W: World> Owner<'_, W> {
                     let why = format!(
                         "only {listener} may have heard it, and that is out of reach; if it is gone for good, run `kahn give-up`"
                     );
+                    self.publish(false, Some((since, why.clone())));
                     self.holder.world.notice(self.station, Notice::Stalled(why));
                     awaited_since = Some(since);
                     sleep(SAY_WHY_EVERY).await;
                 }
-                Round::Open => sleep(BLOCK_TIME).await,
+                Round::Open { .. } => sleep(BLOCK_TIME).await,
             }
         }
+    }
+
+    /// Keeps what readers and `stop` ask for.
+    fn publish(&self, is_current: bool, why: Option<(Instant, String)>) {
+        let mut state = self.holder.lock();
+        let shelf = state.shelf(self.station);
+        (shelf.current_in, shelf.why) = (is_current.then_some(self.epoch.id), why);
     }
 
     /// Asks the three holders what they have heard, and before any gap all others who may have. Then it joins that,
@@ -106,7 +127,11 @@ impl<W: World> Owner<'_, W> {
         hearing.borrowed_time = self.holder.lock().borrowed_time;
         if self.until.is_none() {
             self.judge_health(&hearing)?;
-            if hearing.false_future(history, self.holder.world.date()).is_some() {
+            if hearing
+                .false_future(history, self.holder.world.date())
+                .or(hearing.overshoot(history, from))
+                .is_some()
+            {
                 return Err(Ending::Change(None));
             }
         }
@@ -120,15 +145,22 @@ impl<W: World> Owner<'_, W> {
         } else {
             limit = first_broken;
         }
+        let expected = hearing.expected(history);
         let is_open = |&block: &Block| {
             hearing.whole(block).is_none()
-                && (block >= hearing.over() || hearing.awaited(history, block).is_some())
+                && (block >= hearing.over()
+                    || hearing.lacks_some(block) && expected.or(hearing.awaited(history, block)).is_some())
         };
         let until = (from..limit).find(is_open).unwrap_or(limit);
         if until == from {
-            let listener = hearing.awaited(history, from).filter(|_| from < hearing.over());
-            let resumes = hearing.resumes_after(from).is_some();
-            return Ok(listener.map_or(Round::Open, |listener| Round::Awaits { listener, resumes }));
+            let awaited = hearing.awaited(history, from);
+            let listener = awaited.or(expected).filter(|_| from < hearing.over());
+            // Each lost packet would otherwise need an epoch of its own.
+            let resumes = awaited.is_some() && hearing.resumes_after(from).is_some();
+            let is_sure = expected.is_none() && (hearing.over() > 0 || hearing.drafted().next().is_none());
+            return Ok(
+                listener.map_or(Round::Open { is_sure }, |listener| Round::Awaits { listener, resumes })
+            );
         }
         let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
         if silent_until > from + LONGEST_SEALED_SILENCE {
@@ -136,7 +168,7 @@ impl<W: World> Owner<'_, W> {
         }
         let decisions = try_join_all((from..until).map(|block| self.decide(block, &hearing))).await?;
         let Some(decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
-            return Ok(Round::Open);
+            return Ok(Round::Open { is_sure: false });
         };
         let seals = self.epoch.holders.iter().zip(hearing.drafts());
         let seals = Vec::from_iter(seals.map(|(&to, drafts)| self.seal(to, &decisions, drafts)));
@@ -144,7 +176,7 @@ impl<W: World> Owner<'_, W> {
             true => vec![select_ok(seals.into_iter().map(Box::pin)).await?.0; 3],
             false => try_join_all(seals).await?,
         };
-        Ok(Round::Sealed { until, took })
+        Ok(Round::Sealed { until, present: hearing.present(), took })
     }
 
     async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {

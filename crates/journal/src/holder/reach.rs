@@ -40,6 +40,29 @@ impl Census {
     }
 }
 
+/// At each address: the disk, and how many blocks it has of each epoch.
+type Survey = BTreeMap<SocketAddr, (Option<u64>, BTreeMap<u64, u64>)>;
+
+/// Names the disks of an epoch of format 1. A holder at whose address is one that lacks the epoch is sought at others.
+fn identify(epoch: &mut Epoch, survey: &Survey) {
+    let blocks = |address: &SocketAddr| survey.get(address)?.1.get(&epoch.id).copied();
+    let mut moved = Vec::from_iter(survey.keys().copied().filter(|it| {
+        blocks(it).is_some()
+            && !epoch
+                .holders
+                .iter()
+                .any(|holder| holder.disk.map_or(holder.address == *it, |disk| Some(disk) == survey[it].0))
+    }));
+    // The next holders have its last few blocks too.
+    moved.sort_by_key(blocks);
+    for holder in epoch.holders.iter_mut().filter(|it| it.disk.is_none() && survey.contains_key(&it.address))
+    {
+        if let Some(address) = blocks(&holder.address).map(|_| holder.address).or_else(|| moved.pop()) {
+            (holder.address, holder.disk) = (address, survey[&address].0);
+        }
+    }
+}
+
 impl<W: World> Holder<W> {
     /// The time for which this machine itself stands still is not the other's silence.
     pub(super) async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply> {
@@ -83,6 +106,27 @@ impl<W: World> Holder<W> {
         }
     }
 
+    /// Asks which epochs each disk was a holder of, if the log doesn't say. Returns nothing if that has just been done,
+    /// or if one has stopped answering.
+    async fn survey(&self, station: Station, history: &[Epoch], census: &Census) -> Option<Survey> {
+        if history.iter().flat_map(|epoch| epoch.holders).all(|holder| holder.disk.is_some()) {
+            return Some(Survey::new());
+        }
+        let is_fresh = self.lock().shelf(station).surveyed_at.replace(census.stale_at?) == census.stale_at;
+        if is_fresh {
+            return None;
+        }
+        let ask = |address| async move {
+            let Ok(Reply::Epochs(member, epochs)) = self.ask(address, Request::Epochs { station }).await
+            else {
+                return None;
+            };
+            Some((address, (member.disk, epochs)))
+        };
+        let asked = stream::iter(Vec::from_iter(census.disks.keys().copied())).map(ask);
+        asked.buffer_unordered(CENSUS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
     /// Has the log say where the disks of a station's holders are now, and returns whether that is final: none had
     /// moved, and every machine of the map answered.
     pub(super) async fn find_disks(&self, station: Station, history: &[Epoch]) -> Result<bool> {
@@ -98,12 +142,17 @@ impl<W: World> Holder<W> {
                 stale_at: Some(Instant::now() + rest),
             };
         }
+        let Some(survey) = self.survey(station, history, &census).await else { return Ok(false) };
+        let relocate = |history: &mut Vec<Epoch>| {
+            history.iter_mut().for_each(|epoch| identify(epoch, &survey));
+            census.relocate(history);
+        };
         let mut moved = history.to_vec();
-        census.relocate(&mut moved);
+        relocate(&mut moved);
         if moved == history {
             return Ok(self.lock().plan.machines.iter().all(|it| census.disks.contains_key(it)));
         }
-        let history = self.world.amend(station, |history| census.relocate(history)).await?;
+        let history = self.world.amend(station, relocate).await?;
         drop(census);
         announce(&self.world, station, &history).await;
         Ok(false)

@@ -1,6 +1,7 @@
 //! What a holder has of one station.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 use super::WINDOW;
 use crate::assembler::Choice;
 use crate::block::{FAR, common};
+use crate::message::Origin;
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Epoch, Place, Station};
 
@@ -45,6 +47,8 @@ pub enum Entry {
     Version(Digest),
     /// An epoch chose the version with this checksum, or none, when it had released so far.
     Seal { epoch: u64, checksum: Option<u32>, released: Block },
+    /// The listener kept this sender's frames.
+    Sender(SocketAddr),
 }
 
 pub struct Version {
@@ -78,6 +82,12 @@ pub struct Shelf {
     pub refused: Range<Block>,
     /// How far the listener had heard when it last refused a frame.
     refused_at: Block,
+    /// When that was, and whether its time was confirmed.
+    refusal: Option<(Instant, bool)>,
+    /// See [`Origin::is_confirmed`].
+    pub is_confirmed: bool,
+    /// The last that was noted on the disk, and at which block.
+    pub sender: Option<(Block, SocketAddr)>,
     /// How the listener last chose between two senders, and when.
     pub choice: Option<(Choice, Instant)>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
@@ -86,16 +96,24 @@ pub struct Shelf {
     pub over_since: Option<(u64, Instant)>,
     /// The epoch that this process is at work in as the owner.
     pub owned: Option<u64>,
+    /// See [`StationStatus::current_in`](crate::StationStatus::current_in).
+    pub current_in: Option<u64>,
+    /// Since when it has been waiting as the owner, and for what.
+    pub why: Option<(Instant, String)>,
+    /// The end of the census in which other machines were last asked for its epochs.
+    pub surveyed_at: Option<Instant>,
     /// The last epoch in whose name it was asked something.
     pub named_in: Option<u64>,
+    /// When an owner that was at work last asked for its drafts.
+    pub asked_at: Option<Instant>,
     /// The station's epochs, as they were last read.
     pub history: Arc<[Epoch]>,
     /// The block after the last that the listener has drafted, finally or not.
     pub drafted: Block,
     /// The block after the last whose draft had to be dropped.
     pub dropped: Block,
-    /// The checksum of its newest draft of each of the last blocks.
-    newest: BTreeMap<Block, u32>,
+    /// The checksum of its newest draft of each of the last blocks, when it was made, and whether its time was confirmed.
+    newest: BTreeMap<Block, (u32, (Instant, bool))>,
     /// See [`Drafts::lacking`](crate::message::Drafts::lacking). Outside an epoch, it follows the drafts' gaps.
     pub lacking: f32,
     /// Drafts wake those who wait only once they reach this block.
@@ -103,6 +121,10 @@ pub struct Shelf {
     pub changed: Arc<Notify>,
     unwritten: BTreeMap<(Block, u32), Bytes>,
     cached: VecDeque<((Block, u32), Bytes)>,
+}
+
+fn origin((at, is_confirmed): (Instant, bool)) -> Origin {
+    Origin { ago: at.elapsed(), is_confirmed }
 }
 
 impl Shelf {
@@ -119,7 +141,7 @@ impl Shelf {
             self.refused = 0..0;
         }
         self.drafted = self.drafted.max(block + 1);
-        self.newest.insert(block, checksum);
+        self.newest.insert(block, (checksum, (Instant::now(), self.is_confirmed)));
         if self.newest.len() > MOST_NEWEST {
             self.newest.pop_first();
         }
@@ -151,7 +173,27 @@ impl Shelf {
         let Range { start, end } = self.refused;
         self.refused =
             if (start..end + FAR).contains(&block) { start..end.max(block + 1) } else { block..block + 1 };
-        self.refused_at = self.heard();
+        (self.refused_at, self.refusal) = (self.heard(), Some((Instant::now(), self.is_confirmed)));
+    }
+
+    pub fn refusal(&self) -> Origin {
+        self.refusal.map(origin).unwrap_or_default()
+    }
+
+    pub fn origins(&self, digests: &BTreeMap<Block, Digest>) -> BTreeMap<Block, Origin> {
+        let of = |(&block, digest): (&Block, &Digest)| {
+            let &(checksum, made) = self.newest.get(&block)?;
+            (checksum == digest.checksum).then(|| (block, origin(made)))
+        };
+        digests.iter().filter_map(of).collect()
+    }
+
+    /// How many blocks it has of each epoch whose release it has seen. A copy of the past says nothing of that.
+    pub fn epochs(&self) -> BTreeMap<u64, u64> {
+        let mut epochs = BTreeMap::new();
+        self.seals.keys().for_each(|&(_, epoch)| *epochs.entry(epoch).or_default() += 1);
+        epochs.retain(|&epoch, _| self.released_in(epoch) > 0);
+        epochs
     }
 
     pub fn note_lacking(&mut self, bytes: u32, of: &Digest) {
@@ -169,6 +211,7 @@ impl Shelf {
                     self.cached.pop_front();
                 }
             }
+            Entry::Sender(sender) => self.sender = Some((block, sender)),
             Entry::Seal { epoch, checksum, released } => {
                 self.note_release(epoch, released);
                 // A write that was torn may have left the record without its samples, and was never acknowledged.
@@ -266,7 +309,8 @@ impl Shelf {
     pub fn digests(&self, from: Block) -> BTreeMap<Block, Digest> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (&(block, _), Version { digest, .. }) in self.versions.range((from, 0)..) {
-            let rank = |it: &Digest| (it.gap_bytes(), self.newest.get(&block) != Some(&it.checksum));
+            let rank =
+                |it: &Digest| (it.gap_bytes(), self.newest.get(&block).map(|it| it.0) != Some(it.checksum));
             match digests.get(&block) {
                 None if digests.len() as u64 == WINDOW => break,
                 Some(other) if rank(other) <= rank(digest) => {}

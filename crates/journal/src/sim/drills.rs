@@ -6,10 +6,13 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep_until};
 
 use super::job::Job;
-use super::world::Sim;
+use super::world::{APART, Node, Sim};
 use super::{FIRST_BLOCK, STATIONS, milliseconds, set_up};
-use crate::Doubt;
 use crate::planted::{Bug, PLANTED};
+use crate::{Doubt, Reader};
+
+/// The job reads one block at a time, at about ten times the pace of the sky.
+const READING_700_SECONDS: u64 = 80;
 
 struct Drill {
     sim: Sim,
@@ -62,6 +65,21 @@ impl Drill {
         }
     }
 
+    fn cut_from_the_log(&self, machine: usize, second: u64) {
+        self.sim.lock().cuts.insert((machine, APART), self.dusk + Duration::from_secs(second));
+    }
+
+    /// The other listeners miss a third of the frames from now on, and this one none.
+    fn leave_frames_to(&self, listener: usize) {
+        (0..)
+            .zip(&mut self.sim.lock().machines)
+            .for_each(|(index, it)| it.loss = if index == listener { 0.0 } else { 0.3 });
+    }
+
+    fn end_losses(&self) {
+        self.sim.lock().machines.iter_mut().for_each(|machine| machine.loss = 0.0);
+    }
+
     /// Checks that these seconds were read whole, and can be read again.
     async fn assert_whole(&self, seconds: std::ops::Range<usize>) {
         self.job.catch_up().await.unwrap();
@@ -89,6 +107,7 @@ async fn a_stretch_waits_for_good_disks_however_late_while_later_blocks_are_rele
     assert!(drill.sim.lock().logs[&0].iter().any(|epoch| epoch.doubt == Some(Doubt::Tail)));
     assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 150);
     drill.start(&[1, 2]);
+    drill.at(700 + READING_700_SECONDS).await;
     drill.assert_whole(0..14).await;
     drill.assert_whole(16..700).await;
 }
@@ -147,6 +166,7 @@ async fn holders_that_are_mapped_away_while_they_are_off_keep_their_stretch() {
     drill.start(&[3, 4, 5]);
     drill.at(700).await;
     drill.start(&[0, 1, 2]);
+    drill.at(700 + READING_700_SECONDS).await;
     drill.assert_whole(0..14).await;
     drill.assert_whole(16..700).await;
 }
@@ -275,4 +295,275 @@ async fn a_listener_that_has_been_deaf_for_hours_holds_no_gap_up() {
     drill.sim.lock().machines[..2].iter_mut().for_each(|machine| machine.loss = 0.3);
     drill.at(3640).await;
     assert!(drill.job.lag() < Duration::from_secs(2) && drill.sim.lock().logs[&0].len() < 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_that_only_a_cut_off_or_paused_listener_hears_wait_for_it() {
+    for (listener, is_paused) in [(0, false), (2, false), (0, true), (1, true)] {
+        let drill = Drill::new(1, 5, &[0, 1, 2]);
+        drill.at(5).await;
+        drill.leave_frames_to(listener);
+        drill.cut(&[listener], 60, false);
+        if is_paused {
+            drill.cut_from_the_log(listener, 60);
+            drill.sim.lock().machines[listener].paused_until = Some(drill.dusk + Duration::from_secs(60));
+        }
+        drill.at(62).await;
+        drill.assert_whole(0..62).await;
+        assert!(drill.sim.lock().logs[&0].len() < 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_that_only_a_restarting_listener_has_wait_for_it() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.leave_frames_to(2);
+    drill.cut(&[2], 7, false);
+    drill.at(6).await;
+    drill.end_losses();
+    sleep_until(drill.dusk + milliseconds(6200)).await;
+    drill.stop(&[2]);
+    drill.at(10).await;
+    drill.start(&[2]);
+    drill.assert_whole(0..10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listener_that_dies_behind_a_cut_is_not_waited_for() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.leave_frames_to(2);
+    drill.cut(&[2], 999, false);
+    drill.at(30).await;
+    drill.stop(&[2]);
+    drill.job.catch_up().await.unwrap();
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "0..20")]
+async fn frames_of_a_listener_that_shows_no_life_are_kept() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.leave_frames_to(2);
+    drill.cut(&[2], 20, false);
+    drill.cut_from_the_log(2, 20);
+    drill.at(20).await;
+    drill.assert_whole(0..20).await;
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last frames")]
+async fn the_block_that_is_being_heard_survives_all_listeners() {
+    let drill = Drill::new(1, 3, &[0, 1, 2]);
+    sleep_until(drill.dusk + milliseconds(5050)).await;
+    drill.stop(&[0, 1, 2]);
+    drill.at(8).await;
+    drill.start(&[0, 1, 2]);
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(drill.job.flaws(0, 5..6), 47, "the last frames");
+}
+
+/// A known issue: the old disk has all that the job's log knows to be released, but not all that was.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "taken for good")]
+async fn an_old_disk_beside_two_new_ones_is_noticed() {
+    let drill = Drill::new(1, 3, &[0, 1, 2]);
+    let copy = async {
+        drill.at(5).await;
+        drill.sim.lock().machines[0].disk.clone()
+    };
+    let ((), old) = tokio::join!(drill.job.pause(Duration::from_secs(20)), copy);
+    drill.stop(&[0, 1, 2]);
+    drill.wipe(&[1, 2]);
+    drill.sim.lock().machines[0].disk = old;
+    drill.start(&[0, 1, 2]);
+    drill.at(40).await;
+    assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 60, "it was taken for good");
+}
+
+/// The only holder with an epoch's last blocks lists them, and comes back empty before they are copied.
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_vanishes_is_decided_again() {
+    fn wipe_after_its_listing(sim: &Sim, machine: usize, _: u16) {
+        if machine == 2 {
+            sim.lock().trigger = None;
+            sim.stop(2);
+            sim.lock().machines[2].disk.clear();
+            sim.start(2);
+        }
+    }
+    for bug in [Some(Bug::SameLife), None] {
+        PLANTED.set(bug);
+        let drill = Drill::new(1, 3, &[0, 1, 2]);
+        drill.at(5).await;
+        let synced = [0, 1].map(|index| {
+            let machine = &mut drill.sim.lock().machines[index];
+            machine.sync_time = Duration::from_secs(9);
+            (index, machine.disk.clone())
+        });
+        drill.at(6).await;
+        drill.stop(&[0, 1, 2]);
+        for (index, disk) in synced {
+            let machine = &mut drill.sim.lock().machines[index];
+            (machine.disk, machine.sync_time) = (disk, milliseconds(5));
+        }
+        drill.sim.lock().trigger = Some(wipe_after_its_listing);
+        drill.start(&[0, 1, 2]);
+        assert_eq!(drill.job.catch_up().await.is_err(), bug.is_some());
+        assert!(drill.sim.lock().trigger.is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_an_earlier_version_did_not_name_are_found_at_other_addresses() {
+    for turn in 1..6 {
+        let drill = Drill::new(1, 6, &[0, 1, 2]);
+        let replace_one = async {
+            drill.at(7).await;
+            drill.stop(&[1]);
+        };
+        tokio::join!(drill.job.pause(Duration::from_secs(20)), replace_one);
+        drill.stop(&[0, 1, 2, 3, 4, 5]);
+        {
+            let state = &mut *drill.sim.lock();
+            state
+                .logs
+                .values_mut()
+                .flatten()
+                .flat_map(|epoch| &mut epoch.holders)
+                .for_each(|it| it.disk = None);
+            state.machines.rotate_left(turn);
+        }
+        drill.start(&[0, 1, 2, 3, 4, 5]);
+        drill.at(25).await;
+        drill.assert_whole(0..14).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_listener_with_a_confirmed_time_outvotes_two_that_hear_no_other_antenna() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.sim.lock().listeners.insert(1, vec![3, 4, 0]);
+    drill.sim.lock().ahead[1] = None;
+    drill.stop(&[0, 1, 2, 3, 4]);
+    drill.start(&[0, 1, 2, 3, 4]);
+    drill.at(3).await;
+    drill.sim.lock().ahead[1] = Some(Duration::from_secs(1));
+    drill.at(20).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!([0, 1].map(|station| drill.job.flaws(station, 3..20)), [0, 17 * 50]);
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was believed")]
+async fn a_wrong_clock_is_noticed_where_no_listener_hears_another() {
+    let drill = Drill::new(1, 6, &[0, 1, 2]);
+    drill.sim.lock().listeners.insert(1, vec![3, 4, 5]);
+    drill.sim.lock().ahead[1] = Some(Duration::from_secs(1));
+    drill.stop(&[0, 1, 2, 3, 4, 5]);
+    drill.start(&[0, 1, 2, 3, 4, 5]);
+    drill.at(20).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(drill.job.flaws(1, 3..20), 17 * 50, "it was believed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_jump_does_not_outvote_the_right_frames_for_its_time() {
+    let drill = Drill::new(1, 3, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.sim.lock().ahead[1] = Some(Duration::from_secs(5));
+    drill.at(9).await;
+    drill.sim.lock().ahead[1] = Some(Duration::ZERO);
+    drill.sim.lock().machines[1..].iter_mut().for_each(|machine| machine.loss = 1.0);
+    drill.at(16).await;
+    drill.end_losses();
+    drill.assert_whole(10..16).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_that_began_at_a_fast_date_goes_back_to_the_antennas() {
+    let drill = Drill::new(1, 4, &[0, 1, 2]);
+    drill.sim.lock().date_error = 36_000;
+    drill.at(15).await;
+    drill.stop(&[0, 1, 2, 3]);
+    drill.sim.lock().ahead = [None; STATIONS];
+    drill.start(&[0, 1, 3]);
+    drill.at(30).await;
+    assert!(drill.sim.lock().logs[&0].last().unwrap().first_sealed > FIRST_BLOCK + 36_000);
+    drill.start(&[2]);
+    drill.at(35).await;
+    drill.sim.lock().ahead = [Some(Duration::ZERO); STATIONS];
+    drill.at(100).await;
+    drill.assert_whole(36..100).await;
+    assert!(drill.sim.lock().logs[&0].len() < 12 && drill.job.flaws(0, 1..14) == 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_sender_is_kept_after_all_its_listeners_have_restarted() {
+    let drill = Drill::new(1, 3, &[0, 1, 2]);
+    for second in [5, 30] {
+        drill.at(second).await;
+        drill.sim.lock().has_impostor = true;
+        drill.at(second + 3).await;
+        drill.stop(&[0, 1, 2]);
+        drill.start(&[0, 1, 2]);
+        drill.at(second + 20).await;
+        drill.assert_whole(second as usize + 4..second as usize + 20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_is_told_which_listener_it_waits_for() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.leave_frames_to(2);
+    drill.cut(&[2], 60, false);
+    drill.at(20).await;
+    let (reader, next) = (Reader::new(0, None), drill.sim.lock().read[0]);
+    let error = reader.read(&Node::apart(&drill.sim), next).await.unwrap_err();
+    assert!(error.to_string().contains("only 10.0.0.2:1 may have heard it"), "{error}");
+}
+
+/// A listener that restarts three times a second comes back into each epoch.
+#[tokio::test(start_paused = true)]
+async fn changes_of_holders_back_off() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    for _ in 0..180 {
+        drill.stop(&[2]);
+        drill.start(&[2]);
+        tokio::time::sleep(milliseconds(330)).await;
+    }
+    let epochs = drill.sim.lock().logs[&0].len();
+    assert!(epochs < 70, "{epochs} in a minute");
+    drill.assert_whole(0..64).await;
+}
+
+/// A known issue: a full disk takes what a job needs next, so that the job can free it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has passed its size")]
+async fn a_small_disk_keeps_to_its_size() {
+    let drill = Drill::new(1, 3, &[0, 1, 2]);
+    drill.stop(&[2]);
+    drill.sim.lock().machines[2].capacity = 60_000;
+    drill.start(&[2]);
+    drill.at(100).await;
+    let bytes: usize = drill.sim.lock().machines[2].disk.values().map(|it| it.bytes.len()).sum();
+    assert!(bytes <= 60_000, "it has passed its size");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_listener_is_waited_for_while_the_others_have_every_frame_between_them() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.cut(&[2], 999, false);
+    for turn in 0..500 {
+        (0..2).for_each(|index| drill.sim.lock().machines[index].loss = f64::from(index == turn % 2));
+        tokio::time::sleep(milliseconds(40)).await;
+    }
+    assert!(drill.job.lag() < Duration::from_secs(2));
 }

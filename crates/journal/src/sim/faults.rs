@@ -75,13 +75,15 @@ impl Sim {
         }
     }
 
-    /// Some machines lose the others, and perhaps the antennas, for a long time. All still reach the log.
+    /// Some machines lose the others, and perhaps the antennas, for a long time. One side may lose the log too.
     pub async fn cut_off_rack(&self) {
         let (mut random, count) = (self.fork_random(), self.count());
         let until = Instant::now() + Duration::from_secs(random.u64(4..40));
         let (is_deaf, (far, near)) = (random.bool(), (0..count).partition::<Vec<_>, _>(|_| random.bool()));
         {
             let state = &mut *self.lock();
+            let without_log = random.choice([&[][..], &[], &far, &near]).unwrap();
+            state.cuts.extend(without_log.iter().map(|&one| ((one, APART), until)));
             for one in far {
                 state.machines[one].deaf_until = is_deaf.then_some(until);
                 state.cuts.extend(near.iter().map(|&other| ((one.min(other), one.max(other)), until)));

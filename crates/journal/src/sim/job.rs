@@ -17,6 +17,9 @@ use crate::{
 /// A checkpoint is this many blocks behind what has been read, as one with older snapshots is.
 const CHECKPOINT_LAG: u64 = 150;
 
+/// After a repair, the job has this long to read all that was heard by then.
+const CATCH_UP: Duration = Duration::from_secs(15);
+
 /// A promise that was broken, at a station and a block since dusk.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Broken {
@@ -126,7 +129,11 @@ impl Job {
     /// Waits until every station is read up to what is now the present.
     pub async fn catch_up(&self) -> Result<(), Broken> {
         let present = (self.dusk.elapsed().as_millis() / BLOCK_TIME.as_millis()) as usize;
-        let deadline = Instant::now() + Duration::from_secs(120);
+        let (mut deadline, silence) = (Instant::now() + CATCH_UP, self.sim.lock().silence.clone());
+        // Listeners that have restarted know no time until the antennas are back.
+        if silence.contains(&(FIRST_BLOCK + present as Block)) {
+            deadline = deadline.max(self.dusk + BLOCK_TIME * (silence.end + 20 - FIRST_BLOCK) as u32);
+        }
         for station in 0..STATIONS {
             while self.seen().blocks[station].len() < present {
                 if Instant::now() > deadline {
@@ -138,12 +145,18 @@ impl Job {
         Ok(())
     }
 
-    /// The operator gives up the destroyed machines, if the job waits for them.
-    pub async fn give_up_if_stuck(&self) {
-        sleep(Duration::from_secs(20)).await;
-        if self.lag() > Duration::from_secs(10) {
-            self.give_up().await;
+    /// The operator steps in only where the docs say that the job waits for that.
+    pub async fn catch_up_without_the_destroyed(&self) -> Result<(), Broken> {
+        let Err(stuck) = self.catch_up().await else { return Ok(()) };
+        let is_behind = |&(_, block): &(Station, Block)| block + 100 < self.sim.lock().date();
+        let read = self.sim.lock().read;
+        for (station, block) in (0..).zip(read).filter(is_behind).chain([stuck.place()]) {
+            if !self.sim.lock().needs_the_operator(station, block) {
+                return Err(Broken::Stuck(station.into(), (block - FIRST_BLOCK) as usize));
+            }
         }
+        self.give_up().await;
+        self.catch_up().await
     }
 
     pub async fn give_up(&self) {
@@ -214,14 +227,8 @@ impl Job {
         );
         let is_kept = |index: usize| FIRST_BLOCK + index as Block >= self.sim.lock().keep;
         for index in (0..blocks).rev().take_while(|&index| is_kept(index)) {
-            let (reader, mut read) = (&readers[self.sim.lock().random.usize(..count)], None);
-            for _ in 0..if may_be_lost { 1 } else { 20 } {
-                read = reader.read(&node, FIRST_BLOCK + index as Block).await.ok().flatten();
-                if read.is_some() {
-                    break;
-                }
-            }
-            match read {
+            let reader = &readers[self.sim.lock().random.usize(..count)];
+            match reader.read(&node, FIRST_BLOCK + index as Block).await.ok().flatten() {
                 Some(samples) if samples != self.seen().blocks[station][index] => {
                     return Err(Broken::Changed(station, index));
                 }
@@ -284,7 +291,7 @@ impl Job {
         sleep(Duration::from_secs(20)).await;
         self.give_up().await;
         let (node, kept) = (Node::apart(&self.sim), self.sim.lock().keep);
-        let (present, deadline) = (node.date(), Instant::now() + Duration::from_secs(120));
+        let (present, deadline) = (node.date(), Instant::now() + CATCH_UP);
         for station in 0..STATIONS {
             let reader = Reader::new(station as Station, None);
             for block in kept..present {
@@ -303,14 +310,13 @@ impl Job {
         for (station, blocks) in seen.blocks.iter().enumerate() {
             let key = station as Station;
             for (index, (block, samples)) in (FIRST_BLOCK..).zip(blocks).enumerate() {
-                // A listener that is out of reach cannot be told from a dead one. So it is done without if another
+                // A listener that shows no life cannot be told from a dead one. So it is done without if another
                 // went on hearing the antenna, or if that was silent for all when it was lost.
                 let is_done_without = |machine: usize| {
-                    let failed = |blocks| state.machines[machine].failures.range(blocks).next().is_some();
                     let (silence, read_at) = (&state.silence, seen.times[station][index]);
                     let was_silent = (silence.end..silence.end + 400).contains(&block)
-                        && failed(silence.start..silence.end + 40);
-                    failed(block - 20..read_at + 1)
+                        && state.was_lost(machine, silence.start..silence.end + 40);
+                    state.was_lost(machine, block - 20..read_at + 1)
                         && (was_silent
                             || state
                                 .heard

@@ -3,6 +3,7 @@
 //! `KAHN_SEEDS=N` runs more seeds, and `KAHN_SEED=N` runs one and prints its holders' notices, and what it broke.
 
 mod drills;
+mod excuses;
 mod faults;
 mod job;
 mod world;
@@ -60,11 +61,16 @@ async fn shine(sim: Sim, dusk: Instant) {
             }
         }
         for (machine, frame) in on_the_way.remove(&now).unwrap_or_default() {
+            let samples = self::frame(frame.position, 3).to_vec().into();
+            let false_frame =
+                Some(Frame { samples, ..frame }).filter(|it| it.station == 0 && sim.lock().has_impostor);
             let machine = &mut sim.lock().machines[machine];
             if let Some(life) = machine.life.as_mut().filter(|_| machine.deaf_until < Some(Instant::now())) {
                 _ = life.listener.assembler.hear(frame, address(99), now);
+                false_frame.into_iter().for_each(|it| _ = life.listener.assembler.hear(it, address(98), now));
             }
         }
+        sim.lock().note_the_lifeless();
         let count = sim.lock().machines.len();
         (0..count).for_each(|machine| draft(&sim, machine, Moment { now, date: DUSK + now }));
     }
@@ -132,6 +138,8 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         cuts,
         straggling: 0.0,
         has_odd_frames: true,
+        date_error: 0,
+        has_impostor: false,
         trigger: None,
         allowance: 0,
         marks: [FIRST_BLOCK; STATIONS],
@@ -172,8 +180,7 @@ async fn night(seed: u64) -> Result<u32, Broken> {
                 _ => sim.storm(2).await,
             }
             if sim.has_destroyed() && sim.can_do_without_the_destroyed() {
-                job.give_up_if_stuck().await;
-                job.catch_up().await?;
+                job.catch_up_without_the_destroyed().await?;
             }
             sim.replace_destroyed().await;
             job.catch_up().await?;
@@ -236,12 +243,6 @@ async fn a_slow_or_deaf_listener_does_not_set_the_pace() {
     }
 }
 
-/// The only holder with an epoch's last blocks lists them, and comes back empty before they are copied.
-#[test]
-fn a_tail_that_vanishes_is_decided_again() {
-    run(511).unwrap();
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_deaf_listener_or_slow_owner_is_replaced_and_taken_back_once_it_is_well() {
     for (rank, loss, delay) in [(0, 0.7, 0), (1, 1.0, 0), (0, 0.0, 280)] {
@@ -291,16 +292,17 @@ fn a_seed_replays() {
     (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
 }
 
-/// The search for a seed that catches a bug starts at the one that did last.
+/// The search for a seed that catches a bug starts at the one that did last, or at `KAHN_FROM`.
 macro_rules! is_caught {
     ($($test:ident: $bug:ident $seed:literal,)*) => {$(
         #[test]
         fn $test() {
             PLANTED.set(Some(Bug::$bug));
             // Other bugs may only confuse the check of gaps, which is not to catch them.
-            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::CutOff);
+            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::CutOff | Bug::Vigil);
             let is_telling = |broken: &Broken| makes_gaps == matches!(broken, Broken::FalseGap(..));
-            let caught = ($seed..$seed + 400).find_map(|seed| Some((seed, run(seed).err().filter(is_telling)?)));
+            let first = setting("KAHN_FROM").unwrap_or($seed);
+            let caught = (first..first + 400).find_map(|seed| Some((seed, run(seed).err().filter(is_telling)?)));
             let (seed, broken) = caught.expect("some seed catches it");
             println!("{:?}: seed {seed}, {broken:?}", PLANTED.take());
             run(seed).expect("the seed breaks nothing without the bug");
@@ -314,18 +316,19 @@ is_caught! {
     a_holder_that_compares_no_checksum: Checksum 0,
     holders_that_do_not_sync: SyncAll 11,
     records_that_are_not_synced: SyncRecord 0,
-    one_place_for_all_epochs: KeepEpochsApart 110,
+    one_place_for_all_epochs: KeepEpochsApart 136,
     a_release_before_all_have_synced: AllThree 20,
-    a_restarted_process_that_stays_in_its_epoch: Named 26,
-    a_listing_without_a_fence: Fence 251,
-    a_tail_beyond_a_hole: FirstHole 185,
-    a_tail_that_is_not_copied: CopyTail 670,
-    an_append_that_ignores_a_race: Compare 306,
+    a_restarted_process_that_stays_in_its_epoch: Named 34,
+    a_listing_without_a_fence: Fence 445,
+    a_tail_beyond_a_hole: FirstHole 190,
+    a_tail_that_is_not_copied: CopyTail 756,
+    an_append_that_ignores_a_race: Compare 357,
     believing_a_restarted_holder: Witness 20,
     asking_no_listener_but_the_holders: AskHolders 8,
-    calling_a_cut_a_silence: CutOff 61,
-    ignoring_the_mark: Mark 659,
-    reading_any_epoch: EpochFromLog 206,
+    calling_a_cut_a_silence: CutOff 158,
+    taking_the_absent_for_lost: Vigil 6,
+    ignoring_the_mark: Mark 964,
+    reading_any_epoch: EpochFromLog 945,
     a_replaced_holder_that_deletes: KeepOnLeaving 36,
     freeing_what_is_kept: NoOverwrite 18,
     a_disk_without_a_reserve: Reserve 3,

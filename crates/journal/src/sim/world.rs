@@ -30,7 +30,7 @@ const BATCHES_PER_SEGMENT: u32 = 16;
 pub struct Stored {
     label: Label,
     place: Place,
-    bytes: Bytes,
+    pub bytes: Bytes,
     synced_at: Instant,
 }
 
@@ -43,6 +43,7 @@ pub struct Life {
 #[derive(Default)]
 pub struct Machine {
     pub life: Option<Life>,
+    pub process: u64,
     pub is_gone: bool,
     pub disk: BTreeMap<(u32, u32), Stored>,
     pub disk_id: u64,
@@ -58,8 +59,11 @@ pub struct Machine {
     /// Until when no packet reaches it.
     pub deaf_until: Option<Instant>,
     pub dropped_draft: bool,
-    /// The blocks in whose time a call to it failed or ran out.
-    pub failures: BTreeSet<Block>,
+    /// Until when it takes connections, though it is cut off from all. That is how a paused one looks.
+    pub paused_until: Option<Instant>,
+    pub signs: u64,
+    /// The blocks in whose time it was down, or cut off from the log.
+    pub lifeless: BTreeSet<Block>,
 }
 
 /// May strike a machine, at these odds, at a moment at which a fault does the most harm.
@@ -87,6 +91,10 @@ pub struct State {
     pub silence: Range<Block>,
     /// How far each antenna's clock is ahead, unless it is off.
     pub ahead: [Option<Duration>; STATIONS],
+    /// How many blocks the holders' date is ahead.
+    pub date_error: u64,
+    /// Whether a sender at a lower address gives other samples as station 0.
+    pub has_impostor: bool,
     pub trigger: Option<Trigger>,
     /// The machines that may still be destroyed, or get an old disk.
     pub allowance: usize,
@@ -112,7 +120,7 @@ pub fn address(machine: usize) -> SocketAddr {
     ([10, 0, 0, machine as u8], 1).into()
 }
 
-fn machine_at(address: SocketAddr) -> usize {
+pub fn machine_at(address: SocketAddr) -> usize {
     (0..APART).find(|&machine| self::address(machine) == address).unwrap()
 }
 
@@ -121,14 +129,22 @@ impl State {
         FIRST_BLOCK + blocks(self.dusk.elapsed())
     }
 
+    pub fn note_the_lifeless(&mut self) {
+        let (date, now) = (self.date(), Some(Instant::now()));
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let is_cut_off = self.cuts.get(&(index, APART)).copied() > now && machine.paused_until < now;
+            machine.lifeless.extend((machine.life.is_none() || is_cut_off).then_some(date));
+        }
+    }
+
     /// Prints what is known of a block.
     pub fn describe(&self, (station, block): (Station, Block)) {
         println!("listeners: {:?}", self.listeners[&station]);
         self.logs[&station].iter().for_each(|epoch| println!("{epoch:?}"));
         for (index, machine) in self.machines.iter().enumerate() {
-            let failures = Vec::from_iter(machine.failures.range(block - 50..block + 100));
+            let lifeless = Vec::from_iter(machine.lifeless.range(block - 50..block + 100));
             println!(
-                "machine {index}, with disk {}, lateness {:?} and loss {}, failed at {failures:?}",
+                "machine {index}, with disk {}, lateness {:?} and loss {}, was lifeless at {lifeless:?}",
                 machine.disk_id, machine.lateness, machine.loss
             );
         }
@@ -142,7 +158,7 @@ impl State {
         let labels = self.machines[index].disk.values().map(|stored| &stored.label);
         let left = BTreeSet::from_iter(labels.filter_map(|label| match &label.entry {
             Entry::Version(digest) => Some((label.station, label.block, digest.checksum)),
-            Entry::Seal { .. } => None,
+            Entry::Seal { .. } | Entry::Sender(_) => None,
         }));
         for (&(station, block), drafts) in &mut self.drafted {
             let is_read = block < self.read[usize::from(station)];
@@ -191,10 +207,12 @@ impl Sim {
         };
         drop(state);
         let holder = Arc::new(Holder::new(node, address(index), 1 << 24, plan, found));
+        listener.recall(&holder.senders());
         let running = holder.clone();
         let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
         let machine = &mut self.lock().machines[index];
         machine.batches = machine.batches.next_multiple_of(BATCHES_PER_SEGMENT);
+        machine.process = process;
         machine.life = Some(Life { holder, listener, tasks });
     }
 
@@ -207,6 +225,7 @@ impl Sim {
         machine.disk.retain(|_, stored| stored.synced_at <= Instant::now() || random.bool());
         machine.is_silent = random.u8(..4) == 0;
         let disk = machine.disk_id;
+        state.note_the_lifeless();
         state.forget_lost_drafts(index, disk);
     }
 
@@ -273,31 +292,10 @@ impl Node {
     }
 }
 
-/// Notes a call that fails, or whose caller may have stopped waiting.
-struct Call<'a> {
-    sim: &'a Sim,
-    to: usize,
-    made: Instant,
-    is_refused: bool,
-}
-
-impl Drop for Call<'_> {
-    fn drop(&mut self) {
-        if self.is_refused || self.made.elapsed() >= milliseconds(1500) {
-            let state = &mut *self.sim.lock();
-            let date = state.date();
-            state.machines[self.to].failures.insert(date);
-        }
-    }
-}
-
 impl Cluster for Node {
     async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
         // A request arrives even if its sender has died or given up.
-        let mut call = Call { sim: &self.sim, to: machine_at(to), made: Instant::now(), is_refused: false };
-        let reply = tokio::spawn(self.sim.clone().deliver(self.index, call.to, request)).await?;
-        call.is_refused = reply.is_err();
-        reply
+        tokio::spawn(self.sim.clone().deliver(self.index, machine_at(to), request)).await?
     }
 
     async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
@@ -336,7 +334,8 @@ impl Cluster for Node {
     }
 
     fn date(&self) -> Block {
-        self.sim.lock().date()
+        let state = self.sim.lock();
+        state.date() + state.date_error
     }
 }
 
@@ -347,6 +346,28 @@ impl World for Node {
 
     async fn mark(&self, station: Station) -> Result<Block> {
         Ok(if planted(Bug::Mark) { 0 } else { self.sim.lock().marks[usize::from(station)] })
+    }
+
+    async fn sign(&self) -> Result<()> {
+        self.sim.travel(self.index, APART).await;
+        self.sim.lock().machines[self.index].signs += 1;
+        self.sim.travel(APART, self.index).await;
+        Ok(())
+    }
+
+    async fn signs(&self, of: SocketAddr) -> Result<u64> {
+        self.sim.travel(self.index, APART).await;
+        let signs = self.sim.lock().machines[machine_at(of)].signs;
+        self.sim.travel(APART, self.index).await;
+        Ok(signs)
+    }
+
+    async fn takes_connections(&self, at: SocketAddr) -> bool {
+        let to = machine_at(at);
+        if self.sim.lock().machines[to].paused_until < Some(Instant::now()) {
+            self.sim.travel(self.index, to).await;
+        }
+        self.sim.lock().machines[to].life.is_some()
     }
 
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {

@@ -29,7 +29,13 @@ struct Input<'a> {
 pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool) -> Result<()> {
     ensure!(!job.submission.live_sources.is_empty(), bad_input("the job has no live source"));
     let (journal, folder) = (Journal::new(client.store().clone()), &job.submission.folder);
-    let progress = journal.known_progress(folder).await?;
+    let mut progress = journal.array().released_progress(folder).await?;
+    if let Some((source, _)) = progress.iter().find(|(_, progress)| progress.is_unknown) {
+        anyhow::bail!(
+            "it is unknown how far `{source}` has come, until three workers with a disk hold it again"
+        );
+    }
+    progress.extend(journal.stored_progress(folder).await?);
     let held =
         progress.into_iter().map(|(source, held)| (source, held.trimmed.min(held.durable)..held.durable));
     let mut input = Input { journal, folder, held: held.collect() };

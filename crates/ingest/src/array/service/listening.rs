@@ -141,6 +141,7 @@ impl Listening {
         };
         listener.assembler.set_lateness(map.lateness, memory);
         listener.listen_to(&stations, tell);
+        listener.recall(&self.holder.senders());
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();

@@ -68,6 +68,20 @@ impl World for Machine {
         self.jobs.mark(&self.array, station).await
     }
 
+    async fn sign(&self) -> Result<()> {
+        self.array.0.links.signs_of(self.address).await?.change(|signs| Ok(Some(signs.0 + 1))).await
+    }
+
+    async fn signs(&self, of: SocketAddr) -> Result<u64> {
+        let log = self.array.0.links.signs_of(of).await?;
+        log.refresh().await?;
+        Ok(log.view().state.0)
+    }
+
+    async fn takes_connections(&self, at: SocketAddr) -> bool {
+        tokio::net::TcpStream::connect(at).await.is_ok()
+    }
+
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
         let entry = |(label, bytes): (Label, _)| Entry {
             checksum: label.checksum(),

@@ -23,8 +23,14 @@ pub async fn give_up(JobArgument { name, store }: &JobArgument) -> Result<()> {
     };
     let (journal, folder) = (Journal::new(client.store().clone()), &client.job(name)?.submission.folder);
     let lost = journal.array().give_up(folder, events).await.map_err(blame)?;
+    let outcome = match journal.array().station_ahead(folder).await? {
+        Some(station) => format!(
+            "still waits, since the clock of station {station} is ahead of the workers' date: set the wrong one right. It does"
+        ),
+        None => "goes on".into(),
+    };
     confirm(format!(
-        "job `{name}` goes on without the workers that are out of reach; {} that only they had released are now gaps",
+        "job `{name}` {outcome} without the workers that are out of reach; {} that only they had released are now gaps",
         counted(lost, "byte")
     ));
     Ok(())

@@ -1,0 +1,44 @@
+//! The faults after which the docs allow a gap or a wait. They are judged by what befell the machines.
+
+use std::ops::Range;
+
+use super::world::{State, machine_at};
+use crate::epoch::epoch_of;
+use crate::{Block, Epoch, Member, Station};
+
+/// A listener is waited for until it has shown no life for 4 s. Its signs are up to half a second apart.
+const LOST_BLOCKS: u64 = 35;
+
+impl State {
+    /// Whether a machine showed no life for [`LOST_BLOCKS`] on end, in a spell that touches these blocks.
+    pub fn was_lost(&self, machine: usize, blocks: Range<Block>) -> bool {
+        let lifeless = &self.machines[machine].lifeless;
+        let ends_spell =
+            |&end: &Block| lifeless.range(end + 1 - LOST_BLOCKS..=end).count() as u64 == LOST_BLOCKS;
+        lifeless.range(blocks).any(ends_spell)
+    }
+
+    /// Whether a block may wait for a destroyed machine: as one that may have a missing disk of an epoch that left no
+    /// witness, or as a listener with which the antenna may have been lost.
+    pub fn needs_the_operator(&self, station: Station, block: Block) -> bool {
+        let (history, listeners) = (&self.logs[&station], &self.listeners[&station]);
+        let machine = |holder: &Member| &self.machines[machine_at(holder.address)];
+        let has_no_witness = |epoch: &Epoch| {
+            epoch.holders.iter().any(|it| Some(machine(it).disk_id) != it.disk)
+                && epoch.holders.iter().all(|it| machine(it).is_gone || machine(it).process != it.process)
+        };
+        let index = epoch_of(history, block).unwrap_or(0);
+        let ended = history[..index].iter().rfind(|_| block < history[index].first_sealed);
+        let left = Vec::from_iter(listeners.iter().copied().filter(|&it| !self.machines[it].is_gone));
+        let has_restarted = |&it: &usize| self.machines[it].lifeless.range(block - 1..).next().is_some();
+        let is_silent = |from: Block| {
+            let mut drafts = self.drafted.range((station, from)..(station, from + 9)).flat_map(|it| it.1);
+            !drafts.any(|it| left.contains(&it.machine))
+        };
+        has_no_witness(ended.unwrap_or(&history[index]))
+            || left.len() < listeners.len()
+                && (2 * left.len() < listeners.len()
+                    || left.iter().all(has_restarted)
+                    || (block - 9..=block + 1).any(is_silent))
+    }
+}
