@@ -8,6 +8,7 @@ A model listed every `set_len`, truncating open, `remove`, `rename`, hole and de
 | place | fault | fix and test |
 | --- | --- | --- |
 | `kahn/.../rehearsal.rs` | it deleted `kahn-disks/worker-PORT` by name, which may be another store's, with the samples of its unfinished job | only a disk with this cluster's label goes: `a_disk_is_released_only_if_it_is_empty_and_removed_only_by_its_cluster` |
+| `python/.../dawn.py` | a second night replaced the first one's products, in the folder that the manual names every night. The audit let it pass as asked for, and an independent tester (a model) saw it | the folder is labelled, and refused to other nights: `test_another_nights_products_are_not_replaced` |
 | `core/.../cleanup.rs`, `ingest/src/lane` | checkpoints and input that a snapshot of etcd names | [they stay for five minutes](operator-8-restored-live-job.md) |
 | every delete in the store | a copy could pass for the original | [it needs proof](operator-10-copy-on-second-minio.md) |
 
@@ -50,7 +51,7 @@ The deletes of objects and of named logs first pass `Guard::may_delete`: the key
 | `client/src/archive.rs` | the end of a file is written over | it was never synced, and so never freed |
 | `client/src/destination.rs`, `export.rs` | `.kahn-partial-*` | this export's, or one whose lock is free |
 | | `DIR/SINK.bin` | `export` was told to write it, and has read and synced the whole. It spares archives and the network's own files |
-| `python/.../files.py`, `network.py`, `kahn/.../antenna_sim.rs` | a product, a network file, a record | the user named that file or its folder |
+| `python/.../files.py`, `network.py`, `kahn/.../antenna_sim.rs` | a product, a network file, a record | the user named that file or its folder, and `dawn`'s has this night's label |
 | `kahn/.../cluster.rs` | its settings; a half-made etcd | it wrote them, and the bucket has no store yet |
 | `store/src/mounts.rs` | a note | its own, in its own folder |
 

@@ -28,6 +28,22 @@ def test_every_tap_is_written_whatever_its_name(empty, tmp_path):
     assert "beam_0.bin" not in raw
 
 
+def test_another_nights_products_are_not_replaced(empty, tmp_path):
+    def night():
+        return empty.run(observation_network(empty, antennas=2, seconds=0.5), workers=1)
+
+    def files():
+        return {path: path.stat().st_mtime_ns for path in (tmp_path / "out").rglob("*") if path.is_file()}
+
+    first = night()
+    dawn(first, tmp_path / "out")
+    before = files()
+    first.remove()
+    with pytest.raises(kahn.BadInput, match="another night"):
+        dawn(night(), tmp_path / "out")
+    assert files() == before
+
+
 @pytest.fixture
 def running(empty):
     """A night that goes on until it is stopped, and has saved something of its tap."""

@@ -28,6 +28,9 @@ SINKS_AT_ONCE = 1000
 ALSO_READ = {"candidates", "gains", "gain_quality", "rfi_log"}
 """The sinks that products are made from, but do not hold."""
 
+LABEL = ".kahn-night"
+"""Says whose products a folder holds. They may be the only copy, so no other night's replace them."""
+
 
 def end_night(job: Job, folder: Path) -> Observation:
     """Stops the job. One that cannot finish still gives what it has saved."""
@@ -63,11 +66,19 @@ def _check_folder(folder: Path, status: Status) -> None:
             pass
     if (folder / "raw/kahn-export.json").exists():
         raise BadInput(f"{folder / 'raw'} holds freed output, which nothing else may write over")
+    label = folder / LABEL
+    if label.read_text() != _night(status) if label.exists() else (folder / "raw/manifest.bin").exists():
+        raise BadInput(f"{folder} may hold the products of another night; use another folder")
     needed = sum(sink.saved_bytes - sink.freed_bytes for sink in status.sinks.values())
     if status.stopped_at is None and needed > (free := shutil.disk_usage(folder).free):
         raise KahnError(
             f"the products need at least {needed} bytes, and {folder} has room for {free}, so the job is left running"
         )
+
+
+def _night(status: Status) -> str:
+    """A name may be used again, but not with the same start."""
+    return json.dumps({"job": status.name, "origin": status.json["origin"]})
 
 
 def _held_by_products(manifest: Manifest) -> set[str]:
@@ -84,6 +95,8 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
     # Matplotlib takes longer to import than a small export takes to run.
     from . import plots
 
+    with replacing(folder / LABEL) as partial:
+        partial.write_text(_night(observation.status))
     yield _write_candidates(observation, folder / "candidates.csv")
     if observation.integrations:
         plots.save(plots.draw(observation), folder / "sky.png")
