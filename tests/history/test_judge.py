@@ -15,27 +15,30 @@ WORKER, LEADER, ETCD = "10.0.0.1", "10.0.0.2", "10.0.0.101"
 END = 60
 
 
-def job_entries(job, still, events, origin):
-    """It runs on WORKER, and saves a byte every half second, but for the span `still`."""
+def job_entries(job, still, events, origin, sinks, stuck_at):
+    """It runs on WORKER, and saves a byte every half second, but for the span `still` in these sinks."""
 
-    def seen(length):
-        return {sink: right[:length] for sink, right in RIGHT[job.name].items()}
+    def seen(lengths):
+        return {sink: right[: lengths.get(sink)] for sink, right in RIGHT[job.name].items()}
 
-    def status(time, state, length):
-        sinks = {
-            sink: {"saved_bytes": len(saved), "crc32": zlib.crc32(saved)}
-            for sink, saved in seen(length).items()
+    def status(time, state, lengths):
+        saving = {
+            sink: {"saved_bytes": len(saved), "crc32": zlib.crc32(saved), "stuck": False}
+            for sink, saved in seen(lengths).items()
         }
-        shown = {"state": state, "cause": None, "workers": [f"{WORKER}:7400"], "sinks": sinks}
+        if job.deadlock:
+            saving["looped"]["stuck"] = time > stuck_at
+        shown = {"state": state, "cause": None, "workers": [f"{WORKER}:7400"], "sinks": saving}
         if origin:
             shown |= {"origin": origin} if time > origin else {"workers": []}
         return {"type": "status", "time": time, "start": time, "status": shown}
 
-    length = 0
+    lengths = {sink: 0 for sink in job.sinks if sink != "looped"}
     for tick in range(1, 2 * END):
-        length += not still[0] < tick / 2 < still[1]
-        yield status(tick / 2 + 0.01, "running", length)
-    yield status(END, "deadlocked" if job.deadlock else "finished", None)
+        for sink in lengths:
+            lengths[sink] += not (sink in sinks and still[0] < tick / 2 < still[1])
+        yield status(tick / 2 + 0.01, "running", lengths)
+    yield status(END, "deadlocked" if job.deadlock else "finished", {})
     yield exited("wait", 3 if job.deadlock else 0, END)
     if job.fed:
         yield {"type": "ack", "time": 1, "start": 0.5, "durable": 0, "sent": 0}
@@ -43,10 +46,9 @@ def job_entries(job, still, events, origin):
     if job.deadlock:
         events = [*events, {"event": "deadlock", "time": 1, "cycle": list(job.deadlock)}]
     for channel in job.growing or ():
-        grew = {"channel": channel, "reason": "starvation", "cycle": [], "stalled_ms": 1}
-        events = [*events, {"event": "grow", "time": 1, **grew}]
+        events = [*events, *growth(1, channel)]
     yield {"type": "events", "time": END, "events": events}
-    for sink, saved in seen(None).items():
+    for sink, saved in seen({}).items():
         read = {"time": END, "start": END, "sink": sink, "length": len(saved), "crc32": zlib.crc32(saved)}
         yield {"type": "read", "command": "cat", "offset": 0, "whole": True, **read}
         yield {"type": "followed", **read}
@@ -62,11 +64,21 @@ def exited(command, code, time, errors="", start=0.5):
     return {"type": "exit", "job": "feedback", "time": time, "start": start, **how}
 
 
-def recovery(time, paused_ms):
-    return [{"event": "recovery", "time": time, "paused_ms": paused_ms}]
+def recovery(time, paused_ms, lost=WORKER):
+    how = {"paused_ms": paused_ms, "lost": [f"{lost}:7400"], "cause": "a worker died"}
+    return [{"event": "recovery", "time": time, **how}]
 
 
-def broken(folder, others, still=(0, 0), events=(), origin=None):
+def stall(time):
+    return [{"event": "stall", "time": time, "cause": "a worker is silent"}]
+
+
+def growth(time, channel="split.0->join.0"):
+    grew = {"channel": channel, "reason": "starvation", "cycle": [], "stalled_ms": 1}
+    return [{"event": "grow", "time": time, **grew}]
+
+
+def broken(folder, others, still=(0, 0), events=(), origin=None, sinks=("out", "raw"), stuck_at=1):
     members = [{"address": f"{host}:7400", "is_leader": host == LEADER} for host in (WORKER, LEADER)]
     entries = [
         {"type": "run", "time": 0, **PLAN},
@@ -74,7 +86,9 @@ def broken(folder, others, still=(0, 0), events=(), origin=None):
         *others,
     ]
     entries += [
-        entry | {"job": job.name} for job in JOBS for entry in job_entries(job, still, events, origin)
+        entry | {"job": job.name}
+        for job in JOBS
+        for entry in job_entries(job, still, events, origin, sinks, stuck_at)
     ]
     (folder / "record.jsonl").write_text("\n".join(map(json.dumps, entries)))
     history = History(folder)
@@ -83,7 +97,12 @@ def broken(folder, others, still=(0, 0), events=(), origin=None):
 
 BLIP, KILL = fault("kill_store", ETCD, 1, survivable=False), fault("kill", WORKER, 7)
 BLACKOUT = fault("kill_all", WORKER, 7, survivable=False)
+CUT = fault("one_pair", WORKER, 12, survivable=False)
 GOOD = {
+    "the check kills a feeder": ([exited("feed", -9, 13) | {"killed": True}],),
+    "the check kills a worker": ([KILL, exited("worker", -9, 10.2, WORKER)],),
+    "workers are ended after the run": ([{"type": "over", "time": END}, exited("worker", -9, 61, WORKER)],),
+    "a partition is explained": ([CUT], (10, 23), stall(15)),
     "no fault": ([],),
     "a killed worker is replaced": ([KILL], (10, 12), recovery(12, 2000)),
     "the store is down": ([fault("kill_store", ETCD, 13, survivable=False)], (10, 24)),
@@ -94,6 +113,30 @@ GOOD = {
 }
 COMMANDS = "commands_ride_out_faults"
 BAD = {
+    "the kernel kills a command": (COMMANDS, [exited("status", -9, 13)]),
+    "the kernel kills a worker in a partition": (COMMANDS, [CUT, exited("worker", -9, 13, WORKER)]),
+    "the kernel kills a worker beside a killed one": (COMMANDS, [KILL, exited("worker", -9, 13, LEADER)]),
+    "a worker leaves unasked": (COMMANDS, [exited("worker", 0, 13, WORKER)]),
+    "a partition stalls a job in silence": ("causes_come_in_time", [CUT], (10, 21)),
+    "a cause comes only as the gap ends": (
+        "causes_come_in_time",
+        [fault("pause_all", LEADER, 12, survivable=False)],
+        (10, 25),
+        stall(24),
+    ),
+    "a healthy worker is blamed": ("lost_workers_were_lost", [KILL], (10, 12), recovery(12, 2000, LEADER)),
+    "a deadlock after a recovery is misreported": (
+        "growth_is_prompt",
+        [fault("kill_all", WORKER, 1, survivable=False)],
+        (10, 24),
+        recovery(12, 2000) + growth(23.5),
+    ),
+    "a worker is lost during a recovery, and never replaced": (
+        "lost_workers_are_replaced",
+        [fault("kill", WORKER, 1), fault("kill", WORKER, 13) | {"start": 11.2, "time": 24.2}],
+        (10, 36),
+        stall(18) + stall(25) + stall(32),
+    ),
     "a killed worker is not replaced until it restarts": ("lost_workers_are_replaced", [KILL], (10, 17.5)),
     "nor is one that is soon back": ("lost_workers_are_replaced", [fault("kill", WORKER, 3)], (10, 20)),
     "no cause is given while one etcd member is paused": (
@@ -128,6 +171,20 @@ def test_a_good_record_passes(name, tmp_path):
 def test_a_bad_record_fails(name, tmp_path):
     promise, *record = BAD[name]
     assert promise in broken(tmp_path, *record)
+
+
+@pytest.mark.parametrize(("stuck_at", "is_late"), [(31, False), (33, True)])
+def test_a_true_deadlock_is_reported_within_15_s_of_the_repair(stuck_at, is_late, tmp_path):
+    cut = fault("one_pair", WORKER, 16, survivable=False) | {"start": 0.1, "time": 17}
+    assert is_late == ("pauses_end" in broken(tmp_path, [cut], stuck_at=stuck_at))
+
+
+@pytest.mark.parametrize(
+    ("promise", "faults", "still"),
+    [("pauses_end", [], (20, 27)), ("untouched_jobs_go_on", [fault("pause", "10.0.0.3", 7)], (10, 15))],
+)
+def test_a_second_sink_of_a_fed_job_is_timed(promise, faults, still, tmp_path):
+    assert promise in broken(tmp_path, faults, still, sinks=["raw"])
 
 
 @pytest.mark.parametrize(("origin", "is_owed"), [(9.9, True), (17.5, False)])

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from . import model, record, workload
-from .limits import STALL_SECONDS
+from .limits import RESUME_SECONDS, STALL_SECONDS
 from .record import Entry
 from .recorder import STOPPED
 
@@ -40,6 +40,17 @@ def overlap(first: Span, second: Span) -> float:
 
 def span_of(entry: Entry) -> Span:
     return entry["start"], entry["time"]
+
+
+def uncovered(span: Span, covers: list[Span]) -> Iterator[Span]:
+    """The parts of a span that lie in none of the others."""
+    since = span[0]
+    for start, end in sorted(covers):
+        if since < min(start, span[1]):
+            yield since, min(start, span[1])
+        since = max(since, end)
+    if since < span[1]:
+        yield since, span[1]
 
 
 def takes_store_down(fault: Entry) -> bool:
@@ -120,6 +131,14 @@ class History:
         following = self.faults[index + 1 :]
         return self.faults[index]["start"], following[0]["start"] if following else self.end
 
+    def healed_before(self, index: int) -> float:
+        return float(max((fault["time"] for fault in self.faults[:index]), default=self.origin))
+
+    def faults_behind(self, span: Span) -> list[Entry]:
+        """Those that are in force in the span, or from which a job may still be recovering."""
+        lately = span[0] - RESUME_SECONDS, span[1]
+        return [fault for fault in self.faults if overlap(span_of(fault), lately) > 0]
+
     def dates_are_right(self, span: Span) -> bool:
         """Events bear the leader's date, so they can be placed only while no clock is off."""
         return not any("clock" in each["kind"] and overlap(span_of(each), span) > 0 for each in self.faults)
@@ -127,22 +146,30 @@ class History:
     def at(self, time: float) -> str:
         return f"{time - self.origin:.1f} s"
 
-    def gaps(self, job: workload.Job) -> Iterator[Span]:
-        """The spans in which the sink `out` got no further, from the job's first status until it stopped."""
-        sightings = self.sightings[job.name, "out"]
+    def gaps(self, job: workload.Job, sink: str) -> Iterator[Span]:
+        """The spans in which a sink got no further, from the job's first status until it stopped.
+
+        A sink behind a true deadlock is done once it has all its bytes and is shown as stuck.
+        """
+        sightings = self.sightings[job.name, sink]
         times, most = [sighting.time for sighting in sightings[:1]], 0
         for sighting in sightings:
             if sighting.end > most:
                 times.append(sighting.time)
                 most = sighting.end
         stops = [
-            entry["time"] for entry in self.of("status", job.name) if entry["status"]["state"] in STOPPED
+            entry["time"]
+            for entry in self.of("status", job.name)
+            if entry["status"]["state"] in STOPPED or entry["status"]["sinks"][sink]["stuck"]
         ]
-        has_all = most == len(self.right[job.name, "out"])
+        has_all = most == len(self.right[job.name, sink])
         end = stops[0] if stops and has_all else self.end
         if times and end > times[-1]:
             times.append(end)
         return itertools.pairwise(times)
+
+    def sinks(self) -> list[tuple[workload.Job, str]]:
+        return [(job, sink) for job in self.jobs for sink in job.sinks]
 
     def calms(self, job: workload.Job) -> Iterator[tuple[Span, str]]:
         """The spans with no fault in force, each with the kind of the fault before it.
@@ -153,7 +180,8 @@ class History:
         withheld = [
             {**entry, "kind": "a withheld object", "start": max(entry["start"], start)}
             for entry in self.of("withheld", job.name)
-            for start, end in self.gaps(job)
+            for sink in job.sinks
+            for start, end in self.gaps(job, sink)
             if start + STALL_SECONDS < entry["time"] <= end + PROBE_LAG_SECONDS
         ]
         return self.calms_between(self.faults + withheld)
@@ -166,6 +194,13 @@ class History:
             if fault["time"] > since:
                 since, kind = fault["time"], fault["kind"]
         yield (since, self.end), kind
+
+    def outages(self, job: workload.Job) -> list[Span]:
+        """The spans in which the store was down, refused every write, or withheld an object of the job."""
+        down = [span_of(fault) for fault in self.faults if takes_store_down(fault)]
+        refusing = [(calm[0], self.refused_until(calm)) for calm, _ in self.calms_between(self.faults)]
+        spans = down + refusing + [span_of(entry) for entry in self.of("withheld", job.name)]
+        return [(start, end) for start, end in spans if start < end]
 
     def refused_until(self, calm: Span) -> float:
         """The time up to which, from the calm's start, every MinIO server refused each of curl's puts."""

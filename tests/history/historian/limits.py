@@ -17,3 +17,5 @@ WITHHELD_SECONDS = 120
 REFUSED_SECONDS = 20
 # A job with no leader shows as paused after 10 s.
 EXPLAIN_SECONDS = 12
+# With its leader and store well, a job needs only the 5 s of a stall, and the time to survey it and to log that.
+STALL_EVENT_SECONDS = 9

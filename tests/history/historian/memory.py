@@ -25,5 +25,4 @@ def watch(worker: subprocess.Popen[bytes], host: str, limit: int, record: Writer
             highest = peak
             record.note("memory", peak=peak, limit=limit)
         time.sleep(0.2)
-    if (code := worker.wait()) != -9:
-        record.note("exit", command="worker", job=None, start=start, code=code, errors=host)
+    record.note("exit", command="worker", job=None, start=start, code=worker.wait(), errors=host)

@@ -8,12 +8,16 @@ from collections.abc import Callable, Iterator
 
 from . import limits
 from .evidence import Evidence, Findings, at_most, print_verdict
-from .history import History, Span, overlap, span_of, takes_store_down
+from .history import History, Span, overlap, span_of, takes_store_down, uncovered
 from .model import port_of
 from .record import Entry
 from .workload import Job
 
 KILLS = {"kill", "kill_leader", "lose", "lose_leader"}
+# How the kinds of fault that end workers begin.
+DEADLY = ("kill", "lose", "restart", "destroy", "power_cut")
+# A worker's exit is seen by polling.
+EXIT_LAG_SECONDS = 2
 HARMLESS = {"garbage", "slow_disk", "slow_disks"}
 
 
@@ -113,6 +117,32 @@ def stalls_are_short(history: History) -> Findings:
                 yield at_most(event["stalled_ms"] / 1000, limits.STALL_SECONDS, what)
 
 
+def growth_is_prompt(history: History) -> Findings:
+    """The same 5 s from outside, and right after a fault too: how long a running job had been still when it grew."""
+    for job in history.jobs:
+        events, statuses = history.events[job.name], history.of("status", job.name)
+        signs = [event["time"] for event in events if event["event"] != "stall"]
+        signs += [entry["time"] for entry in statuses if entry["status"]["state"] != "running"]
+        signs += [time for gap in history.gaps(job, "out") for time in gap]
+        signs += [end for _, end in history.outages(job)]
+        # While the store's servers restart or elect, nothing shows that the job runs.
+        growths = [
+            event["time"]
+            for event in events
+            if event["event"] == "grow"
+            and history.dates_are_right((history.origin, event["time"]))
+            and not any(fault["store"] for fault in history.faults_behind((event["time"],) * 2))
+        ]
+        for calm, _ in history.calms(job):
+            # A feeder may need all of its 15 s to be heard again.
+            acks = [ack["time"] for ack in history.of("ack", job.name) if ack["time"] > calm[0]]
+            for time in growths:
+                before = [sign for sign in signs + acks[:1] if sign < time]
+                if before and calm[0] < time < calm[1]:
+                    what = f"seconds that {job.name} stood still before it grew at {history.at(time)}"
+                    yield at_most(time - max(calm[0], *before), limits.STALL_SECONDS, what)
+
+
 def memory_is_bounded(history: History) -> Findings:
     for entry in history.entries["memory"]:
         what = f"a worker's peak MiB at {history.at(entry['time'])}"
@@ -120,13 +150,16 @@ def memory_is_bounded(history: History) -> Findings:
 
 
 def pauses_end(history: History) -> Findings:
-    for job in history.jobs:
+    """A true deadlock's report is timed here too, since it ends the last gap of the sink behind it."""
+    for job, sink in history.sinks():
         calms = list(history.calms(job))
-        for gap in history.gaps(job):
+        for gap in history.gaps(job, sink):
             for calm, kind in calms:
                 if (still := overlap(gap, calm)) > 0:
                     settled = gap[0] > calm[0] + limits.RESUME_SECONDS
-                    what = f"seconds that {job.name} stood still from {history.at(max(gap[0], calm[0]))}"
+                    what = (
+                        f"seconds that {job.name}.{sink} stood still from {history.at(max(gap[0], calm[0]))}"
+                    )
                     limit: float = limits.STALL_SECONDS if settled else limits.RESUME_SECONDS
                     if still > limit:
                         # Once MinIO takes a write again, the job has only the 5 s of a stall.
@@ -157,6 +190,15 @@ def store_takes_writes_again(history: History) -> Findings:
             yield at_most(until - max(faults, default=-math.inf), limits.REFUSED_SECONDS, what)
 
 
+def causes_given(history: History, job: Job) -> list[Span]:
+    """When an event or a call of `status` gave a cause."""
+    spans = [(event["time"],) * 2 for event in history.events[job.name] if event.get("cause")]
+    for entry in history.of("status", job.name):
+        if entry["status"]["cause"] or (entry["status"].get("stall") or {}).get("cause"):
+            spans.append(span_of(entry))
+    return spans
+
+
 def pauses_are_explained(history: History) -> Findings:
     for job in history.jobs:
         calms = [calm for calm, _ in history.calms(job)]
@@ -164,7 +206,7 @@ def pauses_are_explained(history: History) -> Findings:
         for entry in statuses:
             if entry["status"]["state"] == "paused":
                 yield Evidence(bool(entry["status"]["cause"]), f"{job.name} paused with no cause")
-        for start, end in history.gaps(job):
+        for start, end in [gap for sink in job.sinks for gap in history.gaps(job, sink)]:
             if end - start > limits.EXPLAIN_SECONDS:
                 causes = [entry["status"]["cause"] for entry in statuses if start < entry["time"] < end]
                 causes += [
@@ -183,44 +225,88 @@ def pauses_are_explained(history: History) -> Findings:
                 yield Evidence(any(causes), what)
 
 
-def stillness_during_faults(history: History, job: Job) -> Iterator[tuple[int, Span]]:
-    """For each fault, by index, that found the job running: the longest span in which it then saved nothing.
+def causes_come_in_time(history: History) -> Findings:
+    """A cause covers the moment at which it is given, and not the rest of a gap.
 
-    The span may outlast the fault, and ends with the next one.
+    Only a leader gives causes, so the time begins again with a fault that may have hit it. Links that flap
+    may keep a replay moving, and then the cause of its failure stands.
     """
-    gaps = list(history.gaps(job))
+    blows = [(fault["start"],) * 2 for fault in history.faults if not spares_leader(history, fault)]
+    blows += [span_of(fault) for fault in history.faults if fault["kind"] == "flap"]
+    for job, sink in history.sinks():
+        covers = causes_given(history, job) + history.outages(job) + blows
+        for gap in history.gaps(job, sink):
+            for start, end in uncovered(gap, covers) if gap[1] - gap[0] > limits.STALL_SECONDS else ():
+                is_led = all(spares_leader(history, fault) for fault in history.faults_behind((start, end)))
+                limit = limits.STALL_EVENT_SECONDS if is_led else limits.EXPLAIN_SECONDS
+                what = f"seconds that {job.name}.{sink} stood still from {history.at(start)} with no cause"
+                yield at_most(end - start, limit, what)
+
+
+def lost_workers_were_lost(history: History) -> Findings:
+    """Where workers have only been killed, a recovery blames no other. In a partition either side may be lost."""
+    for job in history.jobs:
+        for event in history.recoveries(job, (history.origin, history.end)):
+            faults = history.faults_behind((event["time"] - event["paused_ms"] / 1000, event["time"]))
+            is_plain = all(fault["kind"] in KILLS | {"kill_all", "restart"} for fault in faults)
+            if is_plain and history.dates_are_right((history.origin, history.end)):
+                well = [lost for lost in event["lost"] if all(spares(fault, [lost]) for fault in faults)]
+                yield Evidence(not well, f"{job.name} at {history.at(event['time'])} blamed {well}: {event}")
+
+
+def stillness_during_faults(
+    history: History, job: Job, sink: str, was_running: bool = True
+) -> Iterator[tuple[int, Span]]:
+    """For each fault, by index, that found the sink saving: the longest span in which it then saved nothing.
+
+    The span may outlast the fault, and ends with the next one. Without `was_running`, these are the faults
+    that found it still from the one before.
+    """
+    gaps = list(history.gaps(job, sink))
     for index, fault in enumerate(history.faults):
-        healed = max((other["time"] for other in history.faults[:index]), default=history.origin)
         during = [gap for gap in gaps if overlap(gap, span_of(fault)) > 0]
-        if during and healed + 0.5 < during[0][0] < fault["start"]:
+        if not during or during[0][0] >= fault["start"]:
+            continue
+        if (history.healed_before(index) + 0.5 < during[0][0]) == was_running:
             since, until = history.until_next(index)
             start, end = max(during, key=lambda gap: overlap(gap, (since, until)))
             yield index, (max(start, since), min(end, until))
 
 
-def standing_still(history: History, job: Job, fault: Entry) -> str:
-    return f"seconds that {job.name} stood still in {fault['kind']} at {history.at(fault['start'])}"
+def standing_still(history: History, job: Job, sink: str, fault: Entry) -> str:
+    return f"seconds that {job.name}.{sink} stood still in {fault['kind']} at {history.at(fault['start'])}"
 
 
 def lost_workers_are_replaced(history: History) -> Findings:
-    for job in history.jobs:
-        for index, (start, end) in stillness_during_faults(history, job):
-            if (fault := history.faults[index])["survivable"]:
-                limit = limits.KILLED_SECONDS if fault["kind"] in KILLS else limits.REPLACE_SECONDS
-                yield at_most(end - start, limit, standing_still(history, job, fault))
+    """A job that is still from the fault before has what is left of its 15 s as well, if the store was up."""
+    for (job, sink), was_running in itertools.product(history.sinks(), (True, False)):
+        for index, (start, end) in stillness_during_faults(history, job, sink, was_running):
+            fault = history.faults[index]
+            limit: float = limits.KILLED_SECONDS if fault["kind"] in KILLS else limits.REPLACE_SECONDS
+            if not was_running:
+                lately = start - limits.RESUME_SECONDS, end
+                if any(overlap(outage, lately) > 0 for outage in history.outages(job)):
+                    continue
+                limit += max(0, history.healed_before(index) + limits.RESUME_SECONDS - start)
+            if fault["survivable"]:
+                yield at_most(end - start, limit, standing_still(history, job, sink, fault))
 
 
 def untouched_jobs_go_on(history: History) -> Findings:
     """The death of a leader that runs none of the job leaves it untouched too. A silent one takes longer."""
-    for job in history.jobs:
-        for index, still in stillness_during_faults(history, job):
+    for job, sink in history.sinks():
+        for index, still in stillness_during_faults(history, job, sink):
             fault = history.faults[index]
             workers, leaders = history.workers_of(job, fault["start"]), history.leader_at(fault["start"])
             needed = workers if fault["kind"] in KILLS and len(fault["hosts"]) == 1 else workers + leaders
-            # A feeder may be sending through any worker.
-            if workers and leaders and not job.fed and not fault["store"] and spares(fault, needed):
-                what = standing_still(history, job, fault)
+            if workers and leaders and not fault["store"] and spares(fault, needed):
+                what = standing_still(history, job, sink, fault)
                 yield at_most(overlap(still, span_of(fault)), limits.UNTOUCHED_SECONDS, what)
+
+
+def spares_leader(history: History, fault: Entry) -> bool:
+    leaders = history.leader_at(fault["start"])
+    return bool(leaders) and not fault["store"] and spares(fault, leaders)
 
 
 def spares(fault: Entry, addresses: list[str]) -> bool:
@@ -230,7 +316,7 @@ def spares(fault: Entry, addresses: list[str]) -> bool:
 def nothing_is_rolled_back_for_nothing(history: History) -> Findings:
     """Not for the death of another job's worker, even the leader; nor for garbage, or a disk that is slow."""
     for job in history.jobs:
-        for index, _ in stillness_during_faults(history, job):
+        for index, _ in stillness_during_faults(history, job, "out"):
             fault, span = history.faults[index], history.until_next(index)
             workers = history.workers_of(job, fault["start"])
             is_elsewhere = fault["kind"] in KILLS and len(fault["hosts"]) == 1 and spares(fault, workers)
@@ -242,10 +328,10 @@ def nothing_is_rolled_back_for_nothing(history: History) -> Findings:
 def outages_are_logged(history: History) -> Findings:
     """A job that had no worker at all logs a recovery, with no less than the time for which that was so."""
     for job in history.jobs:
-        for index, (_, end) in stillness_during_faults(history, job):
+        for index, (_, end) in stillness_during_faults(history, job, "out"):
             fault, span = history.faults[index], history.until_next(index)
             resumed = fault["time"] + 0.5 < end < span[1]
-            goes_on = any(start > end for start, _ in history.gaps(job))
+            goes_on = any(start > end for start, _ in history.gaps(job, "out"))
             origins = [entry["status"].get("origin") for entry in history.of("status", job.name)]
             started = any(origin and origin < fault["time"] for origin in origins)
             had_begun = started or history.workers_of(job, fault["start"])
@@ -262,20 +348,30 @@ def outages_are_logged(history: History) -> Findings:
                 yield Evidence(logged > least, what)
 
 
+def was_ended(history: History, worker: Entry) -> bool:
+    """Whether a fault explains a worker's exit, or the end of the run does."""
+    return any(over["time"] < worker["time"] for over in history.entries["over"]) or any(
+        fault["kind"].startswith(DEADLY)
+        and not spares(fault, [worker["errors"]])
+        and fault["start"] < worker["time"] < fault["time"] + EXIT_LAG_SECONDS
+        for fault in history.faults
+    )
+
+
 def is_excused(history: History, exited: Entry) -> bool:
     command, code = exited["command"], exited["code"]
     if "panicked" in exited["errors"]:
         return False
-    # The check itself kills with signal 9.
-    if code in (0, -9) or (command, code) == ("wait", 3):
+    if command == "worker":
+        return code in (0, -9) and was_ended(history, exited)
+    if code == 0 or (command, code) == ("wait", 3) or (code == -9 and exited.get("killed")):
         return True
     # It asks for the workers until they are up, when there may be no store yet.
     if command == "workers" and exited["time"] < history.origin:
         return True
-    if code != 1 or command in ("wait", "follow", "worker"):
+    if code != 1 or command in ("wait", "follow"):
         return False
-    recent = exited["time"] - limits.RESUME_SECONDS, exited["time"]
-    faults = [fault for fault in history.faults if overlap(span_of(fault), recent) > 0]
+    faults = history.faults_behind((exited["time"], exited["time"]))
     if command in ("workers", "why"):
         # They need a leader to answer.
         return bool(faults)
@@ -303,11 +399,14 @@ PROMISES: list[Callable[[History], Findings]] = [
     deadlocks_are_true,
     growth_is_needed,
     stalls_are_short,
+    growth_is_prompt,
     memory_is_bounded,
     pauses_end,
     store_serves_again,
     store_takes_writes_again,
     pauses_are_explained,
+    causes_come_in_time,
+    lost_workers_were_lost,
     lost_workers_are_replaced,
     untouched_jobs_go_on,
     nothing_is_rolled_back_for_nothing,

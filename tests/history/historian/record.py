@@ -7,12 +7,15 @@
 | status | job, start, and the object that kahn printed |
 | read | job, sink, start, offset, length, crc32; `command` is follow or cat; `whole` if it read to the end |
 | ack | job, durable, sent, start (the feeder's) |
-| exit | command, job, start, code, errors |
+| exit | command, job, start, code, errors (a worker's host), and whether the recorder `killed` it |
+| over | none: the jobs have stopped, or should have, and workers may be ended |
 | followed | job, sink, and the length and crc32 of all that a follower gave |
 | events, members, why | what `events`, `workers` and `why` printed |
 | withheld | job, start, and the `objects` of it that MinIO, asked by curl, did not serve from then to `time` |
 | put | start, endpoint, and the HTTP `status` of a put by curl, tried while no job was saving |
 | memory | peak, limit |
+
+A fault that ends workers has a kind that begins with kill, lose, restart, destroy or power_cut.
 """
 
 import json

@@ -39,6 +39,7 @@ class Recorder:
         self.advanced_at: dict[str, float] = {}
         self.clients: set[Client] = set()
         self.doomed_feeders: set[Client] = set()
+        self.killed: set[Client] = set()
         self.over = threading.Event()
 
     @contextmanager
@@ -56,7 +57,13 @@ class Recorder:
             text = errors.read().decode(errors="replace")[-2000:]
             if code != 0 or command in ("wait", "feed") or "panicked" in text:
                 name = "follow" if "--follow" in arguments else command
-                self.record.note("exit", command=name, job=job, start=start, code=code, errors=text)
+                how = {"code": code, "errors": text, "killed": client in self.killed}
+                self.record.note("exit", command=name, job=job, start=start, **how)
+
+    def kill(self, clients: set[Client]) -> None:
+        for client in list(clients):
+            self.killed.add(client)
+            client.kill()
 
     def ask(self, command: str, job: str | None, *arguments: str) -> bytes | None:
         with self.client(command, job, *arguments) as client:
@@ -173,8 +180,7 @@ class Recorder:
             time.sleep(0.3)
 
     def kill_feeders(self) -> None:
-        for feeder in list(self.doomed_feeders):
-            feeder.kill()
+        self.kill(self.doomed_feeders)
 
     def use(self, job: Job, pool: ThreadPoolExecutor) -> None:
         path = self.folder / "networks" / f"{job.name}.json"
@@ -215,9 +221,9 @@ class Recorder:
                 wait(users, self.plan["seconds"] + SETTLE_SECONDS)
             finally:
                 self.over.set()
+                self.record.note("over")
                 while wait(users + background, 1).not_done:
-                    for client in list(self.clients):
-                        client.kill()
+                    self.kill(self.clients)
         for task in users + background:
             task.result()
 
