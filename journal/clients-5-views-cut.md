@@ -9,6 +9,5 @@
 - **Test:** `tests/bugs/clients/restore_cuts_views_in_python_state.py`,
   `tests/bugs/clients/restore_swaps_bytes_in_python_state.py`, and nine layouts against plain Python in
   `python/tests/test_states.py`.
-- **What failed, and what is left:** The first fix made new bugs, which have `regression-` files. A restored `set` can have
-  another order, which depends on its table's history; refusing sets would break every stage that only tests membership. That is
-  open. Each array now costs a call in Python at a save.
+- **What failed, and what is left:** The first fix made new bugs, which have `regression-` files. A restored `set` could have
+  [another order](clients-set-order.md). Each array now costs a call in Python at a save.

@@ -3,6 +3,7 @@
 import collections
 import enum
 import pickle
+import random
 import subprocess
 import sys
 import types
@@ -310,7 +311,6 @@ def test_views_among_a_stages_attributes_stay_views():
     assert kahn.Trial(Gains(), most_firings=1).check()["out"][0].tobytes() == b"\0\7\0\7"
 
 
-@pytest.mark.xfail(reason="a restored set may have another order")
 def test_a_set_keeps_its_order():
     class Oldest(kahn.Stage):
         out = kahn.Out("i8", 2)
@@ -324,6 +324,29 @@ def test_a_set_keeps_its_order():
             self.out.write(list(state.open))
 
     kahn.Trial(Oldest(), most_firings=2).check()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_restored_set_goes_on_as_the_saved_one_does(seed):
+    instance, dice = measuring(1), random.Random(seed)
+    item = dice.choice([int, str, lambda n: (n, "a"), lambda n: n * 1024])
+    plain, instance.state.items = set(), set()
+    for _ in range(60):
+        numbers = [item(dice.randrange(2000)) for _ in range(dice.choice([1, 3, 200]))]
+        step = dice.choice(
+            [
+                lambda it, numbers=numbers: it.update(numbers),
+                lambda it, numbers=numbers: [it.discard(n) for n in sorted(it)[::2]],
+                lambda it, numbers=numbers: [it.pop() for _ in numbers[: len(it)]],
+                lambda it, numbers=numbers: it.difference_update(numbers),
+            ]
+        )
+        assert step(plain) == step(instance.state.items)
+        instance.state.both = instance.state.items, frozenset(instance.state.items)
+        instance.restore(instance.save())
+        assert instance.state.both[0] is instance.state.items
+        assert [list(it) for it in instance.state.both] == [list(plain), list(frozenset(plain))]
+        assert all(it in instance.state.items for it in plain)
 
 
 class Plugin:

@@ -15,6 +15,7 @@ import numpy as np
 from .arrays import Arrays, owning
 from .code import CLASS_MAKERS, Code, Name
 from .constants import Constants
+from .sets import Ordered, needs_layout
 from .stage import State
 
 FUNCTION_ATTRIBUTES = ["__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__"]
@@ -50,6 +51,13 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays) -> None:
         super().__init__(file)
         self._names, self._constants, self._arrays = code.names, constants, arrays
+        self._sets: dict[int, Ordered] = {}
+
+    def persistent_id(self, value: Any) -> object:
+        """The only hook that sees a set."""
+        if (type(value) is set or type(value) is frozenset) and needs_layout(value):
+            return self._sets.setdefault(id(value), Ordered(value))
+        return None
 
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
@@ -123,6 +131,9 @@ class _Restorer(pickle.Unpickler):
         super().__init__(file)
         self._code, self._constants = code, constants
         self._as_mended: set[int] = set()
+
+    def persistent_load(self, built: object) -> object:
+        return built
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
