@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Codec, Declaration, Read, Reads, Result, Writes};
+use crate::{Codec, Damage, Declaration, Read, Reads, Result, Writes};
 
 /// The circumstances in which a process starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +111,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// A checkpoint waits a while for one.
     fn is_cheap_to_save(&self, _state: &Self::State) -> bool {
         true
+    }
+
+    /// For a source that plays zeros for what its input lacks. The job logs a `gap` event at the first, at each tenfold
+    /// increase, and at the source's end.
+    fn damage(&self, _state: &Self::State) -> Option<Damage> {
+        None
     }
 
     /// For a sink that writes outside the store: how much of what earlier runs have put there it has yet to write

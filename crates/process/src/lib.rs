@@ -41,6 +41,7 @@
 
 mod buffer;
 mod codec;
+mod damage;
 mod declaration;
 pub mod engine;
 mod file_sum;
@@ -57,6 +58,7 @@ pub mod view;
 pub use anyhow::{Error, Result};
 pub use buffer::{Buffer, Filling};
 pub use codec::Codec;
+pub use damage::Damage;
 pub use declaration::{Declaration, InputDeclaration, OutputDeclaration, PortCounts, Role, Size};
 pub use file_sum::{FileGuard, FileSum, Stamp};
 pub use firing::{Halt, Read, Reads, Writes};

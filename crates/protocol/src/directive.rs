@@ -108,6 +108,8 @@ pub enum Notice {
     Over(Vec<ProcessId>),
     /// This live source has ended, and was not just left without readers: it wants no more of its input.
     InputUsed(ProcessId),
+    /// This source has played so many bytes of zeros since the job began, for this reason.
+    Damaged(ProcessId, u64, String),
     /// This checkpoint cannot be completed.
     Spoiled(u64),
     /// The same, for a light checkpoint.

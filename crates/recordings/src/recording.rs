@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use jiff::Timestamp;
+use kahn_process::Damage;
 use kahn_process::prelude::*;
 use kahn_process::{FileGuard, FileSum};
 
@@ -250,6 +251,13 @@ impl Kind for Recording {
         let (pace, samples) = (self.pace?, state.progress.played() + BLOCK_SAMPLES as u64);
         let seconds = samples as f64 / self.player().description().complex_rate() / pace;
         Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
+    }
+
+    fn damage(&self, state: &Playing) -> Option<Damage> {
+        let faults = Some(state.progress.faults()).filter(|faults| faults.gap_samples > 0)?;
+        let sample_bytes = if self.player().description().complex { size_of::<Sample>() as u64 } else { 1 };
+        let cause = format!("{} is damaged; so far, {faults}", self.path.display());
+        Some(Damage { gap_bytes: faults.gap_samples * sample_bytes, cause })
     }
 
     fn is_cheap_to_save(&self, state: &Playing) -> bool {

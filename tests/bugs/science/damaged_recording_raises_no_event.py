@@ -1,5 +1,5 @@
 """K72. One of two VDIF files lacks frames, and has invalid ones and junk.
-Right: `kahn events` tells of it, which it does not for whole files."""
+Right: `kahn events` counts every lost byte once, and has nothing of the kind for whole files."""
 
 from _science import *
 
@@ -24,4 +24,5 @@ with folder() as here:
     frames[100:110, 3] |= 0x80
     frames[200:210] = 0x55
     np.delete(frames, range(300, 310), axis=0).tofile(here / "0.vdif")
-    verdict(not kinds(here, "damaged") and "30 frames were lost, and no event tells", "an event tells")
+    told = sum(json.loads(line).get("gap_bytes", 0) for line in kinds(here, "damaged"))
+    verdict(told != 30 * 8000 and f"30 frames were lost, and events tell of {told} bytes", "events tell")

@@ -106,6 +106,10 @@ impl Process for Checked {
         self.process.is_cheap_to_save()
     }
 
+    fn damage(&self) -> Option<kahn_process::Damage> {
+        self.process.damage()
+    }
+
     fn left_to_replay(&self) -> u64 {
         self.process.left_to_replay()
     }

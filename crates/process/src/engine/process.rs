@@ -87,6 +87,9 @@ pub trait Process: Send {
     /// Calls [`Kind::is_cheap_to_save`].
     fn is_cheap_to_save(&self) -> bool;
 
+    /// Calls [`Kind::damage`].
+    fn damage(&self) -> Option<crate::Damage>;
+
     /// Calls [`Kind::left_to_replay`].
     fn left_to_replay(&self) -> u64;
 
@@ -259,6 +262,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn is_cheap_to_save(&self) -> bool {
         self.kind.is_cheap_to_save(&self.state)
+    }
+
+    fn damage(&self) -> Option<crate::Damage> {
+        self.kind.damage(&self.state)
     }
 
     fn left_to_replay(&self) -> u64 {

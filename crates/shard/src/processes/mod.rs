@@ -52,6 +52,8 @@ pub(crate) struct Process {
     has_own_open: bool,
     /// What a sink last said that it has yet to write again outside the store. It is not 0 before the sink has started.
     pub left_outside: u64,
+    /// The bytes of a source's gaps that the leader has been told of in this run.
+    gaps_told: u64,
     /// It reads the journal.
     is_live: bool,
     pub ports: Ports,
@@ -136,6 +138,8 @@ pub(crate) struct Processes {
     all: IndexVec<ProcessIndex, Process>,
     tallies: Vec<Tally>,
     firing: Option<ProcessIndex>,
+    /// What the leader has yet to be told of sources' gaps.
+    pub damage: Vec<kahn_protocol::directive::Notice>,
 }
 
 impl Index<ProcessIndex> for Processes {
@@ -175,6 +179,7 @@ impl Processes {
                 is_own_sink: false,
                 has_own_open: false,
                 left_outside: 0,
+                gaps_told: 0,
                 is_live: plan
                     .inputs
                     .iter()
@@ -200,7 +205,7 @@ impl Processes {
                 open_outputs: plan.outputs.len(),
             }
         });
-        Self { all: all.collect(), tallies, firing: None }
+        Self { all: all.collect(), tallies, firing: None, damage: Vec::new() }
     }
 
     pub fn len(&self) -> usize {

@@ -8,11 +8,15 @@ use kahn_process::engine::heap::Heap;
 use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
 use kahn_process::{Registry, Start, is_defined};
 use kahn_protocol::budget::{Budget, Excess};
+use kahn_protocol::directive::Notice;
 use kahn_protocol::plan::ProcessPlan;
 use kahn_protocol::time::Time;
 
 use super::{Processes, Wait};
 use crate::index::ProcessIndex;
+
+/// A source's gaps are told again when they have grown by this.
+const DAMAGE_FACTOR: u64 = 10;
 
 /// A fire phase, with all that it needs from the shard.
 pub struct Firing {
@@ -119,10 +123,25 @@ impl Processes {
         Ok(())
     }
 
+    /// Notes a source's gaps for the leader, if they are over `factor` times those that it has been told of.
+    #[inline]
+    fn review_damage(&mut self, index: ProcessIndex, factor: u64) -> Result<()> {
+        let process = &mut self.all[index];
+        if let Some(instance) = process.instance.as_ref().filter(|_| process.ports.inputs.is_empty())
+            && let Some(damage) = guarded(|| Ok(instance.damage()))?
+            && damage.gap_bytes > process.gaps_told.saturating_mul(factor)
+        {
+            process.gaps_told = damage.gap_bytes;
+            self.damage.push(Notice::Damaged(process.id, damage.gap_bytes, damage.cause));
+        }
+        Ok(())
+    }
+
     /// Fires a quick process repeatedly.
     #[inline]
     pub fn burst(&mut self, index: ProcessIndex, queues: &mut [Queue], quantum: Quantum) -> Result<Burst> {
         let burst = self.call(index, |instance, ports| instance.run(queues, ports, quantum))?;
+        self.review_damage(index, DAMAGE_FACTOR)?;
         self.review_replay(index).map(|()| burst)
     }
 
@@ -163,6 +182,7 @@ impl Processes {
         firing.result?;
         process.ports.take_writes(queues, &mut firing.ports, &mut firing.queues);
         self.count_firings(firing.process, 1, took);
+        self.review_damage(firing.process, DAMAGE_FACTOR)?;
         self.review_replay(firing.process)?;
         self.review_heap(firing.process, true)
     }
@@ -204,6 +224,7 @@ impl Processes {
 
     /// Syncs a process that will never fire again, and drops it.
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
+        self.review_damage(index, 1)?;
         self.all[index].excess = None;
         self.all[index].instance.take().map_or(Ok(()), |mut instance| guarded(move || instance.sync()))
     }

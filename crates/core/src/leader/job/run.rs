@@ -8,7 +8,7 @@ use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::finding::Finding;
-use kahn_protocol::ledger::{RunChange, SavedObject, Segment};
+use kahn_protocol::ledger::{Event, EventKind, JobChange, RunChange, SavedObject, Segment};
 use kahn_protocol::limits::START_OVERDUE;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
@@ -77,6 +77,8 @@ pub(super) struct Run {
     pub checkpoints: Checkpoints,
     pub lights: Lights,
     is_known_paced: bool,
+    /// As [`Job::gaps_told`](kahn_protocol::ledger::Job::gaps_told), for events that may not be in the log yet.
+    gaps_told: BTreeMap<ProcessId, u64>,
     pub changes: Changes,
     pub settings: Settings,
     /// The last checkpoint before its processes were frozen, and whether the log knows that they stand at a later one.
@@ -119,6 +121,7 @@ impl Run {
             checkpoints: Checkpoints::new(roster.links.len(), processes),
             lights: Lights::new(roster.links.len(), processes),
             is_known_paced: scope.job.is_paced,
+            gaps_told: BTreeMap::new(),
             changes: Changes::default(),
             settings: Settings::default(),
             frozen_after: None,
@@ -290,6 +293,23 @@ impl Run {
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
+            Notice::Damaged(source, lost, cause) => {
+                let (told, name) = (self.gaps_told.entry(source).or_default(), name(source));
+                *told = scope.job.gaps_told.get(&name).map_or(*told, |&logged| logged.max(*told));
+                // A replay finds the same gaps again.
+                if lost > *told {
+                    let (sources, gap_bytes) = (vec![name.clone()], lost - std::mem::replace(told, lost));
+                    let kind = EventKind::Gap {
+                        sources,
+                        gap_bytes,
+                        ranges: BTreeMap::new(),
+                        dropped_packets: 0,
+                        cause,
+                    };
+                    let event = Event { time: scope.io.unix, kind };
+                    scope.commits.push(scope.name, JobChange::ReportGaps(event, [(name, lost)].into()));
+                }
+            }
             Notice::Spoiled(checkpoint) => {
                 self.cannot_stand |= self.frozen_after.is_some_and(|after| checkpoint > after);
                 if self.checkpoints.abandon(now, checkpoint) {
