@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::BytesMut;
 use kahn_journal::assembler::{Assembler, Dropped, Moment, Rate};
 
 use super::Capture;
@@ -40,6 +39,7 @@ impl Inbox {
             losses,
             complaints,
             overruns: Default::default(),
+            room: Default::default(),
             heard_at: now,
             ticked_at: now,
         };
@@ -63,6 +63,7 @@ struct Receiver {
     losses: LossTally,
     complaints: Complaints,
     overruns: packets::Overruns,
+    room: packets::Room,
     heard_at: Duration,
     ticked_at: Duration,
 }
@@ -98,9 +99,11 @@ impl Receiver {
         let Capture { sample_rate, sideband, start, .. } = self.capture;
         let frame = packets::parse(
             packet,
+            sender,
             Expected { rate: Rate(sample_rate), sideband, near: start.unwrap_or(date.as_secs()) },
-            &mut BytesMut::new(),
+            &mut self.room,
         );
+        let Some(frame) = frame.transpose() else { return };
         match self.overruns.vet(frame, sender, now).map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),

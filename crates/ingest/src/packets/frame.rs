@@ -1,5 +1,6 @@
 //! A VDIF frame in a datagram.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -9,9 +10,11 @@ use kahn_journal::assembler::{Frame, Rate};
 use kahn_vdif::{FrameHeader, strip_vtp, unix_second_near};
 use kahn_vdif::{REAL_MARGIN, Sample, Sideband, real_to_complex};
 
+use super::bundles::{Bundle, Bundles};
 use super::overruns::Overrun;
 
-/// Frames with fewer complex samples would cost more to hold than their samples do.
+/// Frames with fewer complex samples would cost more to hold than their samples do, and the hole of a lost one could
+/// pass for samples. So they are joined.
 const FEWEST_SAMPLES: usize = 64;
 /// Keeps every position within 64 bits.
 pub const HIGHEST_SAMPLE_RATE: u32 = 1_000_000_000;
@@ -30,12 +33,21 @@ pub fn station_of(packet: &[u8]) -> Option<Station> {
     FrameHeader::parse(strip_vtp(packet)).ok().map(|header| header.station)
 }
 
-/// The samples go in `room`, whose memory is used again, while it is still cached, if the last frame is gone.
+/// What is kept from one packet to the next.
+#[derive(Default)]
+pub struct Room {
+    /// The samples' memory is used again, while it is still cached, if the last frame is gone.
+    samples: BytesMut,
+    bundles: Bundles,
+}
+
+/// A short frame gives nothing until it completes a longer one.
 pub fn parse(
     packet: &[u8],
+    sender: SocketAddr,
     Expected { rate: Rate(sample_rate), sideband, near }: Expected,
-    room: &mut BytesMut,
-) -> Result<Frame> {
+    Room { samples: room, bundles }: &mut Room,
+) -> Result<Option<Frame>> {
     let packet = strip_vtp(packet);
     let header = FrameHeader::parse(packet)?;
     let format = header.format;
@@ -51,8 +63,7 @@ pub fn parse(
         "its sideband is not the observation's"
     );
     let stored = format.samples()?;
-    let fewest = FEWEST_SAMPLES * per_complex;
-    ensure!(stored >= fewest, "it has fewer than {fewest} samples");
+    ensure!(stored >= 4 * per_complex, "it has no whole word of samples");
     let count = stored / per_complex;
     let first = u64::from(header.number) * count as u64;
     ensure!(
@@ -60,23 +71,47 @@ pub fn parse(
         Overrun { station: header.station, second: header.second, number: header.number }
     );
 
-    let length = count * size_of::<Sample>();
+    // A second's last bundle takes the frames that are left over.
+    let (usual, all) = (FEWEST_SAMPLES.div_ceil(count), sample_rate as usize / count);
+    let start = (header.number as usize / usual).min((all / usual).saturating_sub(1)) * usual;
+    let frames = if start + 2 * usual > all { all - start } else { usual };
+    let second = unix_second_near(header.epoch, header.second, near);
+    let position =
+        Rate(sample_rate).bytes(Duration::from_secs(second)) + (start * count * size_of::<Sample>()) as u64;
+    let mut joined = None;
+    if frames > 1 {
+        let bundle = Bundle {
+            station: header.station,
+            sender,
+            position,
+            frames,
+            format: (stored, format.bits, format.complex),
+        };
+        joined = bundles.add(bundle, header.number as usize - start, |out| format.unpack(packet, 0, 0, out));
+        if joined.is_none() {
+            return Ok(None);
+        }
+    }
+    let unpack = |out: &mut [Sample]| match &joined {
+        Some(samples) => out.copy_from_slice(samples),
+        None => format.unpack(packet, 0, 0, out),
+    };
+
+    let length = frames * count * size_of::<Sample>();
     if !room.try_reclaim(length) || room.capacity() > length {
         *room = BytesMut::with_capacity(length);
     }
     room.resize(length, 0);
-    let second = unix_second_near(header.epoch, header.second, near);
-    let position = Rate(sample_rate).bytes(Duration::from_secs(second)) + first * size_of::<Sample>() as u64;
     let out = bytemuck::cast_slice_mut(room);
     if format.complex {
-        format.unpack(packet, 0, 0, out);
+        unpack(out);
     } else {
         // It is converted by itself, so that every listener gets the same bytes whatever else it has lost.
-        let mut real = vec![Sample::default(); stored + 2 * REAL_MARGIN];
-        format.unpack(packet, 0, 0, &mut real[REAL_MARGIN..][..stored]);
+        let mut real = vec![Sample::default(); frames * stored + 2 * REAL_MARGIN];
+        unpack(&mut real[REAL_MARGIN..][..frames * stored]);
         real_to_complex(&real, format.bits, position / size_of::<Sample>() as u64, out);
     }
-    Ok(Frame { station: header.station, position, samples: room.split().freeze() })
+    Ok(Some(Frame { station: header.station, position, samples: room.split().freeze() }))
 }
 
 #[cfg(test)]
@@ -85,8 +120,11 @@ mod tests {
 
     use super::*;
 
+    const SENDER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
     fn parse(packet: &[u8], expected: Expected) -> Result<Frame> {
-        super::parse(packet, expected, &mut BytesMut::new())
+        let frame = super::parse(packet, SENDER, expected, &mut Room::default())?;
+        frame.ok_or_else(|| anyhow::anyhow!("it is too short by itself"))
     }
 
     fn at(rate: u32) -> Expected {
@@ -145,6 +183,47 @@ mod tests {
             let frame = parse(&packet, at(2_500_000)).unwrap();
             let middle = bytemuck::cast_slice::<_, Sample>(&frame.samples)[samples / 4];
             assert_eq!((frame.samples.len(), middle.re.abs()), (samples, 50));
+        }
+    }
+
+    #[test]
+    fn the_shortest_frames_are_joined_in_any_order_and_a_lost_one_costs_only_its_bundle() {
+        const RATE: usize = 3000;
+        for (complex, bytes) in [(true, 8), (true, 24), (true, 120), (false, 8), (false, 120)] {
+            let (mut header, mut random) =
+                (FrameHeader::parse(&packet()).unwrap(), fastrand::Rng::with_seed(1));
+            (header.format.complex, header.format.frame_bytes, header.extended) =
+                (complex, 32 + bytes, [0; 4]);
+            let codes = Vec::from_iter((0..2 * RATE).map(|_| random.u8(100..156)));
+            let mut hear = |lost: usize| {
+                let mut numbers = Vec::from_iter((0..2 * RATE / bytes).filter(|&number| number != lost));
+                random.shuffle(&mut numbers);
+                let (mut room, mut heard) = (Room::default(), vec![None; 2 * RATE]);
+                for number in numbers.into_iter().flat_map(|number| [number; 2]) {
+                    let mut packet = Vec::new();
+                    FrameHeader { number: number as u32, ..header }.encode(&mut packet);
+                    packet.extend(&codes[number * bytes..][..bytes]);
+                    if let Some(frame) = super::parse(&packet, SENDER, at(RATE as u32), &mut room).unwrap() {
+                        assert!(frame.samples.len() >= 2 * FEWEST_SAMPLES);
+                        let places = &mut heard[frame.position as usize % (2 * RATE)..];
+                        places.iter_mut().zip(frame.samples).for_each(|(place, byte)| *place = Some(byte));
+                    }
+                }
+                heard
+            };
+            let (whole, lossy) = (hear(usize::MAX), hear(7));
+            // A real part is every second real sample, with its sign turned in every second pair.
+            let is_right = |(at, byte): (usize, &Option<u8>)| match (complex, at % 4) {
+                (true, _) | (false, 0) => *byte == Some(codes[at] ^ 128),
+                _ => byte.is_some(),
+            };
+            assert!(whole.iter().enumerate().all(is_right), "{complex}, {bytes}");
+            let lost = Vec::from_iter((0..2 * RATE).filter(|&at| lossy[at] != whole[at]));
+            assert!(
+                lost.contains(&(7 * bytes))
+                    && (128..256).contains(&lost.len())
+                    && lost.iter().all(|&at| lossy[at].is_none())
+            );
         }
     }
 

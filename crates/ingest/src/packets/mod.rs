@@ -1,5 +1,6 @@
 //! Taking antennas' packets off the network, for captures and workers alike.
 
+mod bundles;
 mod frame;
 mod overruns;
 mod socket;
@@ -9,7 +10,7 @@ use std::time::{Instant, SystemTime};
 
 use kahn_journal::assembler::Moment;
 
-pub use self::frame::{Expected, HIGHEST_SAMPLE_RATE, parse, station_of};
+pub use self::frame::{Expected, HIGHEST_SAMPLE_RATE, Room, parse, station_of};
 pub use self::overruns::{Overruns, TooFast};
 pub use self::socket::{REJOIN_EVERY, Socket};
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::BytesMut;
 use kahn_journal::assembler::{Dropped, Moment, Rate};
 use kahn_journal::{Heard, Holder, Listener, Station};
 use tokio::sync::watch;
@@ -45,7 +44,7 @@ struct Tuning {
     listener: Listener,
     senders: BTreeMap<Station, Vec<IpAddr>>,
     nap: Duration,
-    samples: BytesMut,
+    room: packets::Room,
     overruns: Overruns,
 }
 
@@ -153,7 +152,7 @@ impl Listening {
             listener,
             senders,
             nap,
-            samples: BytesMut::new(),
+            room: packets::Room::default(),
             overruns,
         });
     }
@@ -224,7 +223,9 @@ impl Tuning {
             Expected { rate: Rate(sample_rate), sideband: Some(sideband), near: moment.date.as_secs() };
         let is_sender =
             |station: &Station| self.senders.get(station).is_some_and(|all| all.contains(&sender.ip()));
-        let frame = packets::parse(packet, expected, &mut self.samples);
+        let Some(frame) = packets::parse(packet, sender, expected, &mut self.room).transpose() else {
+            return Ok(());
+        };
         let is_listed = |frame: &Result<_, _>| {
             frame.is_ok() || packets::station_of(packet).is_some_and(|it| is_sender(&it))
         };
