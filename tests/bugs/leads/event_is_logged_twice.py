@@ -32,5 +32,4 @@ with Site() as site:
         for event in site.events()
         if "`out`" in json.dumps(event) or event.get("sink") == "out"
     ]
-    print(*site.events(), sep="\n")
 verdict([events.count("stall") > 1 and f"the events are {events}"], f"the events are {events}")

@@ -29,7 +29,7 @@ use kahn_shard::{JournalRead, Order, Output, Report, ShardSeed};
 use self::access::Access;
 use self::light::{Parts, Restoring, Taking};
 use self::outbox::Outbox;
-pub(crate) use self::outbox::awaits_commit;
+pub(crate) use self::outbox::{awaits_commit, lasting_part};
 use self::restore::{Fetch, Restore};
 pub use self::states::Split;
 use self::upload::{Sent, Uploads};

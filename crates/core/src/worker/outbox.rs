@@ -44,6 +44,18 @@ pub(crate) fn awaits_commit(news: &News) -> bool {
     keep(news) == Keep::UntilCommitted
 }
 
+/// What a new leader still needs of a finding that is in the log.
+pub(crate) fn lasting_part(news: News) -> Option<News> {
+    match news {
+        News::Hung(process) => Some(News::StillStalled(process, HUNG, None)),
+        News::Notice(Notice::Finding(Finding::Stall { sink, waited, chain, lacks_memory })) => {
+            Some(News::StillStalled(sink, waited, Some((chain, lacks_memory))))
+        }
+        News::Notice(Notice::Finding(Finding::Resumed(_))) => Some(news),
+        _ => None,
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
     last_number: u64,
@@ -110,18 +122,15 @@ impl Outbox {
         for (number, news) in
             self.kept.extract_if(.., |(number, news)| *number <= last && awaits_commit(news))
         {
-            let (process, age, wait) = match news {
-                News::Hung(process) => (process, HUNG, None),
-                News::Notice(Notice::Finding(Finding::Stall { sink, waited, chain, lacks_memory })) => {
-                    (sink, waited, Some((chain, lacks_memory)))
+            match lasting_part(news) {
+                Some(News::StillStalled(process, age, wait)) => {
+                    self.stalls.insert(process, Stall { number, age: (age, now), wait });
                 }
-                News::Notice(Notice::Finding(Finding::Resumed(process))) => {
-                    self.stalls.remove(&process);
-                    continue;
+                Some(News::Notice(Notice::Finding(Finding::Resumed(process)))) => {
+                    _ = self.stalls.remove(&process)
                 }
-                _ => continue,
-            };
-            self.stalls.insert(process, Stall { number, age: (age, now), wait });
+                _ => {}
+            }
         }
     }
 

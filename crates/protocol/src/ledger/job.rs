@@ -100,6 +100,9 @@ pub struct Job {
     /// The live sources that have come to their end, each with the last run in which it did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub used_up: BTreeMap<ProcessId, RunId>,
+    /// By worker: the number of its last finding in this run that the log has. It may tell a new leader again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub heard: BTreeMap<u64, u64>,
     /// Set while a feeder or a capture cannot write its journal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub journal_trouble: Option<JournalTrouble>,
@@ -243,6 +246,7 @@ impl Job {
             stopping: None,
             gaps_told: BTreeMap::new(),
             used_up: BTreeMap::new(),
+            heard: BTreeMap::new(),
             journal_trouble: None,
             recent: Chapter::default(),
             usage: None,
@@ -341,6 +345,7 @@ impl Job {
             JobChange::Begin(run) if is_live => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
                 (self.run, self.stall) = (*run, None);
+                self.heard.clear();
                 self.pause(time);
             }
             JobChange::Died(worker) if is_live => {
@@ -408,6 +413,7 @@ impl Job {
                 self.strays.entry(self.run).or_default();
             }
             RunChange::Stalled(stall) => self.stall = stall.clone(),
+            RunChange::Heard(worker, number) => _ = self.heard.insert(*worker, *number),
             RunChange::WorkerDied => self.deaths += 1,
             RunChange::DropCheckpoint => {
                 (self.checkpoint, self.light, self.earlier_light) = (None, None, None)

@@ -125,6 +125,8 @@ pub enum RunChange {
     Hold(String),
     /// This is its longest stall that lasts, or with `None`, it has none.
     Stalled(Option<Stall>),
+    /// The log has what follows from this worker's findings, up to the news with this number.
+    Heard(u64, u64),
     /// As [`JobChange::Died`], in logs before format 5.
     WorkerDied,
     /// The checkpoint cannot be read, so the job starts again from its beginning.

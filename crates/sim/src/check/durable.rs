@@ -183,6 +183,7 @@ impl Checker<'_> {
             | RunChange::Aged(_)
             | RunChange::Paced
             | RunChange::Stalled(_)
+            | RunChange::Heard(..)
             | RunChange::WorkerDied => {}
         }
     }

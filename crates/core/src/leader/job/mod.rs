@@ -67,7 +67,7 @@ use super::log::OnCommit;
 use super::scope::Scope;
 use crate::election::Loss;
 use crate::io::{Io, Link, Reply, Ticket};
-use crate::worker::awaits_commit;
+use crate::worker::{awaits_commit, lasting_part};
 
 /// A store may hang on an old object for minutes. What is left then stays until the job is removed.
 const TIDYING_TIMEOUT: Time = 3 * SECOND;
@@ -321,7 +321,15 @@ impl Job {
             }
             (State::Placed(_), _) if self.audit.is_some() && matches!(news, News::Output(..)) => {}
             (State::Placed(run), Some(placement)) => {
-                let outcome = run.take_news(scope, placement, link, news);
+                // Output is known by its offsets, but nothing tells a finding from its repeat.
+                let finder =
+                    run.roster.worker(link).filter(|_| is_awaited && !matches!(news, News::Output(..)));
+                let is_repeat = finder.is_some_and(|finder| scope.job.heard.get(&finder.id) >= Some(&number));
+                let news = if is_repeat { lasting_part(news) } else { Some(news) };
+                let outcome = news.and_then(|news| run.take_news(scope, placement, link, news));
+                if let Some(finder) = finder.filter(|_| !is_repeat) {
+                    scope.commit(RunChange::Heard(finder.id, number));
+                }
                 if is_awaited {
                     scope.then(OnCommit::Acknowledge(link, number));
                 }
