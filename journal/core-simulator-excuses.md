@@ -20,3 +20,7 @@ That found [one bug](core-store-stalls-hide-sinks.md).
 **Notes:** These remain. A starved queue need only grow while a quarter of the budget stays free, and a cycle that no sink waits on
 gets a tenth: both are the product's rules. Out of memory is judged by twice all tokens, and only drills judge it closely. A local
 growth that follows another in one call is believed. A stop that leaves a loop running ends its seed unconcluded, as in 3 of 30,000.
+
+One check was wrong, in about one seed of 20,000. It had a finished job free input that had been read to its end only by a run that a mend
+undid. It now starts afresh at a mend, as the log does. About one seed in 40,000 still fails as "blamed for more faults than it had". In the one that was traced, three connections to the leader broke in a
+partition, and the job waited under a second as if its workers had died.

@@ -305,6 +305,10 @@ fn main() -> ExitCode {
             "a_state_being_saved_holds_up_no_other_process",
             heaps::a_state_being_saved_holds_up_no_other_process,
         ),
+        test(
+            "a_growing_state_moves_to_a_worker_with_room",
+            heaps::a_growing_state_moves_to_a_worker_with_room,
+        ),
         test("a_move_does_not_stop_a_job_that_fits", heaps::a_move_does_not_stop_a_job_that_fits),
         test("scratch_space_is_no_mistake", mistakes::scratch_space_is_no_mistake),
         test("a_process_is_told_how_it_starts", mistakes::a_process_is_told_how_it_starts),

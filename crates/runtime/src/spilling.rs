@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, Read};
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Condvar, Mutex, Once, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::BufMut;
@@ -21,6 +20,8 @@ use crate::memory;
 /// Enough to keep a disk busy while some of them copy and sum.
 const THREADS: usize = 4;
 const OFFER_PERIOD: Duration = Duration::from_millis(250);
+/// A thread keeps the pages of the tokens that it has read back until it tidies, so it does that with no request too.
+const TIDYING_GAP: Duration = Duration::from_millis(10);
 /// One failure may be chance. A disk that fails again is offered to no queue for twice as long each time, up to this.
 const LONGEST_REST: Duration = Duration::from_secs(10);
 const FAILURE_MEMORY: Duration = Duration::from_secs(600);
@@ -31,7 +32,9 @@ pub(crate) struct Spiller {
     budget: Arc<Budget>,
     lanes: Weak<Lanes>,
     /// One for each request. The threads start with the first.
-    tasks: OnceLock<Sender<Weak<Spilled>>>,
+    tasks: Mutex<VecDeque<Weak<Spilled>>>,
+    has_task: Condvar,
+    threads: Once,
     /// When the disk last failed, and how long it rests for that.
     rest: Mutex<Option<(Instant, Duration)>>,
 }
@@ -74,7 +77,8 @@ impl Spiller {
     /// Lends queues what live input leaves of the holder's disk.
     pub fn start(holder: Service, budget: Arc<Budget>, lanes: Weak<Lanes>) -> io::Result<Arc<Self>> {
         let ((tasks, rest), space) = (Default::default(), Space::new(holder.directory()).into());
-        let spiller = Arc::new(Self { holder, space, budget, lanes, tasks, rest });
+        let (has_task, threads) = (Condvar::new(), Once::new());
+        let spiller = Arc::new(Self { holder, space, budget, lanes, tasks, has_task, threads, rest });
         spiller.offer();
         let offering = spiller.clone();
         std::thread::Builder::new().name("lend".into()).spawn(move || {
@@ -106,30 +110,33 @@ impl Spiller {
     }
 
     pub fn ask(self: &Arc<Self>, spilled: &Arc<Spilled>, request: DiskRequest) {
-        let tasks = self.tasks.get_or_init(|| {
-            let (tasks, queue) = channel();
-            let queue = Arc::new(Mutex::new(queue));
+        self.threads.call_once(|| {
             for _ in 0..THREADS {
-                let (spiller, queue) = (self.clone(), queue.clone());
+                let spiller = self.clone();
                 let thread = std::thread::Builder::new().name("spill".into());
-                thread.spawn(move || spiller.serve(&queue)).expect("a worker can start a thread");
+                thread.spawn(move || spiller.serve()).expect("a worker can start a thread");
             }
-            tasks
         });
         lock(&spilled.requests).push_back(request);
-        tasks.send(Arc::downgrade(spilled)).expect("its threads never end");
+        lock(&self.tasks).push_back(Arc::downgrade(spilled));
+        self.has_task.notify_one();
     }
 
-    fn serve(&self, queue: &Mutex<Receiver<Weak<Spilled>>>) {
+    /// `None` if it is time to tidy.
+    fn next_task(&self) -> Option<Weak<Spilled>> {
+        let gap = if self.budget.is_short() { TIDYING_GAP } else { OFFER_PERIOD };
+        let waited = self.has_task.wait_timeout_while(lock(&self.tasks), gap, |tasks| tasks.is_empty());
+        waited.unwrap_or_else(PoisonError::into_inner).0.pop_front()
+    }
+
+    fn serve(&self) {
         let mut bounce = Bounce::default();
         loop {
-            let Ok(spilled) = lock(queue).recv() else { return };
-            let Some((files, request, bytes)) = spilled.upgrade().map(|spilled| spilled.take_request())
-            else {
-                continue;
-            };
-            self.carry_out(&files, request, &mut bounce);
-            lock(&files.in_hand).0 -= bytes;
+            let request = self.next_task().and_then(|task| Some(task.upgrade()?.take_request()));
+            if let Some((files, request, bytes)) = request {
+                self.carry_out(&files, request, &mut bounce);
+                lock(&files.in_hand).0 -= bytes;
+            }
             memory::tidy();
         }
     }

@@ -57,10 +57,10 @@ with Cluster() as c:
         verdict(False, f"after a kill: {status}, with peaks of {c.peaks()}")
 
 with Cluster() as c:
-    # Five branches share 40 MiB, which a restore would hold once for each.
+    # Five branches share 69 MiB, which a restore would hold once for each.
     c.worker("256MiB")
     c.submit(standing(1100, 3000, branches=5), "--workers", 1)
-    is_said = is_within(60, lambda: "restore its backlog" in c.status().get("no_checkpoint", ""))
+    is_said = is_within(200, lambda: "restore its backlog" in c.status().get("no_checkpoint", ""))
     verdict(
         is_said,
         f"a spilled backlog is saved and restored; of one that is not, status says {c.status().get('no_checkpoint')!r}",

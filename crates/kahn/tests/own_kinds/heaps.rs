@@ -215,6 +215,16 @@ pub fn a_state_grows_while_there_is_room_and_resumes_on_more() {
     scene.assert_right("job");
 }
 
+/// This is expected to fail: a state that outgrows its worker fails its job, though another worker has room.
+pub fn a_growing_state_moves_to_a_worker_with_room() {
+    let (scene, _worker) = submitted("tokens = 600, rate = 50", "{ Keys = 1000 }", 0);
+    scene.await_saved("job", "out", 8);
+    let _spare = scene.start("worker --threads 1 --memory 1GiB");
+    let finishing = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| scene.expect(0, "wait job")));
+    assert!(finishing.is_err(), "the bug is fixed, so take it from the README's known issues");
+    scene.expect(1, "wait job").complains_of(&["`culprit`", "no room for more"]);
+}
+
 pub fn a_state_being_saved_holds_up_no_other_process() {
     let network = r#"name = "job"
         channels = [{ from = "numbers", to = "large" }, { from = "large", to = "out" }, { from = "more", to = "other" }]

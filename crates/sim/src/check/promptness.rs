@@ -121,11 +121,17 @@ fn check_starvation(
     let is_sending_held = matches!(last.wait, WaitView::Write(id) if picture.channels[id as usize].ends[0].is_being_saved)
         && picture.awaited(chain[chain.len() - 1]).is_none()
         && now < picture.saved_at.max(calm_since) + SECOND;
-    let is_sink_held = last.wait == WaitView::Free
-        && picture.graph.process(chain[chain.len() - 1]).role == Role::Sink
-        && now < calm_since + SECOND;
+    let is_store_awaited = now < calm_since + SECOND
+        && match last.wait {
+            WaitView::Free => picture.graph.process(chain[chain.len() - 1]).role == Role::Sink,
+            WaitView::Read(id) => {
+                picture.channels[id as usize].ends[0].is_being_saved
+                    && picture.awaited(chain[chain.len() - 1]).is_none()
+            }
+            _ => false,
+        };
     let is_held = last.wait == WaitView::Saving
-        || is_sink_held
+        || is_store_awaited
         || is_sending_held
         || last.held_at.is_some_and(|at| now < at + SECOND / 10);
     let is_starved = !is_held && stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
