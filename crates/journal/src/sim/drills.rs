@@ -260,11 +260,20 @@ async fn a_clock_that_was_a_day_ahead_costs_later_frames_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_listener_that_hears_no_other_antenna_is_outvoted_on_a_wrong_clock() {
-    let drill = Drill::new(1, 4, &[0, 1, 2]);
-    drill.sim.lock().listeners.insert(1, vec![3, 0, 1]);
+    assert_a_wrong_clock_is_outvoted(4, [3, 0, 1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_listener_with_a_confirmed_time_outvotes_two_that_hear_no_other_antenna() {
+    assert_a_wrong_clock_is_outvoted(5, [3, 4, 0]).await;
+}
+
+async fn assert_a_wrong_clock_is_outvoted(count: usize, listeners: [usize; 3]) {
+    let drill = Drill::new(1, count, &[0, 1, 2]);
+    drill.sim.lock().listeners.insert(1, listeners.into());
     drill.sim.lock().ahead[1] = None;
-    drill.stop(&[0, 1, 2, 3]);
-    drill.start(&[0, 1, 2, 3]);
+    drill.stop(&Vec::from_iter(0..count));
+    drill.start(&Vec::from_iter(0..count));
     drill.at(3).await;
     drill.sim.lock().ahead[1] = Some(Duration::from_secs(1));
     drill.at(20).await;
@@ -419,11 +428,11 @@ async fn a_tail_that_vanishes_is_decided_again() {
 
 #[tokio::test(start_paused = true)]
 async fn disks_that_an_earlier_version_did_not_name_are_found_at_other_addresses() {
-    for turn in 1..6 {
+    for (turn, replaced) in (1..6).flat_map(|turn| [(turn, &[][..]), (turn, &[1])]) {
         let drill = Drill::new(1, 6, &[0, 1, 2]);
         let replace_one = async {
             drill.at(7).await;
-            drill.stop(&[1]);
+            drill.stop(replaced);
         };
         tokio::join!(drill.job.pause(Duration::from_secs(20)), replace_one);
         drill.stop(&[0, 1, 2, 3, 4, 5]);
@@ -441,20 +450,6 @@ async fn disks_that_an_earlier_version_did_not_name_are_found_at_other_addresses
         drill.at(25).await;
         drill.assert_whole(0..14).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_listener_with_a_confirmed_time_outvotes_two_that_hear_no_other_antenna() {
-    let drill = Drill::new(1, 5, &[0, 1, 2]);
-    drill.sim.lock().listeners.insert(1, vec![3, 4, 0]);
-    drill.sim.lock().ahead[1] = None;
-    drill.stop(&[0, 1, 2, 3, 4]);
-    drill.start(&[0, 1, 2, 3, 4]);
-    drill.at(3).await;
-    drill.sim.lock().ahead[1] = Some(Duration::from_secs(1));
-    drill.at(20).await;
-    drill.job.catch_up().await.unwrap();
-    assert_eq!([0, 1].map(|station| drill.job.flaws(station, 3..20)), [0, 17 * 50]);
 }
 
 /// A known issue.
