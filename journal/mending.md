@@ -29,3 +29,9 @@ saved byte and every later checkpoint has its right value. Changes of wiring are
 
 Twice it caught a mended job running old work. A leader that was just beginning a run kept its old graph, since a mend looked like any resubmission. And the second of two light checkpoints
 outlived the mend, in 2 seeds of 25,000.
+
+## What the simulator covers
+
+Its mends add, remove, rename and reorder stages among backlogs and initial tokens, and a second drill does the same with sinks that write outside the store.
+Those stages have no state and sort last, so no process changes its id, and none starts afresh. Only the tests in `crates/client/src/mending` and `tests/bugs/changes` have such cases.
+A run of up to 6,000 seeds stopped at three that never finish. The one that was traced, 1080, spreads its backlog again and again, long after its last mend.

@@ -1,10 +1,12 @@
 //! Giving a job another network or other code, and having it go on from where it is.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::Registry;
@@ -91,7 +93,8 @@ impl Client {
             let can_run = !job.state.has_stopped() && self.leader().is_some();
             let is_ready = job.pause.as_ref().is_some_and(|pause| pause.is_ready);
             let is_moving = can_run && !is_ready && (*has_asked || job.state == JobState::Running);
-            let carried = if is_moving { None } else { Some(self.carry(&job, &difference).await) };
+            let carried =
+                if is_moving { None } else { self.carry_while_current(name, &job, &difference).await? };
             // Whatever was read or decided counts only if the job has not moved since.
             let footing = |job: &Job| {
                 let checkpoint = job.checkpoint.as_ref().map(|last| (last.run, last.number));
@@ -151,6 +154,27 @@ impl Client {
                     "it has not come to a stand, and goes on as it was: {cause}"
                 )));
             }
+        }
+    }
+
+    /// `None` if the job gets another checkpoint meanwhile. The old one is then deleted, and a read would wait long for it.
+    async fn carry_while_current(
+        &self,
+        name: &str,
+        job: &Job,
+        difference: &Difference<'_>,
+    ) -> Result<Option<Result<Option<Checkpoint>>>> {
+        let mut watcher = self.clone();
+        let number = |job: &Job| job.checkpoint.as_ref().map(|last| (last.run, last.number));
+        let replaced = async {
+            while number(watcher.job(name)?) == number(job) {
+                watcher.poll(name).await?;
+            }
+            Ok(None)
+        };
+        match select(pin!(self.carry(job, difference)), pin!(replaced)).await {
+            Either::Left((carried, _)) => Ok(Some(carried)),
+            Either::Right((outcome, _)) => outcome,
         }
     }
 

@@ -9,8 +9,9 @@ use crate::kinds::OUTSIDE;
 use crate::scenario::{Scenario, Workload};
 use crate::world::World;
 
-/// Each seed's scenario is changed in some way first.
+/// Each seed's scenario is changed in some way first. With `TRACE`, only that seed runs, and prints all that happens.
 fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
+    let traced = std::env::var("TRACE").ok().map(|seed| seed.parse::<u64>().unwrap());
     let simulate = |seed: u64| {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut scenario = if seed.is_multiple_of(4) {
@@ -21,7 +22,7 @@ fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
         scenario.traps.splice(..0, [after(0, Fault::Mend, 1); 3]);
         change(&mut scenario);
         OUTSIDE.take();
-        let trace = std::env::var("TRACE").is_ok_and(|wanted| wanted == seed.to_string());
+        let trace = traced.is_some();
         trace!(trace, 0, "{scenario}");
         let run = kahn_process::engine::guarded(|| Ok(World::new(&scenario, random, trace).run().tally));
         let tally = run.unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
@@ -31,7 +32,11 @@ fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
         tally
     };
     let seeds = std::env::var("KAHN_SEEDS").map_or(1000, |count| count.parse().unwrap());
-    let tally = (0..seeds).into_par_iter().map(simulate).reduce(Tally::default, Tally::merge);
+    let tally = traced
+        .map_or(0..seeds, |seed| seed..seed + 1)
+        .into_par_iter()
+        .map(simulate)
+        .reduce(Tally::default, Tally::merge);
     println!("{tally}");
     tally
 }
