@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kahn_network::placement::{Host, Slot};
 use kahn_network::{Format, Graph, Network};
 use kahn_protocol::budget::{Account, Budget, Claim, discretionary};
-use kahn_protocol::directive::Directive;
+use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{Change, Extent, JobOptions, Ledger, Record, Submission};
 use kahn_protocol::plan::{Beyond, Contact, ShardPlan};
 use kahn_protocol::time::{Clock, MICROSECOND, SECOND, Time};
@@ -88,8 +88,8 @@ fn run(mut shard: Shard) -> Vec<u8> {
     shard.obey(0, Order::Directive(Directive::Go(0)));
     while clock.now() < SECOND {
         match shard.run(&clock, |_| {}) {
-            Turn::Idle => break,
-            Turn::Busy => {}
+            Turn::Idle if !grant_permit(&mut shard, clock.now()) => break,
+            Turn::Idle | Turn::Busy => {}
             Turn::Fire(mut firing) => {
                 firing.fire();
                 shard.complete(clock.now(), *firing, 0);
@@ -102,6 +102,15 @@ fn run(mut shard: Shard) -> Vec<u8> {
         }
     }
     saved
+}
+
+/// Answers for the log, if the shard's sinks have asked for leave to write.
+fn grant_permit(shard: &mut Shard, now: Time) -> bool {
+    let is_request = |report: &mut Report| matches!(report, Report::Notice(Notice::AskFor(_)));
+    let request = shard.outbox().reports.extract_if(.., is_request).next();
+    let Some(Report::Notice(Notice::AskFor(permit))) = request else { return false };
+    shard.obey(now, Order::Permit(permit));
+    true
 }
 
 /// The one token in the loop is all the input that its fork will ever have at once.

@@ -134,6 +134,18 @@ fn a_loan_of_the_disk_that_is_unused_goes_to_the_next_backlog() {
 }
 
 #[test]
+fn a_backlog_that_fills_memory_and_disk_is_not_moved_to_a_like_worker() {
+    let mut draft = Draft::new(vec![Some("all".into()); 8]);
+    let (late, fork) = draft.delay(json!({ "tokens": 1010, "size": 4096 }), 1000);
+    let workload = draft.finish(&[late, format!("{fork}.1")], 1, MICROSECOND, 1);
+    let tally = run_with_disks(1, 2, (MEMORY / 4, MEMORY / 4), vec![workload], &[]);
+    assert!(
+        tally.count("out of memory: running") > 0 && tally.count("moves to spread a backlog") == 0,
+        "{tally}"
+    );
+}
+
+#[test]
 fn a_backlog_that_stands_on_disk_is_saved_and_restored_among_faults() {
     let standing = |seed: u64| {
         let mut random = fastrand::Rng::with_seed(seed);

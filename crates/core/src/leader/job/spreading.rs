@@ -107,7 +107,10 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
     let others = Placement::candidates(scope, false).into_iter().map(|(_, member)| member);
     let others = others.filter(|member| member.contact() != present.workers[from as usize]);
     let room = |member: &&Member| member.status.room + member.status.disk_room;
-    let larger = others.max_by_key(room).filter(|member| room(member) > size)?;
+    // A like worker's empty disk would only fill up as this one has.
+    let is_larger =
+        |member: &&Member| member.status.room > size || room(member) > size.max(cycle.backlog / 2 * 3);
+    let larger = others.filter(is_larger).max_by_key(room)?;
 
     let mut layout = present.clone();
     let to = present.workers.iter().position(|&worker| worker == larger.contact());
