@@ -134,3 +134,15 @@ Entering each loop at the process whose awaited inputs are lightest (ba63255) lo
 many loops a cut breaks. At 64 antennas it marked 444 channels from correlators to solvers, and 34 more behind
 them, so checkpoints would have held visibilities. Dividing by what the process writes to the loop picks the
 calibrators instead: one small gain channel for each antenna, at 16, 64 and 1,200 antennas.
+
+## Three bounds that followed the code
+
+The tests' bounds had been raised as the code changed. The earlier ones are back, as tests that are expected to fail, beside the raised ones.
+
+| bound | measured | test |
+| --- | --- | --- |
+| Losing one worker of 100 costs under 15% | 8.8 to 15.5%, and over 15% for 47 of the 100 | `no_lost_worker_costs_over_15_percent` |
+| A slow machine moves under 298 processes | 348 | `a_slow_machine_moves_under_a_fiftieth_of_the_processes` |
+| A live night's busiest machine has under 1.15 times the mean | 1.13, 1.21 and 1.27 on 400, 500 and 600 machines | `the_busiest_machine_of_a_live_night_is_within_15_percent_of_the_mean` |
+
+The worst of twelve losses, which nothing bounded, is now held under 16%.

@@ -172,8 +172,8 @@ fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
     }
 }
 
-#[test]
-fn survivors_keep_their_processes_and_share_those_of_the_lost() {
+/// By how much the busiest of 100 workers is slowed, for each of twelve that may be lost.
+fn slowings() -> Vec<f64> {
     let graph = observation(1.0).graph();
     let before = place_small(&graph, &hosts(100, 1));
     let losing = |lost: u32| {
@@ -187,9 +187,21 @@ fn survivors_keep_their_processes_and_share_those_of_the_lost() {
         );
         bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1))
     };
-    // Shares differ, so any one loss costs between 10 and 16%.
-    let slowing = (0..100).step_by(9).map(losing).sum::<f64>() / 12.0;
-    assert!(slowing < 1.15, "{slowing}");
+    (0..100).step_by(9).map(losing).collect()
+}
+
+#[test]
+fn survivors_keep_their_processes_and_share_those_of_the_lost() {
+    let slowings = slowings();
+    assert!(slowings.iter().sum::<f64>() / 12.0 < 1.15, "{slowings:?}");
+    assert!(slowings.iter().all(|&slowing| slowing < 1.16), "{slowings:?}");
+}
+
+#[test]
+#[should_panic(expected = "a loss costs too much")]
+fn no_lost_worker_costs_over_15_percent() {
+    let slowings = slowings();
+    assert!(slowings.iter().all(|&slowing| slowing < 1.15), "a loss costs too much: {slowings:?}");
 }
 
 #[test]

@@ -54,6 +54,18 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
 
 #[test]
 fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relieved() {
+    let moved = part_moved_for_a_slow_machine();
+    assert!(moved < 1.0 / 30.0, "{moved} of the processes moved");
+}
+
+#[test]
+#[should_panic(expected = "of the processes moved")]
+fn a_slow_machine_moves_under_a_fiftieth_of_the_processes() {
+    let moved = part_moved_for_a_slow_machine();
+    assert!(moved < 1.0 / 50.0, "{moved} of the processes moved");
+}
+
+fn part_moved_for_a_slow_machine() -> f64 {
     let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
     let memory = vec![1 << 16; graph.processes.len()];
     let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
@@ -69,14 +81,27 @@ fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relie
     let relieved = rebalance(&graph, &memory, &hosts, &kept).unwrap();
     assert!(bottleneck(&graph, &relieved, &hosts) < 1.05 * usual);
     let moved = slots.iter().zip(&relieved).filter(|(before, after)| before != after).count();
-    assert!(moved < slots.len() / 30, "{moved} processes moved");
+    moved as f64 / slots.len() as f64
 }
 
 #[test]
 fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
+    let busiest = busiest_in_live_nights();
+    assert!(busiest.iter().all(|&busiest| busiest < 1.3), "{busiest:?} times the mean");
+}
+
+#[test]
+#[should_panic(expected = "times the mean")]
+fn the_busiest_machine_of_a_live_night_is_within_15_percent_of_the_mean() {
+    let busiest = busiest_in_live_nights();
+    assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
+}
+
+/// The busiest machine's load over the mean, for three sizes of cluster.
+fn busiest_in_live_nights() -> [f64; 3] {
     let graph = graph(&Observation { antennas: Some(1200), live: true, ..Observation::default() });
     let memory = vec![1 << 16; graph.processes.len()];
-    for machines in [400, 500, 600] {
+    [400, 500, 600].map(|machines| {
         let addresses = Vec::from_iter((0..machines).map(|n| SocketAddr::from((Ipv4Addr::from_bits(n), 1))));
         let proposal = Proposal {
             workers: addresses.iter().map(|&address| (address, 1)).collect(),
@@ -112,7 +137,7 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
         let writes = wide * f64::from(machines.min(512) / 2) * 60e3;
         let mean = (work + (listening + writes + 2.0 * crossing(&slots)) * 10e-9) / f64::from(machines);
         let busiest = bottleneck(&graph, &slots, &hosts);
-        assert!(busiest < 1.3 * mean && crossing(&slots) < 6.3e9, "{busiest} against {mean}");
+        assert!(crossing(&slots) < 6.3e9, "{} bytes a second", crossing(&slots));
         for stage in ["antenna", "gate", "dump", "weigher"] {
             let is_home = |(antenna, all): &(&u16, &Vec<_>)| {
                 addresses[worker(&slots, format!("{stage}_{antenna}"))] == all[0]
@@ -128,7 +153,8 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
         for stage in ["antenna", "gate"] {
             assert_eq!(addresses[worker(&after, format!("{stage}_21"))], listeners[&21][1]);
         }
-    }
+        busiest / mean
+    })
 }
 
 /// Otherwise a thread cannot write a dump queue again by itself, and every light checkpoint waits for a verdict.

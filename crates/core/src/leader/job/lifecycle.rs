@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use kahn_protocol::ledger::{EventKind, JobState, RunChange};
-use kahn_protocol::limits::{STALL, START_OVERDUE};
+use kahn_protocol::limits::{LEADER_ABSENCE, STALL, START_OVERDUE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Time, milliseconds};
 
@@ -193,8 +193,14 @@ impl Lifecycle {
 
     /// Logs a wait for workers that began at this time, unless it is as short as they usually are.
     pub fn wait_for_workers(&mut self, scope: &mut Scope, wait: Wait, since: Time) {
+        // A job that has had no leader for long showed as paused, and must not seem to run for having one again.
+        let is_long_unled =
+            self.outage.as_ref().is_some_and(|Outage { reason, length: (before, at), .. }| {
+                *reason == Reason::Takeover && before.saturating_add(scope.io.now - at) >= LEADER_ABSENCE
+            });
+        let is_overdue = is_long_unled || scope.io.now >= since + START_OVERDUE;
         // The state of a job that has yet to start says as much.
-        if scope.io.now >= since + START_OVERDUE && scope.job.state != JobState::Waiting {
+        if is_overdue && scope.job.state != JobState::Waiting {
             self.wait(scope, wait);
         }
     }

@@ -39,6 +39,8 @@ pub(super) struct Findings {
     questions: BTreeMap<u64, Link>,
     stalls: Stalls,
     open_stalls: OpenStalls,
+    /// One event says that the night has yet to begin, however many sinks wait for it.
+    has_told_of_night: bool,
     pub exhaustion: Exhaustion,
     backlogs: Backlogs,
     pruning: Pruning,
@@ -53,6 +55,7 @@ impl Findings {
             questions: BTreeMap::new(),
             stalls: Stalls::default(),
             open_stalls: OpenStalls::new(logged),
+            has_told_of_night: false,
             exhaustion: Exhaustion::default(),
             backlogs: Backlogs::default(),
             pruning: Pruning::new(processes),
@@ -103,7 +106,9 @@ impl Findings {
                 let since = scope.io.unix - waited as f64 / 1e9;
                 self.open_stalls.begin(Stall { sink, since, cause: cause.clone() });
                 let age = scope.job.origin.map_or(0.0, |origin| scope.io.unix - origin);
-                if describe.awaits_night(&chain, (age * 1e9) as Time) {
+                if describe.awaits_night(&chain, (age * 1e9) as Time)
+                    && std::mem::replace(&mut self.has_told_of_night, true)
+                {
                     return self.open_stalls.keep_out_of_events(sink);
                 }
                 let mut names = describe.chain(&chain);
