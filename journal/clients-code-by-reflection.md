@@ -3,7 +3,7 @@
 - **Found by:** An independent tester (a model).
 - **How it showed:** On a worker `Plugin.__subclasses__()` was empty, and `globals()` lacked the file's other functions, with no error.
 - **Cause:** Only what a function names is pickled with it.
-- **Fix:** A function that uses `globals`, `eval` or `exec` takes its file's functions and classes along, and the globals that its texts name. A stage
+- **Fix:** A function that calls `globals` takes along what its texts name, and code whose name begins with one ([not more](regression-eval.md)). A stage
   that uses `__subclasses__` is refused if the list would differ.
 - **Test:** `test_globals_that_are_looked_up_by_a_text_are_sent` and `test_subclasses_that_would_not_be_sent_are_refused` in `python/tests/test_states.py`.
 - **What failed:** Sending all globals would put a script's clock times and open files into the job, which then could not resume. Sending subclasses with their base

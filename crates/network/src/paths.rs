@@ -5,7 +5,7 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use kahn_process::engine::guarded;
-use kahn_process::{Declaration, KindEntry, Params, PortCounts, Registry};
+use kahn_process::{Declaration, FileSum, KindEntry, Params, PortCounts, Registry};
 use serde_json::Value;
 
 use crate::{Network, ProcessSpec};
@@ -71,8 +71,9 @@ impl Network {
             let declare = |params| declare_with_file(kind, params, PortCounts::default()).ok();
             let declared = declare(&old.params).or_else(|| declare(params));
             let Some(declared) = declared.filter(|declared| declared.reads_file.is_some()) else { continue };
-            let pins =
-                declared.pinned.keys().filter_map(|key| Some((key.clone(), old.params.get(key)?.clone())));
+            let sums = (!declared.summed_files.is_empty()).then_some(FileSum::PARAMETER);
+            let keys = declared.pinned.keys().map(String::as_str).chain(sums);
+            let pins = keys.filter_map(|key| Some((key.to_owned(), old.params.get(key)?.clone())));
             let pins = Params::from_iter(pins);
             if !pins.is_empty() {
                 params.extend(pins);

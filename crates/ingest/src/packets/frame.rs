@@ -66,10 +66,10 @@ pub fn parse(
     ensure!(stored >= 4 * per_complex, "it has no whole word of samples");
     let count = stored / per_complex;
     let first = u64::from(header.number) * count as u64;
-    ensure!(
-        first + count as u64 <= stated,
-        Overrun { station: header.station, second: header.second, number: header.number }
-    );
+    let overrun = Overrun { station: header.station, second: header.second, number: header.number };
+    // A sender that is too fast counts on from the second's end. Other numbers may just be damaged.
+    ensure!(first < stated + 2 * count as u64, "{overrun}");
+    ensure!(first + count as u64 <= stated, overrun);
 
     // A second's last bundle takes the frames that are left over.
     let (usual, all) = (FEWEST_SAMPLES.div_ceil(count), sample_rate as usize / count);

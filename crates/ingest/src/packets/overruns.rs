@@ -11,7 +11,7 @@ use kahn_journal::assembler::Frame;
 /// Such an antenna overruns each of its seconds, and a packet may be lost.
 const MEMORY: Duration = Duration::from_millis(2500);
 
-/// A frame whose number is too high for a second.
+/// One of the first two frames beyond a second's end.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error("frame {number} doesn't fit in a second")]
 pub struct Overrun {

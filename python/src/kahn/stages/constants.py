@@ -1,70 +1,132 @@
-"""The objects that come with a stage's code, which a state can refer to and which may be told apart by identity."""
+"""The objects that come with a stage's code and that equal only themselves, so that a state must not get copies."""
 
+import collections
 import enum
-from collections.abc import Iterator
+import itertools
+import pickle
+import zlib
 from typing import Any
 
+import numpy as np
+
 from .code import Code
-from .outside import attributes_of, sum_of, values_of
+from .outside import attributes_of, values_of
 
 Place = tuple[str | int, ...]
-"""The name of a global or an attribute, and then the numbers of the items that lead from there to an object."""
+"""The name of a global or an attribute, and then the keys and numbers that lead from there to an object."""
 
-DEEPEST = 3
-LONGEST_CONTAINER = 1000
-HOOKS = {"__new__", "__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"}
+MOST_ITEMS = 200_000
+MOST_CONSTANTS = 20_000
+MOST_BYTES = 64 << 10
+"""An object that holds more is no constant."""
 
 
 class Constants:
-    """Those of the stage's own plain classes, and sentinels, as they are when this is made."""
+    """Sentinels and objects of the stage's own classes. Each is one for as long as all that it leads to stays as it
+    was when this was made."""
 
-    def __init__(self, code: Code) -> None:
-        self._code = code
-        self._objects: dict[Place, tuple[object, object]] = {}
+    def __init__(self, code: Code | None = None) -> None:
+        self._names = code.names if code else {}
+        self._objects: dict[Place, object] = {}
         self._places: dict[int, Place] = {}
-        for (name, _), value in values_of(code):
-            for place, found in self._within((name,), value):
-                # Another file may have a global of the same name.
-                while place in self._objects:
-                    place = (*place, "")
-                self._places[id(found)], self._objects[place] = place, (found, sum_of(code, found))
+        if code:
+            self._find(collections.deque(((name,), value) for (name, _), value in values_of(code)))
+        self._first = {id(it): self._contents(it) for it in self._objects.values()}
+        self._by_sum: dict[tuple[type, int | None], list[object]] = collections.defaultdict(list)
+        for it in self._objects.values():
+            self._by_sum[type(it), self._first[id(it)][0]].append(it)
 
-    def _within(self, place: Place, value: Any) -> Iterator[tuple[Place, object]]:
-        items: list[object] = []
-        if isinstance(value, dict | list | tuple):
-            if len(value) <= LONGEST_CONTAINER:
-                items = [*value.values(), *value] if isinstance(value, dict) else list(value)
-        elif self._is_plain(value) and id(value) not in self._places:
-            yield place, value
-            items = list(attributes_of(value).values())
-        for number, item in enumerate(items if len(place) < DEEPEST else []):
-            yield from self._within((*place, number), item)
+    def _find(self, waiting: collections.deque[tuple[Place, Any]]) -> None:
+        """The shortest way to an object is its place."""
+        seen, room = {}, MOST_ITEMS
+        while waiting and len(self._objects) < MOST_CONSTANTS:
+            place, value = waiting.popleft()
+            if id(value) in seen or id(value) in self._names:
+                continue
+            seen[id(value)] = value
+            items: Any = ()
+            if isinstance(value, dict):
+                items = (
+                    step
+                    for number, (key, item) in enumerate(value.items())
+                    for step in [(key if isinstance(key, str) else number, item), (-1 - number, key)]
+                )
+            elif isinstance(value, list | tuple):
+                items = enumerate(value)
+            elif type(value) is object or id(type(value)) in self._names and not isinstance(value, enum.Enum):
+                items = attributes_of(value).items()
+                if type(value).__eq__ is object.__eq__:
+                    # Another file may have a global of the same name.
+                    if place in self._objects:
+                        place = (*place, len(self._objects))
+                    self._objects[place], self._places[id(value)] = value, place
+            for step, item in itertools.islice(items, room):
+                if not isinstance(item, int | float | str):
+                    waiting.append(((*place[:8], step), item))
+                    room -= 1
 
-    def _is_plain(self, value: object) -> bool:
-        owners = type(value).__mro__[:-1]
-        return (
-            not isinstance(value, type | enum.Enum)
-            and id(value) not in self._code.names
-            and all(id(it) in self._code.names or it.__module__ in ("abc", "typing") for it in owners)
-            and not any(HOOKS & vars(it).keys() for it in owners)
-        )
+    def _contents(self, value: object) -> tuple[int | None, list[int]]:
+        """A checksum, unless it is too large or cannot be pickled, and the `id`s of the constants that it holds."""
+        contents = _Contents(self._names, self._places)
+        try:
+            contents.dump(attributes_of(value))
+        except Exception:  # noqa: BLE001
+            return None, []
+        return contents.crc, contents.held
 
-    def reference(self, value: object) -> tuple[object, ...] | None:
-        """The arguments of `find` that give such an object again."""
-        if (place := self._places.get(id(value))) is None:
-            return None
-        first = self._objects[place][1]
-        return place, self._code.identity, first if first == sum_of(self._code, value) else None
+    def has(self, value: object) -> bool:
+        return id(value) in self._places
 
-    def find(self, place: Place, identity: bytes, unchanged: object) -> tuple[object, bool]:
-        """The object, or None, and whether it takes the attributes that it was saved with. After a mend, one that
-        was a constant is what the new code makes it, and one that had changed is just a part of the state."""
-        found, now = self._objects.get(place, (None, None))
-        if identity == self._code.identity:
-            return found, True
-        if unchanged is None:
-            return None, True
-        alike = [it for it, first in self._objects.values() if first == unchanged]
-        if now != unchanged and len(place) > 1 and len(alike) == 1:
-            return alike[0], False
-        return found, False
+    def unchanged(self) -> dict[int, tuple[Place, int | None]]:
+        """The arguments of `find`, by the object's `id`."""
+        holders, changed = collections.defaultdict(list), []
+        for value in self._objects.values():
+            checksum, held = first = self._first[id(value)]
+            if checksum is None or self._contents(value) != first:
+                changed.append(id(value))
+            for other in held:
+                holders[other].append(id(value))
+        left = {key: (place, self._first[key][0]) for key, place in self._places.items()}
+        while changed:
+            if left.pop(key := changed.pop(), None):
+                changed += holders[key]
+        return left
+
+    def find(self, kind: type, place: Place, checksum: int) -> object:
+        """After a mend it is the one of that name, or else the only one that is as it was. A number is no name."""
+        found, alike = self._objects.get(place), self._by_sum.get((kind, checksum), [])
+        if type(found) is kind and (self._first[id(found)][0] == checksum or all(map(_is_name, place))):
+            return found
+        return alike[0] if len(alike) == 1 else None
+
+
+def _is_name(step: object) -> bool:
+    return isinstance(step, str)
+
+
+class _Contents(pickle.Pickler):
+    def __init__(self, names: dict[int, Any], places: dict[int, Place]) -> None:
+        super().__init__(self)
+        self._names, self._places, self._bytes = names, places, 0
+        self.crc = 0
+        self.held: list[int] = []
+
+    def write(self, data: Any) -> None:
+        self._count(memoryview(data).nbytes)
+        self.crc = zlib.crc32(data, self.crc)
+
+    def _count(self, more: int) -> None:
+        self._bytes += more
+        if self._bytes > MOST_BYTES:
+            raise OverflowError
+
+    def persistent_id(self, value: object) -> object:
+        if type(value) is str:
+            # Whether two equal texts are one object differs from one unpacking to the next.
+            return value.encode(errors="surrogatepass")
+        if id(value) in self._places:
+            self.held.append(id(value))
+            return 0
+        if isinstance(value, np.ndarray):
+            self._count(value.nbytes // 2)
+        return repr(self._names[id(value)][:2]) if id(value) in self._names else None

@@ -43,7 +43,7 @@ class Instance:
         self._is_plain = self._arguments == self._every_input and not self._chooses
         self._written: list[int] = []
         self._allocate: Allocate | None = None
-        self._constants = Constants(self.code)
+        self._constants = Constants()
         self.state, self._longest_read = State(), 0
         if stage.start(self.state) is not None:  # type: ignore[func-returns-value]
             raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
@@ -228,7 +228,7 @@ class Instance:
     def restore(self, saved: bytes) -> None:
         # The old state goes first, so that there are never two.
         self.state = State()
-        self.state, self._longest_read, self.reads, *identity = self._load(saved, self._constants)
+        self.state, self._longest_read, self.reads, *identity = self._load(saved)
         if self.reads is None:
             return
         if not self._chooses:
@@ -244,13 +244,13 @@ class Instance:
         # A `reads` that changes the state has had its say for this firing.
         before, *_ = self._load(saved)
         if saving.difference(self.state, before, self.code):
-            self.state, *_ = self._load(saved, self._constants)
+            self.state = before
         else:
             self.reads = reads
 
-    def _load(self, saved: bytes, constants: Constants | None = None) -> tuple[Any, ...]:
+    def _load(self, saved: bytes) -> tuple[Any, ...]:
         try:
-            attributes, *rest = saving.loads(saved, self.code, constants)
+            attributes, *rest = saving.loads(saved, self.code, self._constants)
         except saving.Gone as gone:
             fix = "mend it again, with that back or with `--afresh`"
             raise self.mistake(

@@ -20,7 +20,7 @@ from .arrays import Array
 from .code import Code
 
 WATCHED_BYTES = 1 << 20
-"""Of a larger value, only so much and its length are watched. A larger array is watched by a sample."""
+"""Of a larger value, only so much and its length are watched."""
 
 # Any other object of an installed package may keep caches of its own, and is not looked into.
 DATA = (
@@ -66,16 +66,6 @@ class Scratch:
         return None
 
 
-def sum_of(code: Code, value: object) -> object:
-    """With its arrays' values."""
-    digest = _Digest(code, value)
-    return digest.sum, [zlib.crc32(_sample(it, WATCHED_BYTES)) for it in digest.arrays if it.nbytes]
-
-
-def _sample(whole: Array, most_bytes: int) -> bytes:
-    return whole.flat[:: whole.nbytes // most_bytes + 1].tobytes()
-
-
 def _samples(code: Code) -> dict[tuple[str, int], Array]:
     named: dict[str, list[Array]] = collections.defaultdict(list)
     for (name, _), value in values_of(code):
@@ -83,7 +73,7 @@ def _samples(code: Code) -> dict[tuple[str, int], Array]:
     arrays = {(name, number): it for name, found in named.items() for number, it in enumerate(found)}
     most = max(WATCHED_BYTES // max(len(arrays), 1), 1)
     return {
-        place: np.frombuffer(_sample(found, most), f"V{found.itemsize}")
+        place: np.frombuffer(found.flat[: most // found.itemsize + 1].tobytes(), f"V{found.itemsize}")
         for place, found in arrays.items()
         if found.nbytes
     }
@@ -158,7 +148,7 @@ class _Digest(pickle.Pickler):
         if value is tuple:
             return NotImplemented
         if isinstance(value, np.ndarray) and not value.dtype.hasobject:
-            self.arrays.append(value)
+            self.arrays += [np.asarray(value)] * value.flags.writeable
             return tuple, (), value.shape
         if self._is_own(value) and id(value) not in self._names:
             items = [base(value) for base in (dict, list, set) if isinstance(value, base)]

@@ -14,7 +14,7 @@ import numpy as np
 
 from .arrays import Arrays, owning
 from .code import CLASS_MAKERS, Code, Name
-from .constants import Constants
+from .constants import Constants, Place
 from .sets import Ordered, needs_layout
 from .stage import State
 
@@ -32,8 +32,7 @@ def dumps(value: object, code: Code, constants: Constants) -> bytes:
     return file.getvalue()
 
 
-def loads(saved: bytes, code: Code, constants: Constants | None) -> Any:
-    """Without `constants` the state gets copies of those, and the stage's own are left alone."""
+def loads(saved: bytes, code: Code, constants: Constants) -> Any:
     return _Restorer(io.BytesIO(saved), code, constants).load()
 
 
@@ -51,6 +50,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays) -> None:
         super().__init__(file)
         self._names, self._constants, self._arrays = code.names, constants, arrays
+        self._unchanged: dict[int, tuple[Place, int | None]] | None = None
         self._sets: dict[int, Ordered] = {}
 
     def persistent_id(self, value: Any) -> object:
@@ -62,9 +62,12 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
             return _Part, (name,)
-        if reference := self._constants.reference(value):
-            (attributes,) = value.__reduce_ex__(2)[2:3] or [None]
-            return _constant, (type(value), reference), attributes, None, None, _fill_constant
+        if self._constants.has(value):
+            if self._unchanged is None:
+                self._unchanged = self._constants.unchanged()
+            if reference := self._unchanged.get(id(value)):
+                place, checksum = reference
+                return _constant, (type(value), checksum, *place)
         if isinstance(value, enum.Enum) and id(type(value)) in self._names:
             # Python would save its value, which another member may have after a mend.
             if value.name in type(value).__members__:
@@ -89,15 +92,8 @@ def _member(kind: type[enum.Enum], name: str) -> enum.Enum:
     return kind[name]
 
 
-def _constant(kind: type, reference: object) -> object:
-    return object.__new__(kind)
-
-
-def _fill_constant(value: object, attributes: Any) -> None:
-    """One with slots has two dicts."""
-    for some in attributes if isinstance(attributes, tuple) else [attributes]:
-        for name, item in (some or {}).items():
-            object.__setattr__(value, name, item)
+def _constant() -> None:
+    """A `_Restorer` calls its own in place of this."""
 
 
 def _cell() -> CellType:
@@ -127,10 +123,9 @@ def _set_attributes(function: FunctionType, attributes: dict[str, object]) -> No
 class _Restorer(pickle.Unpickler):
     """It also reads the first format, in which the stage's classes are there whole."""
 
-    def __init__(self, file: io.BytesIO, code: Code, constants: Constants | None) -> None:
+    def __init__(self, file: io.BytesIO, code: Code, constants: Constants) -> None:
         super().__init__(file)
         self._code, self._constants = code, constants
-        self._as_mended: set[int] = set()
 
     def persistent_load(self, built: object) -> object:
         return built
@@ -141,8 +136,6 @@ class _Restorer(pickle.Unpickler):
             return self._part
         if found is _constant:
             return self._constant
-        if found is _fill_constant:
-            return lambda value, attributes: id(value) in self._as_mended or found(value, attributes)
         if module.startswith("numpy") and name == "_frombuffer":
             return functools.partial(owning, found)
         if module.startswith("cloudpickle") and name in CLASS_MAKERS:
@@ -156,12 +149,9 @@ class _Restorer(pickle.Unpickler):
             raise Gone(f"`{name[1]}`")
         return part
 
-    def _constant(self, kind: type, reference: Any) -> object:
-        found, is_filled = self._constants.find(*reference) if self._constants else (None, True)
-        if type(found) is not kind:
-            return _constant(kind, reference)
-        if not is_filled:
-            self._as_mended.add(id(found))
+    def _constant(self, kind: type, checksum: int, *place: str | int) -> object:
+        if (found := self._constants.find(kind, place, checksum)) is None:
+            raise Gone(f"{place[0]}{''.join(f'[{step!r}]' for step in place[1:])}")
         return found
 
     def _class(self, make: Callable[..., type], *arguments: Any) -> object:

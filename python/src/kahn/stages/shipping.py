@@ -10,7 +10,6 @@ import inspect
 import io
 import os
 import pickle
-import re
 import runpy
 import site
 import sys
@@ -259,17 +258,16 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 def _reflected(function: FunctionType) -> dict[str, object]:
-    """The globals that a function may look up by a text: its file's code, and whatever its texts name."""
+    """What a function that calls `globals` may look up: any that its texts name, and code whose name begins so."""
     codes, names = with_inner(function.__code__), function.__globals__
     loaded = {it.argval for code in codes for it in dis.get_instructions(code) if it.opname == "LOAD_GLOBAL"}
-    if not loaded & {"globals", "eval", "exec"} - names.keys():
+    if "globals" not in loaded - names.keys():
         return {}
-    texts = [it for code in codes for it in code.co_consts if isinstance(it, str) and it != function.__doc__]
-    words = set(re.findall(r"\w+", " ".join(texts)))
+    texts = tuple(it for code in codes for it in code.co_consts if isinstance(it, str) and it.isidentifier())
     return {
         name: value
         for name, value in names.items()
-        if name in words or isinstance(value, FunctionType | type) and value.__module__ == function.__module__
+        if name in texts or isinstance(value, FunctionType | type) and name.startswith(texts)
     }
 
 
