@@ -17,7 +17,10 @@ def run(site, name, code, copies=1, tokens=100):
     file, began = chain(site, name, code, copies, tokens=tokens), time.monotonic()
     done = site.kahn("run", file, "--workers", 1, "--threads", 1)
     seconds = time.monotonic() - began
-    print(f"{name}: exit {done.returncode} in {seconds:.1f} s", done.stderr.decode()[:600] * bool(done.returncode))
+    print(
+        f"{name}: exit {done.returncode} in {seconds:.1f} s",
+        done.stderr.decode()[:600] * bool(done.returncode),
+    )
     return done.returncode, saved(site, name), seconds
 
 

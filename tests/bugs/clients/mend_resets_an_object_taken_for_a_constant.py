@@ -49,7 +49,9 @@ def is_whole(name, first, place="self.total"):
         until(lambda: site.saved(name) > 800 or site.status(name)["state"] == "failed")
         mend = site.kahn("submit", network("2"), "--mend")
         ended, totals = site.kahn("wait", name).returncode, saved(site, name)
-        print(f"{name}: the mend exits {mend.returncode}, the job {ended}; last total {totals[-1:]} of {TOKENS}")
+        print(
+            f"{name}: the mend exits {mend.returncode}, the job {ended}; last total {totals[-1:]} of {TOKENS}"
+        )
         return None if ended else totals == list(range(1, TOKENS + 1))
 
 

@@ -8,7 +8,9 @@ import sys
 from _clients import Site, conclude, until
 
 SIZE, TOKEN = 16 << 20, 1 << 19
-HEADER = b"HEADER DADA\nHDR_VERSION 1.0\nHDR_SIZE 4096\nTSAMP 0.4\nNBIT 8\nNDIM 2\nNPOL 1\nNCHAN 1\n".ljust(4096, b"\0")
+HEADER = b"HEADER DADA\nHDR_VERSION 1.0\nHDR_SIZE 4096\nTSAMP 0.4\nNBIT 8\nNDIM 2\nNPOL 1\nNCHAN 1\n".ljust(
+    4096, b"\0"
+)
 
 
 def trial(corrects):
@@ -39,7 +41,9 @@ def trial(corrects):
         site.kahn("feed", "job", "gate", input=bytes(8 * SIZE // TOKEN))
         code = site.kahn("wait", "job").returncode
         saved = site.must("cat", "job", "out")
-        text = f"the mend exits {mend.returncode}, the job {code}, with {saved.count(1)} of 2 corrections saved"
+        text = (
+            f"the mend exits {mend.returncode}, the job {code}, with {saved.count(1)} of 2 corrections saved"
+        )
         print(f"corrected: {corrects}; {text}", mend.stderr.decode())
         if not corrects and (mend.returncode or code or saved != old):
             print("the control failed")

@@ -32,7 +32,11 @@ class Track(kahn.Stage):
     def fire(self, state, values):
         self.tracked.write(state.target.number)
 """
-CYGNUS, CORRECTED, ADDED = '"cygnus": Source(405, 8.1)', '"cygnus": Source(405, 8.4)', '"cassiopeia": Source(461, 9.0)'
+CYGNUS, CORRECTED, ADDED = (
+    '"cygnus": Source(405, 8.1)',
+    '"cygnus": Source(405, 8.4)',
+    '"cassiopeia": Source(461, 9.0)',
+)
 
 
 def tracked(name, *entries):

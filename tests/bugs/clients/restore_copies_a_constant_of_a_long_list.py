@@ -55,4 +55,7 @@ def total(name, count):
 
 control(total("control", 1000) == [900])
 found = total("long_list", 1200)
-conclude(found not in (None, [900]) and f"it saved {found}, not [900], with exit 0", "the total is whole, or refused")
+conclude(
+    found not in (None, [900]) and f"it saved {found}, not [900], with exit 0",
+    "the total is whole, or refused",
+)

@@ -42,7 +42,9 @@ def grows(name, listed):
 def resumes(listed):
     with Site(os.environ["OLD"]) as site:
         new, site.env = site.env, site.env | {"PYTHONPATH": os.environ["OLD_PYTHON"]}
-        file = chain(site, "job", STAGE.replace("FIRST", listed).replace("LATER", listed), tokens=300, rate=100)
+        file = chain(
+            site, "job", STAGE.replace("FIRST", listed).replace("LATER", listed), tokens=300, rate=100
+        )
         (worker,) = site.workers(1)
         site.must("submit", file)
         until(lambda: site.saved("job"))
@@ -57,5 +59,8 @@ def resumes(listed):
 
 
 control(grows("control", "list(range(150))") and resumes("list(range(500))"))
-cases = {"a state that fitted fails": grows("objects", "ANTENNAS[:150]"), "no resuming": resumes("ANTENNAS[:]")}
+cases = {
+    "a state that fitted fails": grows("objects", "ANTENNAS[:150]"),
+    "no resuming": resumes("ANTENNAS[:]"),
+}
 conclude("; ".join(name for name, holds in cases.items() if not holds), "both finish")
