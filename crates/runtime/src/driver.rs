@@ -28,6 +28,7 @@ pub(crate) struct Driver {
     storage: Storage,
     bulk: Handle,
     credentials: Credentials,
+    store_names: Vec<String>,
     inputs: Inputs,
     lanes: Arc<Lanes>,
     runs: watch::Sender<Runs>,
@@ -46,9 +47,10 @@ impl Driver {
         lanes: Arc<Lanes>,
         runs: watch::Sender<Runs>,
     ) -> Self {
+        let store_names = store.names();
         let (credentials, storage) = (store.credentials(), Storage::new(store, journal, puts));
         let (links, requests) = Default::default();
-        Self { storage, bulk, credentials, inputs, lanes, runs, links, requests, accepted: 0 }
+        Self { storage, bulk, credentials, store_names, inputs, lanes, runs, links, requests, accepted: 0 }
     }
 
     pub fn take_link(&mut self, stream: Stream) {
@@ -94,7 +96,8 @@ impl Driver {
             }
             Action::StartShard(run, seed) => {
                 let (thread, workers) = (seed.plan.slot.thread, self.runs.borrow()[&run].clone());
-                self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers)]);
+                self.lanes
+                    .post(thread, [Mail::Start(run, Box::new(seed), workers, self.store_names.clone())]);
             }
             Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
             Action::Save(run, thread, saving) => self.lanes.save(run, thread, saving),

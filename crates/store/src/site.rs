@@ -159,6 +159,7 @@ impl Site {
         let (location, retired) = (self.location.clone(), Default::default());
         Ok(Store(Arc::new(Parts {
             location,
+            place,
             descriptor,
             credentials,
             guard,

@@ -15,6 +15,7 @@ use crate::guard::Guard;
 use crate::location::Location;
 use crate::log::NamedLogs;
 use crate::objects::{DISBELIEF, Objects};
+use crate::place::Place;
 use crate::retirement::Retired;
 use crate::settings::Settings;
 use crate::site::{Root, Site};
@@ -38,6 +39,7 @@ pub struct Store(pub(crate) Arc<Parts>);
 
 pub(crate) struct Parts {
     pub location: Location,
+    pub place: Place,
     pub descriptor: Descriptor,
     pub credentials: Credentials,
     pub guard: Arc<Guard>,
@@ -218,6 +220,14 @@ impl Store {
     /// A name that no other cluster has. It is no secret.
     pub fn cluster_id(&self) -> &str {
         &self.0.descriptor.cluster
+    }
+
+    /// What it is known by: its location, its directory's inode and its etcd servers. A copy that is used beside it has
+    /// none of these, while one of them outlasts a rename, a restore in place, or `init --moved`.
+    pub fn names(&self) -> Vec<String> {
+        let Place { location, inode, .. } = &self.0.place;
+        let inode = inode.map(|inode| format!("inode {inode}"));
+        [location.clone()].into_iter().chain(inode).chain(self.0.descriptor.etcd.clone()).collect()
     }
 }
 

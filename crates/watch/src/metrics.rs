@@ -128,7 +128,9 @@ impl Metrics {
                 "kahn_job_events_total", "Events since it was first submitted": count;
             });
         }
-        if let Some((fed, unread)) = job.fed.zip(job.lag.unread_bytes) {
+        // Holders that don't answer leave these too low, and a counter that steps back is taken to have begun anew.
+        let fed = job.fed.filter(|fed| !fed.is_unknown);
+        if let Some((fed, unread)) = fed.zip(job.lag.unread_bytes) {
             series!(self, [(JOB, &*job.name)], {
                 "kahn_job_fed_bytes_total", "Live input that is durable": fed.durable;
                 "kahn_job_gap_bytes_total", "The part of that which is gaps": fed.gap_bytes;
@@ -136,7 +138,7 @@ impl Metrics {
                 "kahn_job_unread_bytes", "Live input that it has yet to read": unread;
             });
         }
-        for loss in &job.losses {
+        for loss in job.losses.iter().filter(|_| fed.is_some()) {
             series!(self, [(JOB, &*job.name), ("source", &loss.source)], {
                 "kahn_source_gap_bytes_total", "The gaps of a live source that has any": loss.gap_bytes;
             });

@@ -13,11 +13,11 @@ use std::path::{Path, PathBuf};
 use kahn_process::engine::JobRun;
 
 const FORMAT: &[u8; 8] = b"kahn 1\n\0";
-/// After the format come these two, as little-endian words, and then the job.
+/// After the format come these two, as little-endian words, and then the job and its store's names, parted by zeros.
 const END_AT: usize = 8;
 const RUN_AT: usize = 16;
 const JOB_AT: usize = 24;
-const LONGEST: usize = 1024;
+const LONGEST: usize = 16 << 10;
 
 #[derive(Debug)]
 pub struct Label {
@@ -41,7 +41,9 @@ impl Label {
         let Some(job) = bytes.get(JOB_AT..).filter(|_| bytes.starts_with(FORMAT)) else {
             return Err(io::Error::other(format!("{} is no label of this kahn's", path.display())));
         };
-        let run = JobRun { job: String::from_utf8_lossy(job).into(), number: word(&file, RUN_AT)? };
+        let mut names = job.split(|&byte| byte == 0).map(|name| String::from_utf8_lossy(name).into_owned());
+        let job = names.next().unwrap_or_default();
+        let run = JobRun { job, number: word(&file, RUN_AT)?, store: names.collect() };
         Ok(Some(Self { path, inode: file.metadata()?.ino(), file, run }))
     }
 
@@ -51,7 +53,8 @@ impl Label {
         let (path, draft) = (path_beside(written, ""), path_beside(written, &format!("-{}", run.number)));
         let mut file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
         let words = [noted()?, run.number].map(u64::to_le_bytes);
-        file.write_all(&[FORMAT, words.as_flattened(), run.job.as_bytes()].concat())?;
+        let names = [std::slice::from_ref(&run.job), &run.store].concat().join("\0");
+        file.write_all(&[FORMAT, words.as_flattened(), names.as_bytes()].concat())?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;
         // This makes the name of a new file durable too.

@@ -77,6 +77,15 @@ impl WriteFile {
     fn open_output(&self, progress: &Progress) -> Result<Output> {
         let real_path = kahn_network::real_path(&self.path);
         let earlier = Label::of(&real_path)?.filter(|label| label.run.job == self.run.job);
+        if let Some(label) = &earlier
+            && let Some(other) = label.run.store.first()
+        {
+            ensure!(
+                label.run.store.iter().any(|name| self.run.store.contains(name)),
+                "this job writes it from another copy of the store, {other}; if that is no longer used, delete {} and submit the job again",
+                label.path().display()
+            );
+        }
         if let Some(later) = earlier.as_ref().filter(|label| label.run.number > self.run.number) {
             let label = later.path().display();
             let cause = "a later run of this job has written it; if the store has been put back from a backup, delete";

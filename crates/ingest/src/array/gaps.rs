@@ -3,7 +3,7 @@
 //! The array's log says how far that has come, and holders keep every block from there on. So a gap waits on three
 //! disks until an event has it, and anybody can go on with the work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -41,12 +41,16 @@ impl Array {
         let log = self.log().await?;
         let (map, job, cuts) = {
             let array = &log.view().state;
-            (array.map.clone(), array.jobs.get(folder).cloned(), array.cuts.get(folder).cloned())
+            let job = array.jobs.get(folder).filter(|_| !array.was_closed_without_an_end(folder));
+            (array.map.clone(), job.cloned(), array.cuts.get(folder).cloned())
         };
         let Some((map, job)) = map.zip(job).filter(|(_, job)| job.has_unlogged()) else { return Ok(()) };
         let (binding, mut within) = (&job.binding, job.unlogged());
 
-        let holders = self.ask_holders(map.machines(), within.clone()).await;
+        // Holders take positions to be at the map's rate.
+        let has_other_rate = map.sample_rate != binding.sample_rate;
+        let machines = map.machines().into_iter().filter(|_| !has_other_rate);
+        let holders = self.ask_holders(machines, within.clone()).await;
         let mut best = BTreeMap::<Station, (u64, u64, SocketAddr)>::new();
         for (&holder, status) in &holders {
             for (&station, known) in status.stations.iter().filter(|(_, it)| it.known_to > within.start) {
@@ -67,7 +71,10 @@ impl Array {
             let end = history.get(next).map_or(u64::MAX, |it| binding.rate().positions(it.start).start);
             if is_lost { end } else { within.start }
         };
-        let unknown_to = histories.values().map(lost_to).min().unwrap_or(within.start).min(used_up);
+        let unknown_to = match has_other_rate {
+            true => binding.length.map_or(within.start, |_| used_up),
+            false => histories.values().map(lost_to).min().unwrap_or(within.start).min(used_up),
+        };
         let cut = |station: &Station| {
             cuts.as_ref()?.get(station).map(|cut| Cut { at: binding.origin() + cut.at, ..*cut })
         };
@@ -85,7 +92,7 @@ impl Array {
         let lists =
             stream::iter(lossy).map(|(station, holder)| self.list_gaps(holder, station, uncut(&station)));
         let mut found: BTreeMap<_, _> = lists.buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
-        for station in binding.stations.values() {
+        for station in BTreeSet::from_iter(binding.stations.values()) {
             let filled = uncut(station).end.max(within.start)..within.end;
             if cut(station).is_some_and(|cut| cut.rest == Rest::Gap) && !filled.is_empty() {
                 let (gaps, _) = found.entry(*station).or_default();

@@ -185,6 +185,9 @@ pub struct Array {
     /// By the job's folder. Older snapshots end before this field.
     #[serde(deserialize_with = "unless_absent")]
     pub cuts: BTreeMap<String, BTreeMap<Station, Cut>>,
+    /// The folders of the jobs that [`Change::Release`] has named. Older snapshots end before this field too.
+    #[serde(deserialize_with = "unless_absent")]
+    released: BTreeSet<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -197,6 +200,8 @@ pub enum Change {
     /// Its `bytes` and `turns` are added.
     Logged(String, Logged),
     Cut(String, BTreeMap<Station, Cut>),
+    /// The job needs no more samples, but its gaps are still logged. Earlier builds said `Need`, and logged no more.
+    Release(String),
 }
 
 impl State for Array {
@@ -213,8 +218,12 @@ impl State for Array {
             }
             Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
             Change::End(folder, length) => {
-                let end = |job: &mut Bound| Arc::make_mut(&mut job.binding).length = Some(length);
-                self.jobs.entry(folder).and_modify(end);
+                let is_closed = self.was_closed_without_an_end(&folder);
+                let Some(job) = self.jobs.get_mut(&folder) else { return };
+                Arc::make_mut(&mut job.binding).length = Some(length);
+                if is_closed {
+                    job.logged.to = length;
+                }
             }
             Change::Logged(folder, Logged { to, bytes, by, turns, spell }) => {
                 let Some(Bound { logged, .. }) = self.jobs.get_mut(&folder) else { return };
@@ -224,7 +233,13 @@ impl State for Array {
                     .for_each(|(station, more)| *logged.bytes.entry(station).or_default() += more);
             }
             Change::Cut(folder, cuts) => self.cuts.entry(folder).or_default().extend(cuts),
-            Change::Forget(folder) => _ = (self.jobs.remove(&folder), self.cuts.remove(&folder)),
+            Change::Forget(folder) => {
+                _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.released.remove(&folder))
+            }
+            Change::Release(folder) => {
+                self.apply(Change::Need(folder.clone(), None));
+                self.released.insert(folder);
+            }
         }
     }
 }
@@ -232,6 +247,12 @@ impl State for Array {
 impl Array {
     pub fn cut(&self, folder: &str, station: Station) -> Option<Cut> {
         self.cuts.get(folder)?.get(&station).copied()
+    }
+
+    /// Whether an earlier build was done with the job and its gaps. Whatever its antennas have lost since is not its own.
+    pub fn was_closed_without_an_end(&self, folder: &str) -> bool {
+        let is_open_ended = |job: &Bound| job.needed.is_none() && job.binding.length.is_none();
+        self.jobs.get(folder).is_some_and(is_open_ended) && !self.released.contains(folder)
     }
 
     /// The first block that any job keeps.

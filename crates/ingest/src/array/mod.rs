@@ -74,6 +74,12 @@ impl Array {
     /// Workers follow the new map within a second. What a job still needs must stay in it.
     pub async fn set_map(&self, map: AntennaMap) -> Result<()> {
         map.check()?;
+        if self.map().await?.is_some_and(|old| old.sample_rate != map.sample_rate) {
+            // Holders place gaps by the map's rate, so this is the last chance for finished jobs' gaps.
+            for folder in Vec::from_iter(self.log().await?.view().state.jobs.keys().cloned()) {
+                self.log_gaps(&folder).await?;
+            }
+        }
         let decide = |array: &map::Array| {
             for (folder, job) in array.jobs.iter().filter(|(_, job)| job.needed.is_some()) {
                 fits(&job.binding, &map)
@@ -127,7 +133,10 @@ impl Array {
                 return Ok(None);
             };
             let least = binding.stations.keys().map(|source| needed(source)).min().unwrap_or(u64::MAX);
-            Ok((least > *before).then(|| Change::Need(folder.into(), (least < u64::MAX).then_some(least))))
+            Ok((least > *before).then(|| match least {
+                u64::MAX => Change::Release(folder.into()),
+                least => Change::Need(folder.into(), Some(least)),
+            }))
         };
         self.log().await?.change(decide).await
     }

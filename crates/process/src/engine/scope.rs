@@ -18,6 +18,8 @@ pub struct JobRun {
     pub job: String,
     /// A later run of the job has a higher one.
     pub number: u64,
+    /// What the job's store is known by. It keeps some of these when it is renamed or restored, and a copy has none.
+    pub store: Vec<String>,
 }
 
 /// Its [`Scope`] ends when this is dropped.
@@ -56,7 +58,8 @@ impl Scope {
 
     /// The run that its processes are in. Outside a worker, each call gives a job of its own.
     pub fn run(&self) -> JobRun {
-        let alone = || JobRun { job: format!("{:016x}", RandomState::new().hash_one(())), number: 0 };
+        let alone =
+            || JobRun { job: format!("{:016x}", RandomState::new().hash_one(())), ..JobRun::default() };
         self.1.as_deref().cloned().unwrap_or_else(alone)
     }
 

@@ -15,7 +15,8 @@ use crate::peers::Connection;
 use crate::spilling::Spilled;
 
 pub(crate) enum Mail {
-    Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
+    /// With the run's workers, and what the store is known by.
+    Start(RunId, Box<ShardSeed>, Arc<[Contact]>, Vec<String>),
     Order(RunId, Order),
     Message(RunId, Message),
     /// A long firing has returned, after this long.

@@ -116,8 +116,8 @@ impl Schedule {
     /// Returns mail whose shard has stopped.
     pub fn post(&mut self, mail: Mail) -> Option<Mail> {
         match mail {
-            Mail::Start(run, seed, workers) => {
-                let owner = ScopeOwner::new(JobRun { job: seed.plan.folder.clone(), number: run });
+            Mail::Start(run, seed, workers, store) => {
+                let owner = ScopeOwner::new(JobRun { job: seed.plan.folder.clone(), number: run, store });
                 let hosted = Box::new(Hosted::new(run, seed, workers, owner.scope()));
                 self.stopped.extend(self.entries.insert(run, Entry::new(hosted, owner)));
             }
