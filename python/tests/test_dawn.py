@@ -44,6 +44,15 @@ def test_another_nights_products_are_not_replaced(empty, tmp_path):
     assert files() == before
 
 
+def test_a_file_that_the_night_has_written_among_its_products_is_kept(empty, tmp_path):
+    (file := tmp_path / "out/raw/own_0.bin").parent.mkdir(parents=True)
+    network = observation_network(empty, antennas=2, seconds=0.5)
+    network.chain(network.add("count", "count", tokens=100), network.add("own_0", "write_file", path=file))
+    job = empty.run(network, workers=1)
+    written = file.read_bytes()
+    assert dawn(job, tmp_path / "out")["own_0.bin"] == written != b""
+
+
 @pytest.fixture
 def running(empty):
     """A night that goes on until it is stopped, and has saved something of its tap."""

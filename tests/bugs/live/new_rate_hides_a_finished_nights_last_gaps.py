@@ -16,4 +16,6 @@ with Cluster(3) as cluster:
     zeros = cluster.judge("night", 0, start)[1]
     comes_true(lambda: cluster.reported("night", 0) == zeros, 15)
     differing = sorted(set(zeros) ^ set(cluster.reported("night", 0)))
-    verdict(differing and f"the events and the zeros differ at {spans(differing)}", f"{len(zeros)} gaps are told")
+    verdict(
+        differing and f"the events and the zeros differ at {spans(differing)}", f"{len(zeros)} gaps are told"
+    )

@@ -19,7 +19,8 @@ with Site() as site:
 
     site.kahn(copy, "feed", "night", "sky", "--offset", 8000, input=os.urandom(8000))
     site.workers(copy, 1, "--allow-programs")
-    site.kahn(copy, "wait", "night", check=False)
+    has_tried = lambda status: status["state"] == "finished" or "night.bin" in (status["cause"] or "")
+    until(lambda: has_tried(site.status(copy, "night")), 60, "the copy's job runs")
     print("the copy's job:", *(site.status(copy, "night")[key] for key in ("state", "cause")))
 
     site.kahn(renamed, "feed", "night", "sky", "--offset", 8000, input=sky[8000:])

@@ -82,7 +82,7 @@ impl WriteFile {
         {
             ensure!(
                 label.run.store.iter().any(|name| self.run.store.contains(name)),
-                "this job writes it from another copy of the store, {other}; if that is no longer used, delete {} and submit the job again",
+                "this job writes it from another copy of the store, {other}; if that is no longer used, delete {}",
                 label.path().display()
             );
         }

@@ -76,7 +76,8 @@ impl Array {
         map.check()?;
         if self.map().await?.is_some_and(|old| old.sample_rate != map.sample_rate) {
             // Holders place gaps by the map's rate, so this is the last chance for finished jobs' gaps.
-            for folder in Vec::from_iter(self.log().await?.view().state.jobs.keys().cloned()) {
+            let folders = Vec::from_iter(self.log().await?.view().state.jobs.keys().cloned());
+            for folder in folders {
                 self.log_gaps(&folder).await?;
             }
         }

@@ -16,8 +16,8 @@ from ..status import Status
 from .files import replacing
 from .filterbank import write_filterbanks
 from .manifest import Manifest
-from .observation import Observation
-from .uvh5 import write_uvh5
+from .observation import VISIBILITY, Observation
+from .uvh5 import room_for_uvh5, write_uvh5
 
 # pyuvdata reads a whole file into memory.
 UVH5_BYTES = 8 << 30
@@ -28,6 +28,14 @@ SINKS_AT_ONCE = 1000
 ALSO_READ = {"candidates", "gains", "gain_quality", "rfi_log"}
 """The sinks that products are made from, but do not hold."""
 
+UNSAVED_INTEGRATIONS = 2
+"""The one that is being summed, and the one before, which may be on its way to the store."""
+
+BEAM_VALUE_BYTES = 4
+
+SMALL_FILES_BYTES = 2 << 20
+"""For the picture, and files' headers."""
+
 LABEL = ".kahn-night"
 """Says whose products a folder holds. They may be the only copy, so no other night's replace them."""
 
@@ -36,8 +44,9 @@ def end_night(job: Job, folder: Path) -> Observation:
     """Stops the job. One that cannot finish still gives what it has saved."""
     # A stop cannot be taken back, so whatever would keep the products from being written must be found first.
     status = job.status()
-    _check_sinks(job, status)
-    _check_folder(folder, status)
+    manifest = _saved_manifest(job, status)
+    _check_sinks(status, manifest)
+    _check_folder(folder, status, manifest)
     importlib.import_module(".plots", __package__)
     try:
         job.stop()
@@ -46,12 +55,16 @@ def end_night(job: Job, folder: Path) -> Observation:
     return Observation(job)
 
 
-def _check_sinks(job: Job, status: Status) -> None:
+def _saved_manifest(job: Job, status: Status) -> Manifest | None:
     if "manifest" not in status.sinks:
         raise BadInput(f"job `{job.name}` is not an observation: it has no sink `manifest`")
-    needed = {"manifest"}
     if status.sinks["manifest"].saved_bytes and not status.sinks["manifest"].freed_bytes:
-        needed = ALSO_READ | _held_by_products(Manifest.from_json(json.loads(job.read("manifest").tobytes())))
+        return Manifest.from_json(json.loads(job.read("manifest").tobytes()))
+    return None
+
+
+def _check_sinks(status: Status, manifest: Manifest | None) -> None:
+    needed = ALSO_READ | _held_by_products(manifest) if manifest else {"manifest"}
     if freed := sorted(name for name in needed & status.sinks.keys() if status.sinks[name].freed_bytes):
         raise BadInput(
             f"output of `{freed[0]}` has been freed, and the products cannot be made without it, so the job is left "
@@ -59,7 +72,7 @@ def _check_sinks(job: Job, status: Status) -> None:
         )
 
 
-def _check_folder(folder: Path, status: Status) -> None:
+def _check_folder(folder: Path, status: Status, manifest: Manifest | None) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for part in filter(Path.exists, (folder, folder / "raw", folder / "beams")):
         with tempfile.TemporaryFile(dir=part):
@@ -69,11 +82,23 @@ def _check_folder(folder: Path, status: Status) -> None:
     label = folder / LABEL
     if label.read_text() != _night(status) if label.exists() else (folder / "raw/manifest.bin").exists():
         raise BadInput(f"{folder} may hold the products of another night; use another folder")
-    needed = sum(sink.saved_bytes - sink.freed_bytes for sink in status.sinks.values())
+    needed = _room(status, manifest) if manifest else 0
     if status.stopped_at is None and needed > (free := shutil.disk_usage(folder).free):
         raise KahnError(
-            f"the products need at least {needed} bytes, and {folder} has room for {free}, so the job is left running"
+            f"the products may need {needed} bytes, and {folder} has room for {free}, so the job is left running. "
+            "To try all the same, run `kahn stop` first"
         )
+
+
+def _room(status: Status, manifest: Manifest) -> int:
+    """The bytes that the products take, with the integrations that a stop may yet finish."""
+    left = {name: sink.saved_bytes - sink.freed_bytes for name, sink in status.sinks.items()}
+    visibilities = max(left.pop(f"visibilities_{channel}", 0) for channel in range(manifest.channels))
+    integrations = visibilities // (manifest.input_pairs * VISIBILITY.itemsize)
+    beam_values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
+    beams = UNSAVED_INTEGRATIONS * beam_values * len(manifest.beams) * manifest.channels * BEAM_VALUE_BYTES
+    uvh5 = room_for_uvh5(manifest, integrations + UNSAVED_INTEGRATIONS)
+    return sum(left.values()) + beams + uvh5 + SMALL_FILES_BYTES
 
 
 def _night(status: Status) -> str:
@@ -123,13 +148,16 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
     for offset, group in itertools.groupby(names, key=lambda name: sinks[name].freed_bytes):
         left = [name for name in group if not offset or sinks[name].saved_bytes > offset]
         for batch in (left[first : first + SINKS_AT_ONCE] for first in range(0, len(left), SINKS_AT_ONCE)):
+            # With a length, an export fails if more has been freed meanwhile.
+            length = max(sinks[name].saved_bytes for name in batch) - offset
+            if not offset:
+                # It spares the files that the job itself reads or writes there.
+                job.export(folder, batch, length=length)
+                continue
             with tempfile.TemporaryDirectory(prefix="kahn-", dir=folder) as scratch:
-                # With a length, an export fails if more has been freed meanwhile.
-                length = max(sinks[name].saved_bytes for name in batch) - offset
                 job.export(scratch, batch, offset=offset, length=length, sync=False)
                 for file in Path(scratch).iterdir():
-                    name = f"{file.stem}.from_{offset}{file.suffix}" if offset else file.name
-                    with replacing(folder / name) as partial:
+                    with replacing(folder / f"{file.stem}.from_{offset}{file.suffix}") as partial:
                         file.replace(partial)
     if freed := [name for name in names if sinks[name].freed_bytes]:
         print(

@@ -26,6 +26,12 @@ BATCH_BYTES = 256 << 20
 SLAB_BASELINES = 4096
 """With one polarisation and 256 channels. With more, a slab has as many values."""
 
+VALUE_BYTES = 13
+"""A visibility, its flag and its `nsamples`."""
+
+ROW_BYTES = 96
+"""More than the header has for a baseline at one time."""
+
 
 def write_uvh5(
     observation: Observation,
@@ -39,9 +45,7 @@ def write_uvh5(
     manifest, integrations = observation.manifest, range(observation.integrations)[start:stop]
     if not integrations:
         raise BadInput(f"there is no integration in that range: {observation.integrations} are saved")
-    weight_bytes = manifest.integration_blocks * manifest.inputs
-    integration_bytes = (manifest.input_pairs * VISIBILITY.itemsize + weight_bytes) * manifest.channels
-    step = max(1, BATCH_BYTES // integration_bytes)
+    step = _batch_integrations(manifest)
     batches = [integrations[first : first + step] for first in range(0, len(integrations), step)]
     with (
         replacing(path) as partial,
@@ -60,6 +64,24 @@ def write_uvh5(
             writer.write(batch, pool)
             batch.close()
     return len(integrations)
+
+
+def room_for_uvh5(manifest: Manifest, integrations: int) -> int:
+    """The most bytes that so many integrations take while they are written, with their scratch files."""
+    values = manifest.baselines * manifest.polarisations**2 * VALUE_BYTES
+    antennas = manifest.inputs * (manifest.integration_blocks + VISIBILITY.itemsize + 1)
+    each = (values + antennas) * manifest.channels + manifest.baselines * ROW_BYTES
+    fetched = min(integrations, 2 * _batch_integrations(manifest))
+    return integrations * each + fetched * _fetched_bytes(manifest)
+
+
+def _fetched_bytes(manifest: Manifest) -> int:
+    weight_bytes = manifest.integration_blocks * manifest.inputs
+    return (manifest.input_pairs * VISIBILITY.itemsize + weight_bytes) * manifest.channels
+
+
+def _batch_integrations(manifest: Manifest) -> int:
+    return max(1, BATCH_BYTES // _fetched_bytes(manifest))
 
 
 class _Batch:
