@@ -9,7 +9,7 @@ use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
-use crate::log::EtcdLog;
+use crate::log::{EtcdLog, Witness};
 use crate::marks::Marks;
 use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
@@ -146,8 +146,9 @@ impl Site {
         let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
 
         if let (None, Root::Directory(path)) = (&marks, root) {
-            let marks = path.join(MARKS);
+            let (marks, witness) = (path.join(MARKS), Witness::new(path));
             off_thread(&self.location, move || {
+                witness.forget()?;
                 let (own, named) = (marks.join(LOG), marks.join(NAMED_LOGS));
                 optional(std::fs::remove_file(&own).at(&own))?;
                 optional(std::fs::remove_dir_all(&named).at(&named))

@@ -24,7 +24,7 @@ const LOOKS: usize = 3;
 /// A cluster that has a leader makes a mark within this.
 const MARKING_TIME: Duration = Duration::from_secs(4);
 
-const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
+pub const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
                      copy them again with every worker stopped, or accept the loss with `kahn init --restored`";
 
 pub struct Marks {

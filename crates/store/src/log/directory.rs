@@ -8,19 +8,21 @@
 //! The log's *mark* is a file elsewhere with the index of a durable record, usually the newest. A log that falls
 //! short of it has lost files, or has been put back from a backup.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
 use super::frame::Slot;
+use super::mark::Mark;
 use super::reserve::{Reserve, Share};
+use super::witness::Witness;
 use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::files::{self, Staged, sync_directory};
 use crate::guard::key_replaced;
+use crate::site::{LOG, MARKS};
 use crate::{Error, Result, descriptor};
 
 const USUAL_RECORD_BYTES: usize = 16 << 10;
@@ -32,7 +34,9 @@ pub struct DirectoryLog {
     /// Holds so few files that one system call lists them, at one instant.
     snapshots: PathBuf,
     staging: PathBuf,
-    mark: PathBuf,
+    mark: Mark,
+    /// Only the cluster's own log has one.
+    witness: Option<Witness>,
     /// The store's descriptor, and the key that it must hold, as text.
     key: Option<(PathBuf, String)>,
     absence: Absence,
@@ -50,10 +54,11 @@ pub enum Absence {
 impl DirectoryLog {
     /// The log at a path within a store.
     pub fn new(store: &Path, path: &str, descriptor: Option<&Descriptor>, absence: Absence) -> Self {
-        let (root, mark) = (store.join(path), store.join(crate::site::MARKS).join(path));
+        let (root, mark) = (store.join(path), Mark(store.join(MARKS).join(path)));
         let [records, snapshots, staging] = ["records", "snapshots", "staging"].map(|name| root.join(name));
         let key = descriptor.map(|descriptor| (store.join(descriptor::NAME), descriptor.key_text()));
-        Self { root, records, snapshots, staging, mark, key, absence }
+        let witness = (path == LOG).then(|| Witness::new(store));
+        Self { root, records, snapshots, staging, mark, witness, key, absence }
     }
 
     /// Whether it has any record or snapshot.
@@ -63,16 +68,17 @@ impl DirectoryLog {
             .any(|folder| indexes(folder).is_ok_and(|all| !all.is_empty()))
     }
 
-    /// Runs a call on the log, unless the store has a new key. Says what a missing folder means.
+    /// Runs a call on the log, unless the store has a new key or older objects. Says what a missing folder means.
     pub fn checked<T>(&self, call: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
         if let Some((path, key)) = &self.key
             && fs::read_to_string(path).is_ok_and(|descriptor| !descriptor.contains(key))
         {
             return Err(key_replaced(path.display()));
         }
+        self.witness.iter().try_for_each(Witness::check)?;
         call(self).map_err(|error| match self.absence {
             _ if !error.is_not_found() => error,
-            Absence::Removal if !self.mark.exists() => removed(self.root.display()),
+            Absence::Removal if !self.mark.0.exists() => removed(self.root.display()),
             _ => Error::corrupt("the log has lost a folder", error),
         })
     }
@@ -96,7 +102,8 @@ impl DirectoryLog {
             return Ok(Attempt::Short);
         }
         if self.claim(index, record, share)? {
-            _ = self.set_mark(index);
+            _ = self.mark.set(index);
+            self.witness.iter().for_each(|witness| witness.mark(index));
             let request = fs::read(&turn).ok().filter(|_| fs::remove_file(&turn).is_ok());
             return Ok(Attempt::Won { request: request.map(Bytes::from) });
         }
@@ -115,30 +122,9 @@ impl DirectoryLog {
         Ok(self.trimmed()? < index)
     }
 
-    /// It is not synced, since an older mark is still true.
-    fn set_mark(&self, index: u64) -> std::io::Result<()> {
-        let open = || File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.mark);
-        // A copy of the store that was made of hard links shares it.
-        if fs::metadata(&self.mark).is_ok_and(|mark| mark.nlink() > 1) {
-            fs::remove_file(&self.mark)?;
-        }
-        let file = open().or_else(|_| {
-            _ = self.mark.parent().map(files::make_private_directory);
-            open()
-        });
-        // Twice, so that a read which meets a write is seen to be torn.
-        file?.write_all_at(padded(index).repeat(2).as_bytes(), 0)
-    }
-
-    fn marked(&self) -> u64 {
-        let text = fs::read_to_string(&self.mark).unwrap_or_default();
-        let halves = text.split_at_checked(text.len() / 2).filter(|(one, other)| one == other);
-        halves.and_then(|(index, _)| index.parse().ok()).unwrap_or(0)
-    }
-
     /// Returns `None` if the log falls short of `seen`.
     pub fn read(&self, from: u64, seen: u64) -> Result<Option<Tail>> {
-        let mut least = self.marked();
+        let mut least = self.mark.get();
         if self.absence == Absence::Emptiness && least == 0 && !self.root.exists() {
             return Ok(Some(Tail::default()));
         }
@@ -263,7 +249,7 @@ impl DirectoryLog {
     }
 }
 
-fn indexes(directory: &Path) -> Result<Vec<u64>> {
+pub fn indexes(directory: &Path) -> Result<Vec<u64>> {
     let mut indexes = Vec::new();
     for entry in fs::read_dir(directory).at(directory)? {
         let name = entry.at(directory)?.file_name();

@@ -3,10 +3,12 @@
 mod directory;
 mod etcd;
 mod frame;
+mod mark;
 mod named;
 mod pieces;
 mod reserve;
 mod turns;
+mod witness;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,6 +19,7 @@ use bytes::Bytes;
 pub(crate) use directory::{Absence, DirectoryLog};
 pub(crate) use etcd::EtcdLog;
 pub(crate) use named::NamedLogs;
+pub(crate) use witness::Witness;
 
 use tokio::time::{Instant, sleep};
 
