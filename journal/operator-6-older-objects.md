@@ -11,3 +11,15 @@ Found by an independent tester (a model).
 **Test.** `objects_that_are_one_mark_older_than_the_log_are_noticed`.
 
 **Cost and limits.** One more write to etcd for each mark. A rollback of less than the 3 s between marks is not noticed.
+
+## With the log in the directory
+
+**How it showed.** A second independent tester (a model) read that `objects/` alone could be put back there, and a script showed `status` counting output that was gone.
+
+**Cause.** Only a log in etcd compared itself with the objects.
+
+**Fix.** At most every 2 s, an append makes an empty folder in `objects/marks/`, and then notes its index in `marks/objects`. Every use of the log compares the two, as often.
+
+**Test.** `tests/bugs/operator/older_objects_beside_a_log_in_the_directory_go_unnoticed.py`.
+
+**Cost and limits.** One more sync every 2 s for each process that appends. A copy that is made while workers run may be refused until `init --restored`.
