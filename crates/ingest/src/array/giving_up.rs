@@ -69,7 +69,8 @@ impl Array {
         // Holders log the gaps that come after a job's `logged`. The others are logged first, so none goes untold.
         let (reports, jobs) = (Jobs::new(links.store.clone()), log.view().state.jobs.clone());
         for (folder, job) in jobs.iter().filter(|_| lost.values().any(|runs| !runs.is_empty())) {
-            let Some((event, bytes)) = event(job, &lost, &events(folder).await?) else { continue };
+            let (used, earlier) = (reports.used(folder).await?, events(folder).await?);
+            let Some((event, bytes)) = event(job, &lost, &used, &earlier) else { continue };
             reports.report(folder, |_| Some(event.clone())).await?;
             log.change(|array| {
                 let logged = |job: &Bound| Logged { bytes: bytes.clone(), turns: 0, ..job.logged.clone() };
@@ -95,14 +96,16 @@ fn offsets(job: &Bound, blocks: &Range<Block>, within: &Range<u64>) -> [u64; 2] 
     [blocks.start, blocks.end].map(|block| offset(block).min(within.end).max(within.start))
 }
 
-/// With the bytes of each station. It leaves out the gaps that `earlier` events have placed.
+/// With the bytes of each station. It leaves out what each source has `used`, and the gaps that `earlier` events have placed.
 fn event(
     job: &Bound,
     lost: &BTreeMap<Station, Vec<Range<Block>>>,
+    used: &BTreeMap<String, u64>,
     earlier: &[Event],
 ) -> Option<(EventKind, BTreeMap<Station, u64>)> {
-    let (within, mut ranges, mut bytes) = (job.needed?..job.logged.to, BTreeMap::new(), BTreeMap::new());
+    let (needed, mut gap_bytes, mut ranges, mut bytes) = (job.needed?, 0, BTreeMap::new(), BTreeMap::new());
     for (source, station) in &job.binding.stations {
+        let within = used.get(source).map_or(needed, |&used| used.max(needed))..job.logged.to;
         let placed = earlier.iter().filter_map(|event| match &event.kind {
             EventKind::Gap { ranges, .. } => ranges.get(source),
             _ => None,
@@ -115,11 +118,13 @@ fn event(
         }
         new.retain(|[from, to]| from < to);
         if !new.is_empty() {
-            bytes.insert(*station, new.iter().map(|[from, to]| to - from).sum::<u64>());
+            let length = new.iter().map(|[from, to]| to - from).sum::<u64>();
+            gap_bytes += length;
+            bytes.insert(*station, length.max(bytes.get(station).copied().unwrap_or(0)));
             ranges.insert(source.clone(), new);
         }
     }
-    let (sources, gap_bytes) = (ranges.keys().cloned().collect(), bytes.values().sum());
+    let sources = ranges.keys().cloned().collect();
     (gap_bytes > 0).then(|| {
         (EventKind::Gap { sources, gap_bytes, ranges, dropped_packets: 0, cause: CAUSE.into() }, bytes)
     })

@@ -65,6 +65,15 @@ impl Jobs {
         Ok(array.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }
 
+    /// The offset from which each live source reads after the job's checkpoint.
+    pub async fn used(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        let ledger = self.ledger().await?;
+        let Some((_, job)) = in_folder(&ledger, folder) else { return Ok(BTreeMap::new()) };
+        let fed = BTreeMap::from_iter(job.checkpoint.iter().flat_map(|last| &last.fed).copied());
+        let sources = job.submission.live_sources.iter();
+        Ok(sources.filter_map(|(id, name)| Some((name.clone(), *fed.get(id)?))).collect())
+    }
+
     /// Logs the event, if any, that `make` makes in view of the offset up to which each source's gaps are placed.
     pub async fn report(
         &self,

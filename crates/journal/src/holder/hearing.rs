@@ -199,7 +199,10 @@ impl<W: World> Holder<W> {
     /// Adds the answers of all who may have frames and have not been heard: listeners, and lately replaced holders.
     /// A listener that knew no time is asked again, since it answered without waiting.
     pub(super) async fn hear_all(&self, station: Station, history: &[Epoch], hearing: &mut Hearing) {
-        let (from, listeners) = (hearing.from, self.listeners(station));
+        let (from, mut listeners) = (hearing.from, BTreeSet::from_iter(self.listeners(station)));
+        // Those who listened then may have the earlier blocks, whatever the map says now.
+        let since = history.iter().filter(|epoch| from < epoch.began.max(epoch.first_sealed) + BRIEF);
+        listeners.extend(since.flat_map(|epoch| &epoch.absent));
         let lately = history.windows(2).rev().take_while(|pair| from < pair[1].began + FAR);
         let mut asked =
             BTreeSet::from_iter(lately.flat_map(|pair| pair[0].addresses()).chain(listeners.clone()));
