@@ -196,13 +196,22 @@ fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
 }
 
 impl<W: World> Holder<W> {
+    /// Those of the map, and those that were out of reach when it dropped them, if they may have heard this block.
+    fn listeners_of(&self, station: Station, history: &[Epoch], block: Block) -> BTreeSet<SocketAddr> {
+        let (mut listeners, state) = (BTreeSet::from_iter(self.listeners(station)), self.lock());
+        for epoch in history {
+            let dropped = |listener| state.dropped.get(&(station, listener)).copied().unwrap_or(0);
+            let listened_until =
+                |listener| (epoch.began.max(epoch.first_sealed) + BRIEF).max(dropped(listener));
+            listeners.extend(epoch.absent.iter().filter(|&&listener| block < listened_until(listener)));
+        }
+        listeners
+    }
+
     /// Adds the answers of all who may have frames and have not been heard: listeners, and lately replaced holders.
     /// A listener that knew no time is asked again, since it answered without waiting.
     pub(super) async fn hear_all(&self, station: Station, history: &[Epoch], hearing: &mut Hearing) {
-        let (from, mut listeners) = (hearing.from, BTreeSet::from_iter(self.listeners(station)));
-        // Those who listened then may have the earlier blocks, whatever the map says now.
-        let since = history.iter().filter(|epoch| from < epoch.began.max(epoch.first_sealed) + BRIEF);
-        listeners.extend(since.flat_map(|epoch| &epoch.absent));
+        let (from, listeners) = (hearing.from, self.listeners_of(station, history, hearing.from));
         let lately = history.windows(2).rev().take_while(|pair| from < pair[1].began + FAR);
         let mut asked =
             BTreeSet::from_iter(lately.flat_map(|pair| pair[0].addresses()).chain(listeners.clone()));

@@ -60,6 +60,8 @@ struct State {
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
+    /// The date at which a new plan took each listener from a station.
+    dropped: BTreeMap<(Station, SocketAddr), Block>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
 }
@@ -111,6 +113,7 @@ impl<W: World> Holder<W> {
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
+            dropped: BTreeMap::new(),
             borrowed_time: None,
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
@@ -141,7 +144,11 @@ impl<W: World> Holder<W> {
         {
             state.shelf(station);
         }
-        state.plan = plan;
+        for (station, listeners) in std::mem::replace(&mut state.plan, plan).listeners {
+            let now = state.plan.listeners.get(&station).cloned().unwrap_or_default();
+            let dropped = listeners.into_iter().filter(|listener| !now.contains(listener));
+            state.dropped.extend(dropped.map(|listener| ((station, listener), self.world.date())));
+        }
         state.shelves.values().for_each(|shelf| shelf.changed.notify_waiters());
         self.has_new_station.notify_one();
     }

@@ -419,7 +419,13 @@ impl Job {
             _ if has_ended() => self.tidy_up(scope),
             _ if let Some(audit) = self.audit.as_ref().filter(|audit| scope.io.now >= audit.until) => {
                 let found = &audit.divergence;
-                self.fail(scope, format!("{found}, so a process that feeds it is not deterministic, or differs between machines"));
+                let is_live = !scope.job.submission.live_sources.is_empty();
+                let or_lost = if is_live {
+                    ", unless `kahn give-up` has made gaps of input that it had used"
+                } else {
+                    ""
+                };
+                self.fail(scope, format!("{found}, so a process that feeds it is not deterministic, or differs between machines{or_lost}"));
             }
             State::Adopting(_) => self.adopt(scope),
             &State::Preparing(since) => self.prepare(scope, since),
