@@ -18,7 +18,9 @@ with Cluster(3) as cluster:
 
     def counters():
         text = opener.open(f"http://127.0.0.1:{port}/metrics", timeout=30).read().decode()
-        found = re.findall(r"^(kahn_(?:job|source)_(?:fed|gap|received)_bytes_total)\S* (\S+)", text, re.M)
+        found = re.findall(
+            r"^(kahn_(?:job|source)_(?:fed|gap|received)_bytes_total)\S* (\S+)", text, re.MULTILINE
+        )
         return {name: float(value) for name, value in found}
 
     assert comes_true(lambda: cluster.saved_seconds("night") > 10, 60)
