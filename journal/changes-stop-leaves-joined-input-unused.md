@@ -17,3 +17,6 @@ Found by an independent tester (a model).
 - **What lost:** Waiting without limit never ends for a `merge` that takes the generator first, and reads the input only once that has ended. So 5 s
   in which a join reads on and passes the input over still end the wait, with an event. Running paced generators at full speed would flood a `merge`.
 - **Cost:** The stop takes as long as the backlog does at the generator's pace, and up to half a second more for each process on the way.
+- **What that broke:** A tester (a model) found that `stop` never ended if the join waited for a generator whose tokens were all filtered out. That now counts as passing the input over, while the sources move.
+  So a trigger that is rarer than one in 5 s leaves input unused, with an event. The test is `tests/bugs/changes/stop_waits_for_ever_for_a_filtered_generator.py`.
+- **A wrong guess:** I took a join that had read its last live token and was waiting to be done with it. A `zip` holds that token in its state, and one run lost it. A join must now have written since, or have had 5 s to.

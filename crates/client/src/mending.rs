@@ -122,19 +122,9 @@ impl Client {
                     }
                 }
                 Some(Err(_)) if !can_run && !job.state.has_stopped() && self.has_leader().await? => {}
-                // It runs once more, only to come to a stand.
-                Some(Err(_)) if job.state.has_stopped() && !*has_asked && self.has_leader().await? => {
-                    let resume = |now: &Job| {
-                        let archive = now.archive.as_ref().map(|_| now.to_archive());
-                        let change = JobChange::ResumeToPause(difference.affected(), archive);
-                        Ok((now.mends == job.mends && now.state == job.state)
-                            .then(|| Change::Job(name.clone(), change)))
-                    };
-                    *has_asked = self.try_to_change_job(name, resume).await?;
-                }
                 Some(Err(why)) if !can_run => {
                     return Err(refuse(anyhow::anyhow!(
-                        "{why:#}\nit must run once more to be mended, so start workers with its old build, and try again"
+                        "{why:#}\nresume it with its old network and build, and mend it while it runs"
                     )));
                 }
                 _ if job.pause.is_none() && !std::mem::replace(has_asked, true) => {

@@ -281,7 +281,6 @@ impl Job {
             }
             JobChange::Resubmit(options) if !self.state.is_final() && self.archive.is_none() => {
                 (self.options, self.most_workers, self.most_memory, self.deaths) = (*options, 0, 0, 0);
-                self.pause.iter_mut().for_each(|pause| pause.was_cancelled = false);
                 if !is_live {
                     self.pause = None;
                     // One that was cancelled before it began has nothing to resume.
@@ -318,29 +317,10 @@ impl Job {
                 self.settings.extend_from_slice(changes)
             }
             JobChange::AskToPause(changed) if is_live => {
-                self.pause.get_or_insert(super::Pause {
-                    changed: changed.clone(),
-                    is_ready: false,
-                    was_cancelled: false,
-                });
-            }
-            JobChange::ResumeToPause(changed, archive) if !is_live => {
-                let (options, was_cancelled) = (self.options, self.state == JobState::Cancelled);
-                let reopen = |archive| JobChange::Reopen(options, archive);
-                self.apply(&archive.clone().map_or(JobChange::Resubmit(options), reopen), time);
-                if !self.state.has_stopped() {
-                    self.pause =
-                        Some(super::Pause { changed: changed.clone(), is_ready: false, was_cancelled });
-                }
+                self.pause.get_or_insert(super::Pause { changed: changed.clone(), is_ready: false });
             }
             JobChange::Free(offsets) => raise(&mut self.freed, offsets),
-            JobChange::EndPause if is_live && self.pause.is_some() => {
-                let was_cancelled = self.pause.as_ref().is_some_and(|pause| pause.was_cancelled);
-                self.end_pause(time);
-                if was_cancelled {
-                    self.apply(&JobChange::Cancel, time);
-                }
-            }
+            JobChange::EndPause if is_live && self.pause.is_some() => self.end_pause(time),
             JobChange::Mend(mend) if !self.state.is_final() => self.mend((**mend).clone(), time),
             JobChange::Begin(run) if is_live => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);

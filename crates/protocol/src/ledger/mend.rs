@@ -15,9 +15,6 @@ pub struct Pause {
     pub changed: Vec<ProcessId>,
     /// Whether the job's checkpoint is that one.
     pub is_ready: bool,
-    /// The job was cancelled and runs only for this, so it is cancelled again if it is not mended.
-    #[serde(default)]
-    pub was_cancelled: bool,
 }
 
 /// Where a job's old network ended and its new one began.

@@ -79,8 +79,6 @@ pub enum JobChange {
     AskToSet(Vec<SettingChange>),
     /// A user asks it to stand still, so that these processes can be changed.
     AskToPause(Vec<ProcessId>),
-    /// The same for a job that has stopped, which is resumed for that as by [`JobChange::Reopen`].
-    ResumeToPause(Vec<ProcessId>, Option<Archive>),
     /// It goes on as it was.
     EndPause,
     /// It goes on with another network.

@@ -21,9 +21,11 @@ pub(super) struct Joins {
     /// The processes on the way from a live source to a join with a generator, upstream first.
     order: Vec<ProcessId>,
     last: BTreeMap<ProcessId, Standing>,
-    /// What each had read when it was first seen at its marks, and written when it had passed them.
-    arrived: BTreeMap<ProcessId, Vec<u64>>,
+    /// When and how each was first seen at its marks, and what it had written when it had passed them.
+    arrived: BTreeMap<ProcessId, (Time, Standing)>,
     marks: BTreeMap<ProcessId, Vec<u64>>,
+    /// The sum of the sources' positions.
+    generated: u64,
     /// The time of the last survey, and for how long the input has been passed over.
     surveyed_at: Time,
     passed_over: Time,
@@ -57,7 +59,16 @@ impl Joins {
     pub fn new(job: &Job, graph: &Graph, now: Time) -> Self {
         let order = if job.submission.lockstep { vec![] } else { on_the_way(graph) };
         let (last, arrived, marks) = Default::default();
-        Self { order, last, arrived, marks, surveyed_at: now, passed_over: 0, tell_at: Some(now + PATIENCE) }
+        Self {
+            order,
+            last,
+            arrived,
+            marks,
+            generated: 0,
+            surveyed_at: now,
+            passed_over: 0,
+            tell_at: Some(now + PATIENCE),
+        }
     }
 
     pub fn watched(&self) -> Vec<ProcessId> {
@@ -70,13 +81,14 @@ impl Joins {
         scope: &mut Scope,
         graph: &Graph,
         found: Vec<(ProcessId, Standing)>,
+        sources: &[(ProcessId, u64)],
     ) -> bool {
         // It may be a survey that was ordered before the stop.
         if found.len() < self.order.len() {
             return true;
         }
         let (found, now) = (BTreeMap::from_iter(found), scope.io.now);
-        let (is_through, unread) = self.follow(graph, &found);
+        let (is_through, unread) = self.follow(now, graph, &found);
         let last = std::mem::replace(&mut self.last, found);
         let moves = |&channel: &ChannelId| {
             let channel = graph.channel(channel);
@@ -85,6 +97,21 @@ impl Joins {
         };
         // Of the readers that have moved, whether any has taken some of it.
         let is_taken = unread.iter().filter_map(moves).max();
+        // A join also passes it over if it waits for generators that go on, and yet give it nothing.
+        let generated = sources.iter().map(|it| it.1).fold(0, u64::wrapping_add);
+        let is_generating = std::mem::replace(&mut self.generated, generated) != generated;
+        let awaits_generator = |&channel: &ChannelId| {
+            let reader = graph.channel(channel).reader;
+            let own = &self.last[&reader];
+            own.is_idle
+                && graph.process(reader).inputs.len() > 1
+                && graph.process(reader).inputs.iter().zip(&own.read).all(|(input, &read)| {
+                    read == u64::MAX
+                        || unread.contains(input)
+                        || !self.last.contains_key(&graph.channel(*input).writer)
+                })
+        };
+        let is_taken = is_taken.or((is_generating && unread.iter().any(awaits_generator)).then_some(false));
         let gap = now - std::mem::replace(&mut self.surveyed_at, now);
         self.passed_over =
             is_taken.map_or(self.passed_over, |it| if it { 0 } else { self.passed_over + gap });
@@ -107,7 +134,12 @@ impl Joins {
     }
 
     /// Returns whether all have passed the end of the input, and the channels in which some of it waits.
-    fn follow(&mut self, graph: &Graph, found: &BTreeMap<ProcessId, Standing>) -> (bool, Vec<ChannelId>) {
+    fn follow(
+        &mut self,
+        now: Time,
+        graph: &Graph,
+        found: &BTreeMap<ProcessId, Standing>,
+    ) -> (bool, Vec<ChannelId>) {
         let (mut before, mut passed, mut unread) = (BTreeSet::new(), BTreeSet::new(), vec![]);
         for &id in &self.order {
             let (own, inputs) = (&found[&id], &graph.process(id).inputs);
@@ -127,9 +159,18 @@ impl Joins {
                 }
             }
             before.insert(id);
-            let has_gone_on =
-                has_arrived && *self.arrived.entry(id).or_insert_with(|| own.read.clone()) != own.read;
-            if own.is_over || has_gone_on || has_arrived && (own.is_idle || self.marks.contains_key(&id)) {
+            let has_gone_on = has_arrived && {
+                let (since, then) = self.arrived.entry(id).or_insert_with(|| (now, own.clone()));
+                match inputs.len() {
+                    1 => own.is_idle || own.read != then.read,
+                    // A join may hold the last token in its state, until its other inputs have theirs.
+                    _ => {
+                        own.written != then.written
+                            || now >= *since + PATIENCE && (own.is_idle || own.read != then.read)
+                    }
+                }
+            };
+            if own.is_over || has_gone_on || has_arrived && self.marks.contains_key(&id) {
                 self.marks.entry(id).or_insert_with(|| own.written.clone());
                 passed.insert(id);
             } else if !has_arrived {
