@@ -1,18 +1,21 @@
 //! Holding a file to the bytes that it had when its job was submitted.
 
+use std::collections::HashMap;
 use std::fs::{File, Metadata};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const BUFFER_BYTES: u64 = 64 << 10;
+const MOST_KNOWN: usize = 256;
 
 /// While this stays the same, a file has been neither written nor replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Stamp {
     inode: i64,
     length: u64,
@@ -95,7 +98,11 @@ impl FileGuard {
         if file.metadata()?.len() < span.end {
             return changed();
         }
-        let found = pieces_of(file, span.clone())?;
+        let found = if span == (0..length) {
+            shared_pieces(file, stamp, length)?
+        } else {
+            pieces_of(file, span.clone())?
+        };
         if self.pieces.is_empty() && sum_of(&found) == self.sum.sum {
             self.pieces = found;
         } else if self.pieces.is_empty() || !self.pieces[first as usize..].starts_with(&found) {
@@ -104,6 +111,24 @@ impl FileGuard {
         self.checked = (stamp, span);
         Ok(())
     }
+}
+
+/// Many of a worker's processes may read one file. The first sums it, while the others wait.
+fn shared_pieces(file: &File, stamp: Stamp, length: u64) -> io::Result<Vec<u32>> {
+    type Known = HashMap<(Stamp, u64), Arc<Mutex<Vec<u32>>>>;
+    static KNOWN: LazyLock<Mutex<Known>> = LazyLock::new(Mutex::default);
+    let entry = {
+        let mut known = KNOWN.lock().expect("no holder panics");
+        if known.len() >= MOST_KNOWN {
+            known.clear();
+        }
+        known.entry((stamp, length)).or_default().clone()
+    };
+    let mut pieces = entry.lock().expect("no holder panics");
+    if pieces.is_empty() {
+        *pieces = pieces_of(file, 0..length)?;
+    }
+    Ok(pieces.clone())
 }
 
 fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {

@@ -23,12 +23,17 @@ pub struct Lateness<'a> {
 impl<'a> Lateness<'a> {
     pub fn of(job: &'a Job, now: &Sample, earlier: &Sample) -> Self {
         let age = now.input_start.or(job.origin).map_or(0.0, |start| now.time - start).max(1.0);
-        // A feed need not have begun with its job, so its present rate is taken while it has one.
+        // A feed need not have begun with its job, and may come in bursts. So its average and its present rate can each
+        // be too high, and the lower is taken, unless all that is unread has come since the earlier sample.
         let has_rate = now.input_start.is_none() && earlier.journal.is_some() && now.time > earlier.time;
-        let intake = |(_, name): &(_, String)| match durable(now, name).saturating_sub(durable(earlier, name))
-        {
-            risen @ 1.. if has_rate => risen as f64 / (now.time - earlier.time),
-            _ => (durable(now, name) as f64 / age).max(1.0),
+        let intake = |((_, name), unread): (&(_, String), u64)| {
+            let average = (durable(now, name) as f64 / age).max(1.0);
+            let risen = durable(now, name).saturating_sub(durable(earlier, name));
+            match risen as f64 / (now.time - earlier.time) {
+                _ if !has_rate || risen == 0 => average,
+                present if unread <= risen => present,
+                present => present.min(average),
+            }
         };
         let is_timed = now.lag.lag_seconds.is_some() || now.sources().any(|source| !source.ended);
         let mut links = vec![];
@@ -41,38 +46,43 @@ impl<'a> Lateness<'a> {
                 links.extend(waited_for.map(|(&to, it)| ((from, to), it.written_bytes as f64 / seconds)));
             }
         }
-        Self { job, intakes: job.submission.live_sources.iter().map(intake).collect(), links }
+        Self {
+            job,
+            intakes: job.submission.live_sources.iter().zip(unread(job, now)).map(intake).collect(),
+            links,
+        }
     }
 
     /// Whether so much of a feed is unread that only its rate can tell how late the job is.
     pub fn needs_rate(&self, sample: &Sample) -> bool {
         let is_open =
             |name: &str| sample.journal.as_ref().and_then(|it| it.get(name)).is_some_and(|it| !it.ended);
-        let mut unread = self.unread(sample).zip(&self.job.submission.live_sources);
+        let mut unread = unread(self.job, sample).zip(&self.job.submission.live_sources);
         sample.input_start.is_none()
             && unread
                 .any(|(unread, (_, name))| is_open(name) && unread > durable(sample, name) / UNREAD_SHARE)
     }
 
-    fn unread(&self, sample: &Sample) -> impl Iterator<Item = u64> {
-        let offsets = checkpointed(self.job);
-        self.job.submission.live_sources.iter().map(move |(id, name)| {
-            let read = match sample.usage.as_ref().filter(|usage| usage.shards > 0) {
-                Some(usage) => usage.next_ends.get(id).copied().unwrap_or(u64::MAX),
-                None => offsets.get(id).copied().unwrap_or(0),
-            };
-            durable(sample, name).saturating_sub(read)
-        })
-    }
-
     /// The latest source's lag, and the longest wait in a queue after it.
     pub fn total(&self, sample: &Sample) -> f64 {
-        let sources = self.unread(sample).zip(&self.intakes).map(|(unread, intake)| unread as f64 / intake);
+        let sources =
+            unread(self.job, sample).zip(&self.intakes).map(|(unread, intake)| unread as f64 / intake);
         let queues = self.links.iter().filter_map(|((from, to), rate)| {
             Some(sample.usage.as_ref()?.stages.get(from)?.outputs.get(to)?.queued_bytes as f64 / rate)
         });
         sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + queues.fold(0.0, f64::max)
     }
+}
+
+fn unread(job: &Job, sample: &Sample) -> impl Iterator<Item = u64> {
+    let offsets = checkpointed(job);
+    job.submission.live_sources.iter().map(move |(id, name)| {
+        let read = match sample.usage.as_ref().filter(|usage| usage.shards > 0) {
+            Some(usage) => usage.next_ends.get(id).copied().unwrap_or(u64::MAX),
+            None => offsets.get(id).copied().unwrap_or(0),
+        };
+        durable(sample, name).saturating_sub(read)
+    })
 }
 
 fn durable(sample: &Sample, source: &str) -> u64 {
