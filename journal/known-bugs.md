@@ -74,7 +74,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K65 | A live job lost 10 s when two machines were cut off | Open: not looked into | |
 | K66 | A finished job keeps used input | Open | `leads/finished_job_keeps_used_input`\* |
 | K67 | Other jobs are blamed for a lost worker | Fixed | `known/lost_worker_is_blamed_on_other_jobs` |
-| K68 | Huge cycles and very many like queues pass the 5 s | Like queues [could not be shown](core-still-open.md) to. Open, with no test, for a cycle that crosses shards 100,000 times, which the manual states | |
+| K68 | Huge cycles and very many like queues pass the 5 s | For like queues it [could not be shown](core-still-open.md). Open, with no test, for a cycle that crosses shards 100,000 times, which the manual states | |
 | K69 | Starved queues take memory from each other | Fixed where nothing moved. That two starved queues take turns while their sink moves is no bug: each step is needed, and reported | `core/growth_of_like_queues_never_ends` |
 | K70 | A large state pauses its process | Open: a miss of speed, in the README | |
 | K71 | A stall goes untold | Fixed for a night that never begins. The rest is no bug: floods are counted, and a store that is down cannot be told | `live/night_that_never_begins_logs_no_stall`, `stalls_that_name_no_sink_leave_sinks_their_own_events` |
@@ -83,7 +83,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K74 | Objects are left behind | Fixed for killed puts. Open for one that outlasts `rm` | `operator/killed_puts_and_empty_folders_are_never_collected`, `operator/late_put_outlives_rm`\* |
 | K75 | A leader's date moves paced sources | No bug: only timing changes | `clocks_and_garbage` |
 | K76 | `drain` fails as the leader dies | Fixed. SIGTERM still doesn't ask whether jobs fit, since its sender will kill the worker anyway | `known/drain_as_the_leader_dies` |
-| K77 | A cancelled job cannot be mended | Fixed | `leads/cancelled_job_cannot_be_mended` |
+| K77 | A cancelled job cannot be mended | Open. A fix saved more of the old code's output, and was taken out | `leads/cancelled_job_cannot_be_mended`\* |
 | K78 | An observation doesn't resume after an upgrade | Open | `operator/observation_does_not_resume_after_an_upgrade`\* |
 | K79 | Some waits grow with the cluster | Open: a miss of speed, in the README | |
 | K80 | Slurm's first node ends the night; S3 takes no object over 5 GiB | No bug: limits of Slurm and of S3, which the manual states. The job stays, and resumes | |

@@ -146,3 +146,12 @@ The tests' bounds had been raised as the code changed. The earlier ones are back
 | A live night's busiest machine has under 1.15 times the mean | 1.13, 1.21 and 1.27 on 400, 500 and 600 machines | `the_busiest_machine_of_a_live_night_is_within_15_percent_of_the_mean` |
 
 The worst of twelve losses, which nothing bounded, is now held under 16%.
+
+Changes of the refinement's constants were tried, and none was kept:
+
+| change | result |
+| --- | --- |
+| `LEAST_GAIN` of 2% | the twelve losses pass, but the worst of all 100 is the same. At 1% or less, stages are no longer shared equally |
+| `LEAST_STEP` of 2% | no loss slows the job, but with none it is 3.4% slower. That trade needs measuring on real machines |
+| `LEAST_STEP` of 0.2% or less | the live night's test fails, with a stage that doesn't follow its antenna. At 0.05% more processes move |
+| twenty times the `EFFORT` | nothing changes |
