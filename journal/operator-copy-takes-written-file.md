@@ -8,3 +8,4 @@
 - **Cost:** A store with its own log that is moved to another file system is a copy, so its labels must be deleted.
 - **What is left:** A copy that has one of those names cannot be told from a store that was restored in place: a file system's snapshot, or a bucket of the same name on another server.
   Run numbers alone then decide. An id in the descriptor would be copied with it.
+  `tests/bugs/operator/copy_at_the_same_path_takes_over_the_originals_file.py` shows it, and is expected to fail.
