@@ -8,3 +8,4 @@
 - **Test:** `test_globals_that_are_looked_up_by_a_text_are_sent` and `test_subclasses_that_would_not_be_sent_are_refused` in `python/tests/test_states.py`.
 - **What failed:** Sending all globals would put a script's clock times and open files into the job, which then could not resume. Sending subclasses with their base
   makes a class twice when the stage names the subclass first. Both were reasoned, and not run.
+- **What is left:** A name that is computed, as in `globals().get(self.which, 1)`, is still missed in silence. `test_a_global_whose_name_is_computed_is_sent` is expected to fail.

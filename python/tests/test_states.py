@@ -392,6 +392,20 @@ if __name__ == "__main__":
     assert subprocess.check_output([sys.executable, tmp_path / "stage.py"]) == b"6\n"
 
 
+GAIN = 3
+
+
+@pytest.mark.xfail(reason="only the globals that a function's own texts name are sent", strict=True)
+def test_a_global_whose_name_is_computed_is_sent():
+    class Gained(kahn.Stage):
+        out, which = kahn.Out("i8", 1), "GAIN"
+
+        def fire(self, state):
+            self.out.write(globals().get(self.which, 1))
+
+    assert kahn.Trial(Gained(), most_firings=1).run()["out"][0].tolist() == [3]
+
+
 def moody(limit, order=1):
     class Mode:
         def __init__(self, name, limit):
