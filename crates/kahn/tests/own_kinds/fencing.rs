@@ -10,15 +10,45 @@ use kahn::Registry;
 use kahn::prelude::*;
 use rustix::process::{Pid, Signal};
 
-use crate::IN;
 use crate::scene::{Scene, eventually, signal};
+use crate::{IN, OUT};
 
-/// Writes each token at its position in the file `rows`. If there is a file `die`, it takes that away and dies with its row written.
+/// Counts slowly, unless there is a file `fast`. So one run can get further in a moment than the next does in seconds.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Dawdler {}
+
+impl Kind for Dawdler {
+    const NAME: &str = "dawdler";
+    type State = u64;
+    type Input = ();
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.output(OUT, Size::Exactly(8));
+        Ok(())
+    }
+
+    fn read(&self, _: &u64, _: &mut Reads) -> Read<()> {
+        Ok(())
+    }
+
+    fn fire(&mut self, count: &mut u64, (): (), writes: &mut Writes) -> Result<()> {
+        if !Path::new("fast").exists() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        writes.write(OUT, Token::from_slice(&[*count]));
+        *count += 1;
+        Ok(())
+    }
+}
+
+/// Writes each token at its position in the file `rows`. If there is a file `die`, it dies after 500 fast ones.
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Rows {
     fails_at: Option<u64>,
     #[serde(skip)]
     file: Option<File>,
+    #[serde(skip)]
+    dies_at: Option<u64>,
 }
 
 impl Kind for Rows {
@@ -45,7 +75,11 @@ impl Kind for Rows {
         ensure!(self.fails_at != Some(*row), "an unlucky row");
         self.file.as_ref().context("it has started")?.write_all_at(&token[0].to_le_bytes(), 8 * *row)?;
         *row += 1;
-        if Path::new("die").exists() && fs::remove_file("die").is_ok() {
+        if fs::remove_file("die").is_ok() {
+            fs::write("fast", "")?;
+            self.dies_at = Some(*row + 500);
+        } else if self.dies_at == Some(*row) {
+            fs::rename("fast", "dead")?;
             signal(rustix::process::getpid(), Signal::KILL);
         }
         Ok(())
@@ -57,7 +91,7 @@ impl Kind for Rows {
 }
 
 pub fn register(registry: &mut Registry) {
-    registry.add::<Rows>();
+    registry.add::<Rows>().add::<Dawdler>();
 }
 
 const WORKER: &str = "worker --threads 1 --memory 128MiB";
@@ -67,7 +101,7 @@ fn network(sink: &str) -> String {
         r#"name = "job"
         channels = [{{ from = "numbers", to = "out" }}]
         [processes]
-        numbers = {{ kind = "count", rate = 2000 }}
+        numbers = {{ kind = "dawdler" }}
         out = {{ kind = "rows"{sink} }}"#
     )
 }
@@ -93,8 +127,7 @@ pub fn a_woken_sink_writes_nothing_old() {
     let _second = scene.start(WORKER);
     eventually("a recovery", || scene.events("job", "recovery").pop());
     scene.expect(0, "stop job");
-    // Its source is then due to write more than the stop allowed.
-    std::thread::sleep(Duration::from_secs(1));
+    fs::write(scene.path("fast"), "").unwrap();
     signal(old, Signal::CONT);
     eventually("the old worker to rejoin", || {
         let workers = scene.command("workers").output().ok()?.stdout;
@@ -109,7 +142,7 @@ pub fn a_stop_in_a_replay_leaves_no_more_rows() {
     scene.expect(0, "submit network.toml --workers 1");
     await_rows(&scene, 100);
     fs::write(scene.path("die"), "").unwrap();
-    eventually("its death", || (!scene.path("die").exists()).then_some(()));
+    eventually("its death", || scene.path("dead").exists().then_some(()));
     drop(first);
     let stop = scene.start("stop job");
     eventually("the request", || scene.status("job")["stop"]["asked_at"].as_f64());
@@ -120,14 +153,14 @@ pub fn a_stop_in_a_replay_leaves_no_more_rows() {
 }
 
 pub fn a_sink_that_fails_is_mended() {
-    let scene = Scene::new(env::current_exe().unwrap(), &network(", fails_at = 1000"));
+    let scene = Scene::new(env::current_exe().unwrap(), &network(", fails_at = 200"));
     let _worker = scene.start(WORKER);
     scene.expect(0, "submit network.toml --workers 1");
     scene.expect(1, "wait job").complains_of(&["an unlucky row"]);
     for sink in [", fails_at = 1000000", ""] {
         scene.write_network(&network(sink));
         scene.expect(0, "submit network.toml --mend");
-        await_rows(&scene, 2000);
+        await_rows(&scene, 400);
     }
     scene.expect(0, "stop job");
     assert_rows_end_at_the_stop(&scene);
