@@ -9,7 +9,7 @@ A model listed every `set_len`, truncating open, `remove`, `rename`, hole and de
 | --- | --- | --- |
 | `kahn/.../rehearsal.rs` | it deleted `kahn-disks/worker-PORT` by name, which may be another store's, with the samples of its unfinished job | only a disk with this cluster's label goes: `a_disk_is_released_only_if_it_is_empty_and_removed_only_by_its_cluster` |
 | `python/.../dawn.py` | a second night replaced the first one's products, in the folder that the manual names every night. The audit let it pass as asked for, and an independent tester (a model) saw it | the folder is labelled, and refused to other nights: `test_another_nights_products_are_not_replaced` |
-| `core/.../cleanup.rs`, `ingest/src/lane` | checkpoints and input that a snapshot of etcd names | [they stay for five minutes](operator-8-restored-live-job.md) |
+| `core/.../cleanup.rs`, `ingest/src/lane` | checkpoints and input that a snapshot of etcd names | none: [keeping them was tried and undone](operator-8-restored-live-job.md) |
 | every delete in the store | a copy could pass for the original | [it needs proof](operator-10-copy-on-second-minio.md) |
 
 ## In the store

@@ -9,7 +9,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | --- | --- | --- | --- |
 | K1 | Short real-valued packets are dropped | Fixed | `short_real_frames_are_kept`, `holders/tiny_packets_are_dropped` |
 | K2 | A log restored from its last 3 s goes unnoticed | Open | `operator/restore_of_the_last_seconds_goes_unnoticed`\* |
-| K3 | A restored log loses what came after it, and a live job then fails | No bug, since the operator went back. A live job now goes on from a recent snapshot | `operator/live_job_fails_after_etcd_is_restored` |
+| K3 | A restored log loses what came after it, and a live job then fails | Open for the live job: [a fix was undone](operator-8-restored-live-job.md) | `operator/live_job_fails_after_etcd_is_restored`\* |
 | K4 | A live or mended job fails if its checkpoint is lost | Open | `operator/live_job_fails_without_its_checkpoint`\* |
 | K5 | Nothing repairs a damaged object | No bug: the store broke its word. The damage is named, and is never read as data | `damage_is_never_data` |
 | K6 | Stores that don't sync lose objects in a power cut | No bug, for the same reason. The manual's set-up is tested | `directory_survives_power_cuts`, `four_minio_on_disks` |

@@ -110,7 +110,10 @@ def test_a_night_that_has_not_started_is_not_stalled(scene, page):
     scene.eventually(lambda: '"stall":{' in scene.run("status", "observation", "--json").stdout)
     page.goto(scene.watch())
     expect_verdict(scene, page, "observation", "waiting", "no input has come yet")
-    assert scene.run("events", "observation").stdout == ""
+    # One event says what the sinks wait for, however many they are.
+    events = scene.run("events", "observation").stdout.splitlines()
+    (stall,) = [line for line in events if not line.startswith(" ")]
+    assert "stall: sink" in stall and "has been quiet" in stall
 
     # Once the night has begun, an antenna that has not is a stall.
     scene.feed("observation", "antenna_0")

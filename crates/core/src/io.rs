@@ -52,8 +52,6 @@ pub enum Request {
     List { prefix: String },
     /// Answered by [`Reply::Done`].
     Delete { names: Vec<String> },
-    /// Like [`Request::Delete`], but the store may keep them for a while, for a backup of the log that names them.
-    Retire { names: Vec<String> },
     /// Answered by [`Reply::Tail`].
     ReadLog { from: u64 },
     /// Like [`Request::ReadLog`], but while there is no such record the answer is put off, for a time.

@@ -249,8 +249,7 @@ impl Journal {
             .await?;
         let (lanes, needed) = (self.all_lanes(folder).await?, &needed);
         let trim = |(lane, names): (Arc<Lane>, BTreeMap<usize, String>)| async move {
-            let is_last = names.values().all(|name| needed(name) == u64::MAX);
-            lane.trim(|source| needed(&names[&source]), is_last).await
+            lane.trim(|source| needed(&names[&source])).await
         };
         let trims: Vec<_> = lanes.into_iter().map(trim).collect();
         stream::iter(trims).buffer_unordered(TRIMS_AT_ONCE).try_collect().await

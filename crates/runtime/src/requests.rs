@@ -36,7 +36,6 @@ impl Storage {
             },
             Request::List { prefix } => Reply::Names(objects.list(&prefix).await?),
             Request::Delete { names } => objects.delete_all(&names).await.map(|()| Reply::Done)?,
-            Request::Retire { names } => objects.retire(names).await.map(|()| Reply::Done)?,
             Request::ReadLog { from } => reply_with(log.read(from).await?),
             Request::WatchLog { from } => {
                 reply_with(log.wait(from, Duration::from_nanos(QUIET_AFTER)).await?)

@@ -40,7 +40,6 @@ mod objects;
 mod patience;
 mod place;
 mod repeats;
-mod retirement;
 mod s3;
 mod settings;
 mod shared_disk;

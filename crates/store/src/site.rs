@@ -156,7 +156,7 @@ impl Site {
             }
         };
         let (log, objects) = (Log::new(log, guard.clone(), true), objects.within(OBJECTS));
-        let (location, retired) = (self.location.clone(), Default::default());
+        let location = self.location.clone();
         Ok(Store(Arc::new(Parts {
             location,
             place,
@@ -166,7 +166,6 @@ impl Site {
             objects,
             log,
             named_logs,
-            retired,
         })))
     }
 

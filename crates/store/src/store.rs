@@ -16,7 +16,6 @@ use crate::location::Location;
 use crate::log::NamedLogs;
 use crate::objects::{DISBELIEF, Objects};
 use crate::place::Place;
-use crate::retirement::Retired;
 use crate::settings::Settings;
 use crate::site::{Root, Site};
 use crate::{Error, InitOptions, Log, Result};
@@ -46,7 +45,6 @@ pub(crate) struct Parts {
     pub objects: Objects,
     pub log: Log,
     pub named_logs: NamedLogs,
-    pub retired: Retired,
 }
 
 impl Store {
@@ -79,14 +77,14 @@ impl Store {
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
         self.0.guard.may_write()?;
-        self.0.retired.heed(self.0.objects.put(name, chunks).await)
+        self.0.objects.put(name, chunks).await
     }
 
     /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
     /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
         self.0.guard.may_write()?;
-        self.0.retired.heed(self.0.objects.put_unique(name, chunks, read_back).await)
+        self.0.objects.put_unique(name, chunks, read_back).await
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.

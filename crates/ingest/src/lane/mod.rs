@@ -30,8 +30,8 @@ pub struct Lane {
     page: Mutex<Option<(ObjectId, Arc<[Batch]>)>>,
     /// By source: since when the store has denied every read.
     denied_since: Mutex<HashMap<usize, Instant>>,
-    /// The horizon below which this process has collected objects, and whether it has deleted them all.
-    collected: Mutex<(u64, bool)>,
+    /// The horizon below which this process has collected objects.
+    collected: Mutex<u64>,
 }
 
 impl Lane {
@@ -60,23 +60,18 @@ impl Lane {
     }
 
     /// Drops what lies below the offset from which each source is `needed`, and deletes the objects that
-    /// are then of no use, those of writers that crashed or lost a race included. Unless this `is_last`, they are
-    /// [retired](Store::retire).
-    pub async fn trim(&self, needed: impl Fn(usize) -> u64, is_last: bool) -> Result<()> {
+    /// are then of no use, those of writers that crashed or lost a race included.
+    pub async fn trim(&self, needed: impl Fn(usize) -> u64) -> Result<()> {
         self.contents.change(|contents| Ok(contents.trim(&needed))).await?;
         let horizon = self.contents.view().state.horizon();
-        if (horizon, is_last) <= *self.collected.lock().expect("no holder panics") {
+        if horizon <= *self.collected.lock().expect("no holder panics") {
             return Ok(());
         }
         let mut names = self.store.list(&self.name).await?;
         let first_kept = format!("{}/{}", self.name, ObjectId::first_name(horizon));
         names.retain(|name| *name < first_kept);
-        if is_last {
-            self.store.delete_all(&names).await?
-        } else {
-            self.store.retire(names).await?
-        }
-        *self.collected.lock().expect("no holder panics") = (horizon, is_last);
+        self.store.delete_all(&names).await?;
+        *self.collected.lock().expect("no holder panics") = horizon;
         Ok(())
     }
 

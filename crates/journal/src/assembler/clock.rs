@@ -140,10 +140,11 @@ impl Clock {
         Self { rate, memory, is_one_of_many: false, believed: None, rivals: Vec::new(), first: None }
     }
 
-    pub fn hear(&mut self, arrival: Arrival) -> Verdict {
+    pub fn hear(&mut self, arrival: Arrival, fills_hole: bool) -> Verdict {
         let rate = self.rate;
         let skew = self.skew(&arrival);
-        let has_stepped = self.has_stepped_back(&arrival);
+        // A frame that fills a hole is just late.
+        let has_stepped = !fills_hole && self.has_stepped_back(&arrival);
         if let Some(believed) = self.believed.as_mut().filter(|it| it.admits(rate, &arrival) && !has_stepped)
         {
             believed.hear(rate, &arrival);

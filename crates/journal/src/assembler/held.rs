@@ -117,6 +117,13 @@ impl Held {
         if self.keep(positions.start, new) { outcome } else { Err(Dropped::Full(station)) }
     }
 
+    /// Whether it still lacks these positions, and has later ones.
+    pub(super) fn has_hole(&self, positions: Range<u64>) -> bool {
+        positions.start >= self.closed()
+            && self.frames.range(positions.end..).next().is_some()
+            && self.overlapping(positions).next().is_none()
+    }
+
     /// Keeps a frame that another listener heard, if it fills a hole.
     pub fn fill(&mut self, position: u64, samples: Bytes) {
         let end = position.saturating_add(samples.len() as u64);

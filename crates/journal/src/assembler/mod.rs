@@ -152,7 +152,8 @@ impl Assembler {
         if !is_set && self.start >= Some(end) {
             return Ok(());
         }
-        let outcome = match self.clock.hear(Arrival { frame, sender, at: now }) {
+        let fills_hole = self.streams[&station].has_hole(frame.position..end);
+        let outcome = match self.clock.hear(Arrival { frame, sender, at: now }, fills_hole) {
             Verdict::Usable(arrival, skew) => self.stream_mut(station).hear(arrival, skew),
             Verdict::Doubted if is_set => Err(Dropped::Mistimed(station)),
             Verdict::Doubted => Ok(()),

@@ -184,7 +184,7 @@ impl World<'_> {
                 let names = objects.range(prefix.clone()..).map(|(name, _)| name);
                 return Reply::Names(names.take_while(|name| name.starts_with(&prefix)).cloned().collect());
             }
-            Request::Delete { names } | Request::Retire { names } => {
+            Request::Delete { names } => {
                 for name in names {
                     if name.starts_with("jobs/") {
                         self.checkers[job_in(&name)].allow_deletion(&name);

@@ -11,7 +11,7 @@ import pickle
 import random
 import zlib
 from collections.abc import Iterator
-from types import SimpleNamespace
+from types import CellType, FunctionType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -39,7 +39,7 @@ class Outside:
         # What `start` has put in the state changes with it.
         kept = _Digest(code, state).changeable()
         digests = ((name, _Digest(code, value)) for name, value in values_of(code))
-        self._sums = {name: None if kept & it.changeable() else it.sum for name, it in digests}
+        self._sums = {name: None if kept & (it.changeable() | {name[1]}) else it.sum for name, it in digests}
 
     def changed(self) -> str | None:
         """The name of something that is no longer as it was."""
@@ -123,6 +123,7 @@ class _Digest(pickle.Pickler):
         super().__init__(self)
         self._names, self._crc, self._bytes = code.names, 0, 0
         self.arrays: list[Array] = []
+        self._closures: set[int] = set()
         with contextlib.suppress(_Enough, RecursionError):
             self.dump(value)
         self.sum = self._crc, len(value) if isinstance(value, dict | list | set | collections.deque) else 0
@@ -133,8 +134,8 @@ class _Digest(pickle.Pickler):
             raise _Enough
 
     def changeable(self) -> set[int]:
-        """The `id`s of the containers and objects in it."""
-        return {
+        """The `id`s of the containers and objects in it, and of the functions that are saved with their variables."""
+        return self._closures | {
             key
             for key, (_, it) in self.memo.copy().items()
             if key not in self._names
@@ -150,6 +151,16 @@ class _Digest(pickle.Pickler):
         if isinstance(value, np.ndarray) and not value.dtype.hasobject:
             self.arrays += [np.asarray(value)] * value.flags.writeable
             return tuple, (), value.shape
+        if (
+            isinstance(value, FunctionType)
+            and id(value) not in self._names
+            and id(value.__code__) in self._names
+        ):
+            self._closures |= {id(value), *map(id, value.__closure__ or ())}
+            return tuple, (), (value.__defaults__, value.__kwdefaults__, vars(value), value.__closure__)
+        if isinstance(value, CellType):
+            with contextlib.suppress(ValueError):
+                return tuple, (), [value.cell_contents]
         if self._is_own(value) and id(value) not in self._names:
             items = [base(value) for base in (dict, list, set) if isinstance(value, base)]
             return tuple, (), (type(value).__name__, attributes_of(value), items)

@@ -216,11 +216,7 @@ impl Cleanup {
                 if names.is_empty() {
                     self.duration = scope.io.now - self.began;
                 } else {
-                    let request = match obsolete {
-                        Obsolete::Before(..) => Request::Retire { names },
-                        Obsolete::All => Request::Delete { names },
-                    };
-                    self.requests.ask(scope.io, request, Step::Checkpoints(obsolete));
+                    self.requests.ask(scope.io, Request::Delete { names }, Step::Checkpoints(obsolete));
                 }
             }
             Step::Output(run, checkpoints) => self.sweep(scope, run, checkpoints, names),

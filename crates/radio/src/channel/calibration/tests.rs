@@ -270,6 +270,10 @@ fn antennas_that_drift_or_jump_in_turn_leave_the_others_phase_between_the_polari
 
 /// The true errors of baselines over the stated ones, and the share that is solved, in twenty random arrays.
 fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f32) {
+    true_over_stated_among(antennas, fluxes, unlisted, false)
+}
+
+fn true_over_stated_among(antennas: usize, fluxes: &[f64], unlisted: usize, only_solved: bool) -> (f32, f32) {
     let (mut squares, mut solved) = (Vec::new(), 0);
     for seed in 0..20 {
         let mut random = Rng::with_seed(seed);
@@ -279,7 +283,11 @@ fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f
         let mut scene = Scene { unlisted, ..Scene::new(&positions, sources, 2, random) };
         (0..30).for_each(|_| _ = scene.integrate(0.01));
         solved += scene.baselines().len();
-        let known = scene.baselines_where(|quality| quality.error.is_finite());
+        let known = if only_solved {
+            scene.baselines()
+        } else {
+            scene.baselines_where(|quality| quality.error.is_finite())
+        };
         squares.extend(known.iter().map(|(flux, variance)| (flux - 1.0).norm_sqr() / variance));
     }
     (mean(squares.iter().copied()).sqrt(), solved as f32 / (10 * antennas * (antennas - 1)) as f32)
@@ -302,6 +310,15 @@ fn a_source_that_the_model_lacks_is_in_the_stated_errors() {
         let (ratio, solved) = true_over_stated(antennas, &[0.1, flux], 1);
         println!("{antennas} antennas, {flux}: {ratio}, {solved}");
         assert!((0.6..1.5).contains(&ratio) && (solved > 0.8 || flux > 0.01));
+    }
+}
+
+#[test]
+#[should_panic(expected = "times their stated errors")]
+fn solved_gains_beside_an_unlisted_source_are_within_their_errors() {
+    for (antennas, flux) in [(8, 0.02), (80, 0.05)] {
+        let (ratio, _) = true_over_stated_among(antennas, &[0.1, flux], 1, true);
+        assert!(ratio < 1.5, "{antennas} antennas are off by {ratio} times their stated errors");
     }
 }
 
