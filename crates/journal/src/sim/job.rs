@@ -325,13 +325,10 @@ impl Job {
                 };
                 for (at, position) in (0..).step_by(8).zip(RATE.positions(block).step_by(8)) {
                     let has_it = |draft: &&Drafted| !draft.digest.gaps.iter().any(|gap| gap.contains(&at));
-                    let was_drafted = state
-                        .drafted
-                        .get(&(key, block))
-                        .into_iter()
-                        .flatten()
-                        .filter(has_it)
-                        .any(|it| !is_done_without(it.machine));
+                    let was_drafted =
+                        state.drafted.get(&(key, block)).into_iter().flatten().filter(has_it).any(|it| {
+                            it.is_a_holders(&state.logs[&key], block) || !is_done_without(it.machine)
+                        });
                     match samples.get(at as usize..at as usize + 8).unwrap_or(&[0; 8]) {
                         [0, 0, 0, 0, 0, 0, 0, 0] if was_drafted => {
                             return Err(Broken::FalseGap(station, index));

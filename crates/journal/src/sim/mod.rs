@@ -101,10 +101,15 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
         }
         holder.hear(station, heard);
         let state = &mut *sim.lock();
-        let Machine { disk_id: disk, dropped_draft, .. } = state.machines[machine];
+        let Machine { disk_id: disk, dropped_draft, process, .. } = state.machines[machine];
         state.heard.extend(draft.as_ref().map(|(block, _)| (station, *block, machine)));
         if let Some((block, digest)) = draft.filter(|_| !dropped_draft) {
-            state.drafted.entry((station, block)).or_default().push(Drafted { machine, disk, digest });
+            state.drafted.entry((station, block)).or_default().push(Drafted {
+                machine,
+                process,
+                disk,
+                digest,
+            });
         }
     }
 }

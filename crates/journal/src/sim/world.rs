@@ -72,8 +72,19 @@ pub type Trigger = fn(&Sim, usize, u16);
 #[derive(Debug)]
 pub struct Drafted {
     pub machine: usize,
+    pub process: u64,
     pub disk: u64,
     pub digest: Digest,
+}
+
+impl Drafted {
+    /// Whether it is by a holder of the epoch that seals its block, whose drafts nothing excuses.
+    pub fn is_a_holders(&self, history: &[Epoch], block: Block) -> bool {
+        let epoch = crate::epoch::epoch_of(history, block).map(|index| &history[index]);
+        epoch.is_some_and(|it| {
+            block >= it.first_sealed && it.holders.iter().any(|it| it.process == self.process)
+        })
+    }
 }
 
 pub struct State {
