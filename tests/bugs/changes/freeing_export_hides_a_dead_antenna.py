@@ -34,18 +34,20 @@ with Cluster(1, ["--memory", "1GiB"]) as cluster:
                     (random.normal(0, 16, 500000) * (antenna != 2)).round().astype(np.int8).tobytes()
                 )
                 feeder.stdin.flush()
+        fed_at = time.time()
         cluster.until(lambda: cluster.saved("night", "rfi_log") >= saved + seconds // 20 * 48)
         time.sleep(3)
         status = cluster.status("night")
         print(status["verdict"], status.get("data_unchecked"))
+        # Feeds that have paused for so long make a true stall.
+        assert status["verdict"]["health"] != "stalled" or time.time() - fed_at >= 4, "a false stall"
         return status
 
     status_after(40)
     cluster.run("export", "night", "plain")
-    # The feeds have paused for seconds by now, so the verdict may begin with a stall.
-    assert "come from antenna 2" in str(status_after(60)["verdict"]), (
-        "the control, a plain export, went wrong"
-    )
+    verdict = status_after(60)["verdict"]
+    is_named = verdict["health"] in ("bad_data", "stalled") and "come from antenna 2" in str(verdict)
+    assert is_named, "the control, a plain export, went wrong"
     cluster.run("export", "night", "archive", "--free")
     status = status_after(60)
     is_told = status.get("data_unchecked") or "antenna 2" in str(status["verdict"])
