@@ -10,6 +10,8 @@ use crate::lag::checkpointed;
 pub const BEHIND_SECONDS: f64 = 10.0;
 /// A job that has read all but one part in so many of a feed is judged by the feed's average.
 const UNREAD_SHARE: u64 = 50;
+/// So is one with only this much unread, which counters that are a second old may show of any slow feed.
+const FEW_BYTES: u64 = 64 << 10;
 
 /// The rates that turn a job's waiting bytes into seconds. Two samples are compared at the same ones.
 pub struct Lateness<'a> {
@@ -59,8 +61,9 @@ impl<'a> Lateness<'a> {
             |name: &str| sample.journal.as_ref().and_then(|it| it.get(name)).is_some_and(|it| !it.ended);
         let mut unread = unread(self.job, sample).zip(&self.job.submission.live_sources);
         sample.input_start.is_none()
-            && unread
-                .any(|(unread, (_, name))| is_open(name) && unread > durable(sample, name) / UNREAD_SHARE)
+            && unread.any(|(unread, (_, name))| {
+                is_open(name) && unread > FEW_BYTES.max(durable(sample, name) / UNREAD_SHARE)
+            })
     }
 
     /// The latest source's lag, and the longest wait in a queue after it.
